@@ -1,0 +1,2 @@
+/** Histories, a reference model and one check per promise. */
+package dev.hitless.checker;

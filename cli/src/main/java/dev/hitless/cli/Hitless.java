@@ -1,0 +1,14 @@
+package dev.hitless.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point of every hitless process. */
+@Command(name = "hitless", mixinStandardHelpOptions = true)
+public final class Hitless {
+  private Hitless() {}
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Hitless()).execute(args));
+  }
+}

@@ -1,0 +1,2 @@
+/** The Java client: retries, hedging and finding a live controller. */
+package dev.hitless.client;

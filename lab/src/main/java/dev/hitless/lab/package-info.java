@@ -1,0 +1,2 @@
+/** Processes, workloads, probes, faults and reports. */
+package dev.hitless.lab;

@@ -1,0 +1,2 @@
+/** Records and the state that they produce; Ratis, RocksDB and the start gate. */
+package dev.hitless.ledger;

@@ -1,0 +1,22 @@
+package dev.hitless.ledger.store;
+
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ordered keys and values that hold the ledger's state.
+ *
+ * <p>Only the thread that applies records writes. Any thread may read, and sees every finished
+ * write. A write is not durable by itself: after a crash the store is as it was at some earlier
+ * record boundary, and the log is replayed from there.
+ */
+public interface Store {
+  byte @Nullable [] get(byte[] key);
+
+  void put(byte[] key, byte[] value);
+
+  void delete(byte[] key);
+
+  /** Visits the keys in [from, until) in unsigned byte order, while the visitor returns true. */
+  void scan(byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor);
+}

@@ -1,0 +1,2 @@
+/** The OpenFlow connection that agent and switch share. */
+package dev.hitless.openflow;

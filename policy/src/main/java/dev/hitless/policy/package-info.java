@@ -1,0 +1,2 @@
+/** Rules, attachments, changes and the fabric; validation, diff and digests. No I/O. */
+package dev.hitless.policy;

@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.hitless</groupId>
+    <artifactId>hitless</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>hitless-simulation</artifactId>
+  <description>The real cores on a simulated clock, network and disk.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-controller</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-agent</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-softswitch</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-checker</artifactId>
+    </dependency>
+  </dependencies>
+</project>

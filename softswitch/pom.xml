@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.hitless</groupId>
+    <artifactId>hitless</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>hitless-softswitch</artifactId>
+  <description>The built-in OpenFlow switch.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-openflow</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** The built-in OpenFlow switch. */
+package dev.hitless.softswitch;

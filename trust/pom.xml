@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.hitless</groupId>
+    <artifactId>hitless</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>hitless-trust</artifactId>
+  <description>Certificates, identities and mutual TLS.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** Certificates, identities and mutual TLS. */
+package dev.hitless.trust;
