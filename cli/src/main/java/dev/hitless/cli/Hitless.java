@@ -1,10 +1,14 @@
 package dev.hitless.cli;
 
+import dev.hitless.lab.command.LabCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
 /** The entry point of every hitless process. */
-@Command(name = "hitless", mixinStandardHelpOptions = true)
+@Command(
+    name = "hitless",
+    mixinStandardHelpOptions = true,
+    subcommands = {LabCommand.class})
 public final class Hitless {
   private Hitless() {}
 
