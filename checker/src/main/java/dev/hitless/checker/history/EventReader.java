@@ -1,0 +1,165 @@
+package dev.hitless.checker.history;
+
+import dev.hitless.checker.model.Action;
+import dev.hitless.checker.model.Attachment;
+import dev.hitless.checker.model.Change;
+import dev.hitless.checker.model.Entry;
+import dev.hitless.checker.model.Fabric;
+import dev.hitless.checker.model.Match;
+import dev.hitless.checker.model.Packet;
+import dev.hitless.checker.model.Prefix;
+import dev.hitless.checker.model.Rule;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import org.msgpack.core.MessagePack;
+import org.msgpack.core.MessageUnpacker;
+import org.msgpack.value.ValueType;
+
+/** Reads what {@link EventWriter} wrote. */
+final class EventReader implements Closeable {
+  private final MessageUnpacker in;
+  private final List<String> names = new ArrayList<>();
+
+  /** A busy tenant's probes take the same few paths millions of times, so they share them. */
+  private final Map<List<Event.Hop>, List<Event.Hop>> traces = new HashMap<>();
+
+  EventReader(Path file) throws IOException {
+    in = MessagePack.newDefaultUnpacker(new GZIPInputStream(Files.newInputStream(file), 65_536));
+  }
+
+  Fabric readFabric() throws IOException {
+    var capacities = new LinkedHashMap<String, Integer>();
+    for (int left = number(); left > 0; left--) {
+      capacities.put(name(), number());
+    }
+    var links = new ArrayList<Fabric.Link>();
+    for (int left = number(); left > 0; left--) {
+      links.add(
+          new Fabric.Link(new Fabric.Port(name(), number()), new Fabric.Port(name(), number())));
+    }
+    return new Fabric(capacities, links);
+  }
+
+  List<Event> readEvents() throws IOException {
+    var events = new ArrayList<Event>();
+    EventTag[] tags = EventTag.values();
+    for (EventTag tag = choice(tags); tag != EventTag.END; tag = choice(tags)) {
+      events.add(event(tag));
+    }
+    // Reading to the end is what makes gzip verify its checksum.
+    if (in.hasNext()) {
+      throw new IOException("there is more after the last event");
+    }
+    return events;
+  }
+
+  @Override
+  public void close() throws IOException {
+    in.close();
+  }
+
+  private Event event(EventTag tag) throws IOException {
+    return switch (tag) {
+      case LOADED -> new Event.Loaded(change());
+      case SUBMITTED ->
+          new Event.Submitted(name(), wide(), change(), choice(Event.Expectation.values()), wide());
+      case ANSWERED ->
+          new Event.Answered(
+              name(), name(), wide(), choice(Event.Outcome.values()), wide(), name());
+      case LOOKED_UP ->
+          new Event.LookedUp(name(), name(), wide(), choice(Event.Outcome.values()), wide());
+      case VERSION_READ -> new Event.VersionRead(name(), wide(), wide(), wide());
+      case PROBE ->
+          new Event.Probe(name(), attachment(), packet(), wide(), wide(), flag(), hops(), ending());
+      case OUTAGE ->
+          new Event.Outage(name(), number(), choice(Event.Outage.Kind.values()), wide(), wide());
+      case CORRUPTED -> new Event.Corrupted(name(), name(), wide(), wide());
+      case TABLE_CHANGED -> new Event.TableChanged(name(), name(), wide(), entries(), entries());
+      case AGENT_ACCEPTED -> new Event.AgentAccepted(name(), wide(), wide(), flag());
+      case FINAL_TABLE -> new Event.FinalTable(name(), name(), entries(), number());
+      case TABLES_READ -> new Event.TablesRead(name());
+      case END -> throw new AssertionError("the end is not an event");
+    };
+  }
+
+  private List<Event.Hop> hops() throws IOException {
+    var hops = new ArrayList<Event.Hop>();
+    for (int left = number(); left > 0; left--) {
+      hops.add(new Event.Hop(name(), rule()));
+    }
+    return traces.computeIfAbsent(hops, same -> same);
+  }
+
+  private Ending ending() throws IOException {
+    return switch (number()) {
+      case 0 -> new Ending.Delivered(attachment(), number());
+      case 1 -> new Ending.Dropped(name(), choice(Ending.Cause.values()));
+      default -> new Ending.Lost();
+    };
+  }
+
+  private Change change() throws IOException {
+    return new Change(name(), flag(), entries(), entries(), in.tryUnpackNil() ? null : name());
+  }
+
+  private List<Entry> entries() throws IOException {
+    var entries = new ArrayList<Entry>();
+    for (int left = number(); left > 0; left--) {
+      entries.add(flag() ? rule() : attachment());
+    }
+    return entries;
+  }
+
+  private Rule rule() throws IOException {
+    return new Rule(
+        name(),
+        number(),
+        new Match(number(), prefix(), prefix(), number(), number(), number(), number()),
+        new Action(number(), number(), number()));
+  }
+
+  private Prefix prefix() throws IOException {
+    var prefix = new Prefix(number(), number());
+    return prefix.equals(Prefix.ANY) ? Prefix.ANY : prefix;
+  }
+
+  private Packet packet() throws IOException {
+    return new Packet(number(), number(), number(), number(), number());
+  }
+
+  private Attachment attachment() throws IOException {
+    return new Attachment(name(), number(), number());
+  }
+
+  private String name() throws IOException {
+    if (in.getNextFormat().getValueType() != ValueType.STRING) {
+      return names.get(number());
+    }
+    names.add(in.unpackString().intern());
+    return names.getLast();
+  }
+
+  private <T> T choice(T[] values) throws IOException {
+    return values[number()];
+  }
+
+  private boolean flag() throws IOException {
+    return in.unpackBoolean();
+  }
+
+  private int number() throws IOException {
+    return in.unpackInt();
+  }
+
+  private long wide() throws IOException {
+    return in.unpackLong();
+  }
+}

@@ -1,0 +1,108 @@
+package dev.hitless.checker.model;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/** Reads fabrics and changes in the operators' formats. Fields that it doesn't know are skipped. */
+public final class Json {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private Json() {}
+
+  public static Fabric fabric(String text) {
+    JsonNode root = tree(text);
+    var capacities = new LinkedHashMap<String, Integer>();
+    for (JsonNode node : root.path("switches")) {
+      capacities.put(node.path("id").asText(), number(node, "capacity"));
+    }
+    var links = new ArrayList<Fabric.Link>();
+    for (JsonNode node : root.path("links")) {
+      links.add(new Fabric.Link(port(node.path("a")), port(node.path("b"))));
+    }
+    return new Fabric(capacities, links);
+  }
+
+  /** Workloads hold bad changes on purpose, so one that makes no sense comes back with a flaw. */
+  public static Change change(String text) {
+    JsonNode root = tree(text);
+    String tenant = root.path("tenant").asText();
+    try {
+      return new Change(
+          tenant,
+          root.path("replace").asBoolean(),
+          entries(root.path("put"), true),
+          entries(root.path("delete"), false));
+    } catch (IllegalArgumentException flaw) {
+      return new Change(tenant, false, List.of(), List.of(), String.valueOf(flaw.getMessage()));
+    }
+  }
+
+  private static List<Entry> entries(JsonNode part, boolean withActions) {
+    var entries = new ArrayList<Entry>();
+    for (JsonNode node : part.path("attachments")) {
+      entries.add(new Attachment(switchId(node), number(node, "port"), number(node, "vlan")));
+    }
+    for (JsonNode node : part.path("rules")) {
+      Action action = withActions ? action(node.path("action")) : Action.DROP;
+      entries.add(
+          new Rule(switchId(node), number(node, "priority"), match(node.path("match")), action));
+    }
+    return entries;
+  }
+
+  private static Match match(JsonNode node) {
+    return new Match(
+        number(node, "inPort"),
+        prefix(node, "ipSrc"),
+        prefix(node, "ipDst"),
+        number(node, "ipProto"),
+        number(node, "srcPort"),
+        number(node, "dstPort"),
+        number(node, "dscp"));
+  }
+
+  private static Action action(JsonNode node) {
+    var action = new Action(number(node, "output"), number(node, "vlan"), number(node, "setDscp"));
+    if (node.path("drop").asBoolean() != action.drops()) {
+      throw new IllegalArgumentException("the action " + node + " must either drop or output");
+    }
+    return action;
+  }
+
+  private static Prefix prefix(JsonNode parent, String field) {
+    return parent.hasNonNull(field) ? Prefix.parse(parent.path(field).asText()) : Prefix.ANY;
+  }
+
+  /** Protobuf's JSON mapping allows a number to be quoted. */
+  private static int number(JsonNode parent, String field) {
+    if (!parent.hasNonNull(field)) {
+      return Match.ANY;
+    }
+    JsonNode node = parent.path(field);
+    double value = node.asDouble(-1);
+    if (value < 0 || value != (int) value) {
+      throw new IllegalArgumentException(field + " can't be " + node);
+    }
+    return (int) value;
+  }
+
+  private static Fabric.Port port(JsonNode node) {
+    return new Fabric.Port(switchId(node), number(node, "port"));
+  }
+
+  private static String switchId(JsonNode node) {
+    return node.path("switch").asText();
+  }
+
+  private static JsonNode tree(String text) {
+    try {
+      return MAPPER.readTree(text);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("not JSON: " + e.getOriginalMessage(), e);
+    }
+  }
+}

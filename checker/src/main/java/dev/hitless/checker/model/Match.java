@@ -1,0 +1,77 @@
+package dev.hitless.checker.model;
+
+import java.util.StringJoiner;
+
+/** The packets that a rule sees. An absent number is {@link #ANY}. */
+public record Match(
+    int inPort, Prefix ipSrc, Prefix ipDst, int ipProto, int srcPort, int dstPort, int dscp) {
+  public static final int ANY = -1;
+  public static final Match ALL = to(Prefix.ANY);
+
+  public static Match to(Prefix ipDst) {
+    return new Match(ANY, Prefix.ANY, ipDst, ANY, ANY, ANY, ANY);
+  }
+
+  public Match from(Prefix source) {
+    return new Match(inPort, source, ipDst, ipProto, srcPort, dstPort, dscp);
+  }
+
+  public Match arrivingAt(int port) {
+    return new Match(port, ipSrc, ipDst, ipProto, srcPort, dstPort, dscp);
+  }
+
+  public Match forService(int protocol, int port) {
+    return new Match(inPort, ipSrc, ipDst, protocol, srcPort, port, dscp);
+  }
+
+  public Match marked(int mark) {
+    return new Match(inPort, ipSrc, ipDst, ipProto, srcPort, dstPort, mark);
+  }
+
+  boolean matches(Packet packet, int arrivalPort, int currentDscp) {
+    return ipDst.contains(packet.ipDst())
+        && ipSrc.contains(packet.ipSrc())
+        && admits(inPort, arrivalPort)
+        && admits(ipProto, packet.ipProto())
+        && admits(srcPort, packet.srcPort())
+        && admits(dstPort, packet.dstPort())
+        && admits(dscp, currentDscp);
+  }
+
+  boolean overlaps(Match other) {
+    return ipDst.overlaps(other.ipDst)
+        && ipSrc.overlaps(other.ipSrc)
+        && agree(inPort, other.inPort)
+        && agree(ipProto, other.ipProto)
+        && agree(srcPort, other.srcPort)
+        && agree(dstPort, other.dstPort)
+        && agree(dscp, other.dscp);
+  }
+
+  private static boolean admits(int field, int value) {
+    return field == ANY || field == value;
+  }
+
+  private static boolean agree(int one, int other) {
+    return other == ANY || admits(one, other);
+  }
+
+  @Override
+  public String toString() {
+    var fields = new StringJoiner(" ", "{", "}");
+    show(fields, "inPort", inPort, ANY);
+    show(fields, "ipSrc", ipSrc, Prefix.ANY);
+    show(fields, "ipDst", ipDst, Prefix.ANY);
+    show(fields, "ipProto", ipProto, ANY);
+    show(fields, "srcPort", srcPort, ANY);
+    show(fields, "dstPort", dstPort, ANY);
+    show(fields, "dscp", dscp, ANY);
+    return fields.toString();
+  }
+
+  private static void show(StringJoiner fields, String name, Object value, Object absent) {
+    if (!value.equals(absent)) {
+      fields.add(name + "=" + value);
+    }
+  }
+}
