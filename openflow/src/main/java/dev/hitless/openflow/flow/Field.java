@@ -1,0 +1,72 @@
+package dev.hitless.openflow.flow;
+
+import java.util.Locale;
+
+/** What a flow entry can match, and where each field lies in {@link Bits}. */
+public enum Field {
+  IN_PORT(2, 48, 16),
+  METADATA(0, 0, 64),
+  ETH_DST(1, 0, 48),
+  ETH_SRC(2, 0, 48),
+  ETH_TYPE(1, 48, 16),
+  /** {@link #VLAN_PRESENT} and the id, or 0 for an untagged frame. */
+  VLAN_VID(4, 46, 13),
+  IP_DSCP(4, 40, 6),
+  IP_PROTO(4, 32, 8),
+  IPV4_SRC(3, 32, 32),
+  IPV4_DST(3, 0, 32),
+  /** TCP's or UDP's, as {@link #IP_PROTO} says. */
+  SRC_PORT(4, 16, 16),
+  DST_PORT(4, 0, 16);
+
+  public static final int VLAN_PRESENT = 0x1000;
+  public static final int ETH_TYPE_IPV4 = 0x0800;
+  public static final int IP_PROTO_TCP = 6;
+  public static final int IP_PROTO_UDP = 17;
+
+  final int word;
+  final int shift;
+  private final int width;
+
+  Field(int word, int shift, int width) {
+    this.word = word;
+    this.shift = shift;
+    this.width = width;
+  }
+
+  /** The mask of an exact match, which is also the largest value. */
+  public long fullMask() {
+    return -1L >>> (Long.SIZE - width);
+  }
+
+  /** The size of a value on the wire. */
+  public int bytes() {
+    return this == IN_PORT ? Integer.BYTES : Math.ceilDiv(width, Byte.SIZE);
+  }
+
+  public boolean maskable() {
+    return this != IN_PORT && this != ETH_TYPE && this != IP_DSCP && this != IP_PROTO;
+  }
+
+  public boolean settable() {
+    return this == ETH_DST || this == ETH_SRC || this == VLAN_VID || this == IP_DSCP;
+  }
+
+  public boolean holds(long value) {
+    return (value & ~fullMask()) == 0;
+  }
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  String format(long value) {
+    return switch (this) {
+      case METADATA, ETH_TYPE, VLAN_VID -> "0x" + Long.toHexString(value);
+      case ETH_DST, ETH_SRC -> "%012x".formatted(value).replaceAll("(..)(?!$)", "$1:");
+      case IPV4_SRC, IPV4_DST ->
+          "%d.%d.%d.%d".formatted(value >> 24, value >> 16 & 255, value >> 8 & 255, value & 255);
+      default -> Long.toString(value);
+    };
+  }
+}

@@ -1,0 +1,111 @@
+package dev.hitless.openflow.frame;
+
+import dev.hitless.openflow.flow.Bits;
+import dev.hitless.openflow.flow.Field;
+
+/**
+ * Reads the fields that flow entries match out of an Ethernet frame. As in Open vSwitch, a header
+ * that is cut short or inconsistent reads as zeros, and only the outermost VLAN tag is looked into.
+ */
+public final class Headers {
+  public static final int ETHERNET_BYTES = 14;
+  public static final int TYPE_AT = 12;
+  public static final int TAG_BYTES = 4;
+  public static final int ETH_TYPE_VLAN = 0x8100;
+  public static final int ABSENT = -1;
+
+  static final int IPV4_BYTES = 20;
+  static final int TCP_BYTES = 20;
+  static final int UDP_BYTES = 8;
+
+  private static final int ETH_TYPE_SERVICE_VLAN = 0x88a8;
+  private static final int LOWEST_ETH_TYPE = 0x600;
+  private static final int NO_ETH_TYPE = 0x5ff;
+  private static final int FRAGMENT_BITS = 0x3fff;
+
+  private Headers() {}
+
+  /** The frame's fields, with no ingress port and no metadata. */
+  public static Bits of(byte[] frame) {
+    if (frame.length < ETHERNET_BYTES) {
+      return Bits.ZERO;
+    }
+    Bits headers =
+        Bits.ZERO.with(Field.ETH_DST, read(frame, 0, 6)).with(Field.ETH_SRC, read(frame, 6, 6));
+    if (tagged(frame)) {
+      long id = read(frame, ETHERNET_BYTES, 2) & 0xfff;
+      headers = headers.with(Field.VLAN_VID, Field.VLAN_PRESENT | id);
+    }
+    long type = read(frame, payloadAt(frame) - 2, 2);
+    headers = headers.with(Field.ETH_TYPE, type < LOWEST_ETH_TYPE ? NO_ETH_TYPE : type);
+    int ip = ipv4At(frame);
+    return ip == ABSENT ? headers : withIpv4(headers, frame, ip);
+  }
+
+  public static boolean tagged(byte[] frame) {
+    if (frame.length < ETHERNET_BYTES + TAG_BYTES) {
+      return false;
+    }
+    long type = read(frame, TYPE_AT, 2);
+    return type == ETH_TYPE_VLAN || type == ETH_TYPE_SERVICE_VLAN;
+  }
+
+  /** Where a well-formed IPv4 header begins, or {@link #ABSENT}. */
+  public static int ipv4At(byte[] frame) {
+    int ip = payloadAt(frame);
+    if (frame.length < ip + IPV4_BYTES || read(frame, ip - 2, 2) != Field.ETH_TYPE_IPV4) {
+      return ABSENT;
+    }
+    int headerBytes = ipv4HeaderBytes(frame, ip);
+    long totalBytes = read(frame, ip + 2, 2);
+    boolean consistent =
+        headerBytes >= IPV4_BYTES && headerBytes <= totalBytes && ip + totalBytes <= frame.length;
+    return consistent ? ip : ABSENT;
+  }
+
+  /** The unsigned big-endian number at a place in a frame. */
+  public static long read(byte[] frame, int at, int bytes) {
+    long value = 0;
+    for (int i = 0; i < bytes; i++) {
+      value = value << Byte.SIZE | frame[at + i] & 0xff;
+    }
+    return value;
+  }
+
+  public static void write(byte[] frame, int at, int bytes, long value) {
+    for (int i = 0; i < bytes; i++) {
+      frame[at + i] = (byte) (value >>> Byte.SIZE * (bytes - 1 - i));
+    }
+  }
+
+  static int ipv4HeaderBytes(byte[] frame, int ip) {
+    return (frame[ip] & 0xf) * 4;
+  }
+
+  private static int payloadAt(byte[] frame) {
+    return ETHERNET_BYTES + (tagged(frame) ? TAG_BYTES : 0);
+  }
+
+  private static Bits withIpv4(Bits ethernet, byte[] frame, int ip) {
+    long protocol = read(frame, ip + 9, 1);
+    Bits headers =
+        ethernet
+            .with(Field.IP_DSCP, read(frame, ip + 1, 1) >> 2)
+            .with(Field.IP_PROTO, protocol)
+            .with(Field.IPV4_SRC, read(frame, ip + 12, 4))
+            .with(Field.IPV4_DST, read(frame, ip + 16, 4));
+    int transport = ip + ipv4HeaderBytes(frame, ip);
+    long transportBytes = ip + read(frame, ip + 2, 2) - transport;
+    // Every fragment, the first too, has ports of zero, so that all of a datagram goes one way.
+    boolean whole = (read(frame, ip + 6, 2) & FRAGMENT_BITS) == 0;
+    boolean hasPorts =
+        (protocol == Field.IP_PROTO_TCP && transportBytes >= TCP_BYTES)
+            || (protocol == Field.IP_PROTO_UDP && transportBytes >= UDP_BYTES);
+    if (!whole || !hasPorts) {
+      return headers;
+    }
+    return headers
+        .with(Field.SRC_PORT, read(frame, transport, 2))
+        .with(Field.DST_PORT, read(frame, transport + 2, 2));
+  }
+}
