@@ -1,0 +1,41 @@
+package dev.hitless.controller.event;
+
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.PeerMessage;
+
+/** Something that the core wants done. None of it needs to succeed, and none may block the core. */
+public sealed interface Effect {
+  /** Propose a record. The core learns of success from {@link Event.Recorded}, and else retries. */
+  record Append(LedgerRecord record) implements Effect {}
+
+  /** Start a linearizable read, and report its end as {@link Event.LedgerRead}. */
+  record ReadLedger(long id) implements Effect {}
+
+  /** Send in order on that very stream, or end the stream. */
+  record TellAgent(StreamId stream, Order order) implements Effect {}
+
+  /** End a stream that a newer one has superseded. */
+  record CloseStream(StreamId stream) implements Effect {}
+
+  record TellPeer(ControllerId to, PeerMessage message) implements Effect {}
+
+  record Reply(CallId id, Answer answer) implements Effect {}
+
+  /** Something that an operator must look at. */
+  record Alarm(String message) implements Effect {}
+
+  /** For metrics: a step of a wave took this long. */
+  record Timed(Phase phase, long elapsedMs) implements Effect {}
+
+  /** The steps that a commit's time is spent in. */
+  enum Phase {
+    QUEUE,
+    BEGIN,
+    PREPARE,
+    COMMIT,
+    FLIP
+  }
+}

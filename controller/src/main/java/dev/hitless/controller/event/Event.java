@@ -1,0 +1,48 @@
+package dev.hitless.controller.event;
+
+import com.google.protobuf.ByteString;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.store.Store;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.PeerMessage;
+import java.util.Optional;
+import java.util.Set;
+
+/** Something that happened outside the core. */
+public sealed interface Event {
+  /** The store holds a whole state: first of all, and again whenever a snapshot is installed. */
+  record Restored(Store store) implements Event {}
+
+  /** The next record of the log, whoever proposed it. */
+  record Recorded(ByteString record) implements Event {}
+
+  /** Every record committed before {@link Effect.ReadLedger} with this id has been delivered. */
+  record LedgerRead(long id) implements Event {}
+
+  /** The ledger's leader as far as is known here. A hint: nothing is fenced on it. */
+  record LeaderChanged(Optional<ControllerId> leader) implements Event {}
+
+  /** The controllers that the log is replicated to, this one included. */
+  record MembersChanged(Set<ControllerId> members) implements Event {}
+
+  /** A report on a stream. The first is a hello, whose switch the certificate has vouched for. */
+  record AgentSaid(StreamId stream, Report report) implements Event {}
+
+  /** The stream has ended or fallen silent. Nothing more comes from it. */
+  record AgentLost(StreamId stream) implements Event {}
+
+  record PeerSaid(ControllerId from, PeerMessage message) implements Event {}
+
+  /** A request about a tenant, whose id is well formed. Answered exactly once. */
+  record Called(CallId id, Call call) implements Event {}
+
+  /** A change to the fabric, an eviction or a setting. Answered exactly once. */
+  record Administered(CallId id, AdminRecord change) implements Event {}
+
+  /**
+   * Give every shard away, and take none for this long. Answered once none is left, or can't go.
+   */
+  record HandOver(CallId id, long forMs) implements Event {}
+}

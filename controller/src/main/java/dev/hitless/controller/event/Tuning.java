@@ -1,0 +1,25 @@
+package dev.hitless.controller.event;
+
+/**
+ * The limits and times of a controller's core. No promise rests on any of them, except that a
+ * packet that takes longer than the grace period may be dropped.
+ *
+ * @param shardCount used only when the cluster first starts
+ * @param spreadShards whether shards are spread evenly, or all follow the ledger's leader
+ * @param silenceMs after which a controller's shards are moved
+ * @param graceMs from the last stamping of a version until it is collected
+ * @param repairEntriesPerSecond that this controller may send to put switches right
+ * @param mostCalls under way at this controller, and {@code mostCallsPerTenant} queued for a tenant
+ * @param epochFloor that the next ownership map must exceed: 0, except after a restore
+ */
+public record Tuning(
+    int shardCount,
+    boolean spreadShards,
+    long silenceMs,
+    long graceMs,
+    int repairEntriesPerSecond,
+    int mostCalls,
+    int mostCallsPerTenant,
+    long epochFloor) {
+  public static final Tuning DEFAULT = new Tuning(60, true, 400, 500, 50_000, 20_000, 1_000, 0);
+}

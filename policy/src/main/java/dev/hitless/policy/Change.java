@@ -1,0 +1,62 @@
+package dev.hitless.policy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A change to one tenant's policy, by switch.
+ *
+ * @param replace whether what is put is the whole new policy
+ */
+public record Change(SortedMap<SwitchId, Edit> edits, boolean replace) {
+  /** The most rules and attachments that one change may name, or make a difference of. */
+  public static final int MOST_ENTRIES = 1_000_000;
+
+  public static final Change NOTHING = new Change(Collections.emptySortedMap(), false);
+
+  public int entryCount() {
+    return edits.values().stream().mapToInt(edit -> edit.delete().size() + edit.put().size()).sum();
+  }
+
+  /** Undoes an exact change, such as {@link Policy#differenceMadeBy} gives. */
+  public Change inverse() {
+    var inverse = new TreeMap<>(edits);
+    inverse.replaceAll((_, edit) -> edit.inverse());
+    return new Change(inverse, false);
+  }
+
+  /** Collects entries in the operator's order. */
+  public static final class Builder {
+    private record Lists(List<Entry> delete, List<Entry> put) {}
+
+    private final Map<SwitchId, Lists> bySwitch = new HashMap<>();
+
+    public Builder put(SwitchId switchId, Entry entry) {
+      listsOf(switchId).put().add(entry);
+      return this;
+    }
+
+    /** Only the entry's identity counts, so any action or address will do. */
+    public Builder delete(SwitchId switchId, Entry entry) {
+      listsOf(switchId).delete().add(entry);
+      return this;
+    }
+
+    private Lists listsOf(SwitchId switchId) {
+      return bySwitch.computeIfAbsent(
+          switchId, _ -> new Lists(new ArrayList<>(), new ArrayList<>()));
+    }
+
+    public Change build(boolean replace) {
+      var edits = new TreeMap<SwitchId, Edit>();
+      bySwitch.forEach(
+          (id, lists) -> edits.put(id, new Edit(Slice.of(lists.delete()), Slice.of(lists.put()))));
+      return new Change(edits, replace);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.hitless.policy;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Everything that one switch holds for one tenant: a row for each version that packets may carry,
+ * and the version to stamp. A packet whose version has no row is dropped.
+ *
+ * @param rows in rising order of version, none of them empty
+ * @param openEnded whether the last row also serves every later version; its own is then the floor
+ * @param stamp the version given to packets that enter here, or {@link Version#NONE}. Only the
+ *     attachments of that version's row admit packets; those of the other rows are reserved.
+ */
+public record LiveSlice(List<Row> rows, boolean openEnded, Version stamp) {
+  /** Bounds a tenant's live versions, the one being prepared included. */
+  public static final int MOST_ROWS = 32;
+
+  public static final LiveSlice ABSENT = new LiveSlice(List.of(), false, Version.NONE);
+
+  /** What packets of one version see. */
+  public record Row(Version version, Slice slice) {}
+
+  /** Table entries, counting once those that several rows share. */
+  public record Size(int rules, int attachments) {}
+
+  /** What a switch should hold, given the tenant's live policies from oldest to newest. */
+  public static LiveSlice of(SwitchId switchId, List<Policy> policies, Policy committed) {
+    Policy newest = policies.getLast();
+    Slice last = newest.sliceOn(switchId);
+    Version floor = last.isEmpty() ? newest.version() : newest.changedAt(switchId);
+    var rows = new ArrayList<Row>(2);
+    for (Policy policy : policies) {
+      if (policy.version().isBefore(floor)) {
+        Slice slice = policy.sliceOn(switchId);
+        if (!slice.isEmpty()) {
+          rows.add(new Row(policy.version(), slice));
+        }
+      }
+    }
+    if (!last.isEmpty()) {
+      rows.add(new Row(floor, last));
+    }
+    boolean edge = (committed == newest ? last : committed.sliceOn(switchId)).attachmentCount() > 0;
+    return rows.isEmpty()
+        ? ABSENT
+        : new LiveSlice(rows, !last.isEmpty(), edge ? committed.version() : Version.NONE);
+  }
+
+  public boolean isAbsent() {
+    return rows.isEmpty();
+  }
+
+  /** Whether it holds nothing for older versions, and so has nothing to be collected. */
+  public boolean isTidy() {
+    return rows.isEmpty() || (openEnded && rows.size() == 1);
+  }
+
+  /** What a packet of that version sees. */
+  public Slice at(Version version) {
+    for (Row row : rows) {
+      if (row.version().equals(version)) {
+        return row.slice();
+      }
+    }
+    return openEnded && rows.getLast().version().isBefore(version)
+        ? rows.getLast().slice()
+        : Slice.EMPTY;
+  }
+
+  /** The distinct slices among the rows, oldest first. */
+  public List<Slice> generations() {
+    return rows.size() == 1
+        ? List.of(rows.getFirst().slice())
+        : rows.stream().map(Row::slice).distinct().toList();
+  }
+
+  public Size size() {
+    List<Slice> generations = generations();
+    int rules = 0;
+    int attachments = 0;
+    for (int i = 0; i < generations.size(); i++) {
+      Slice fresh = generations.get(i);
+      for (int earlier = i - 1; earlier >= 0 && !fresh.isEmpty(); earlier--) {
+        fresh = fresh.minus(generations.get(earlier));
+      }
+      rules += fresh.ruleCount();
+      attachments += fresh.attachmentCount();
+    }
+    return new Size(rules, attachments);
+  }
+
+  /** 0 when absent. A shard's digest on a switch is the sum of its tenants'. */
+  public long digest(TenantNumber tenant) {
+    if (isAbsent()) {
+      return 0;
+    }
+    long hash =
+        Digests.mix(Digests.mix(openEnded ? 1 : 0, (long) tenant.value() << 1), stamp.value());
+    for (Row row : rows) {
+      hash = Digests.mix(Digests.mix(hash, row.version().value()), row.slice().digest());
+    }
+    return hash;
+  }
+}

@@ -1,0 +1,119 @@
+package dev.hitless.policy;
+
+/**
+ * The layout of an entry in three longs, which is also its stored and wire form.
+ *
+ * <pre>
+ *        rule                                                 attachment
+ * first  priority:16 inPort:16 ipDst:32                       0:16 port:16 vlan:32
+ * second ipSrc:32 srcPort:16 dstPort:16                       mac, or -1
+ * third  lengths:11 ipProto:9 dscp:7 hasSrcPort hasDstPort    0
+ *        output:16 vlan:12 setDscp:7
+ * </pre>
+ *
+ * Ordered by identity, attachments come first, then rules by rising priority.
+ */
+final class Packing {
+  static final int WORDS = 3;
+  private static final int ACTION_BITS = 35;
+  private static final int LENGTHS = 33;
+
+  private Packing() {}
+
+  static void pack(Entry entry, long[] words, int at) {
+    switch (entry) {
+      case Attachment(int port, int vlan, long mac) -> {
+        words[at] = (long) port << 32 | vlan;
+        words[at + 1] = mac;
+        words[at + 2] = 0;
+      }
+      case Rule(int priority, Match match, Action action) -> {
+        words[at] =
+            (long) priority << 48
+                | orZero(match.inPort()) << 32
+                | Integer.toUnsignedLong(match.ipDst().address());
+        words[at + 1] =
+            (long) match.ipSrc().address() << 32
+                | orZero(match.srcPort()) << 16
+                | orZero(match.dstPort());
+        words[at + 2] = shapeOf(match) << ACTION_BITS | actionOf(action);
+      }
+    }
+  }
+
+  private static long orZero(int field) {
+    return Math.max(field, 0);
+  }
+
+  private static long shapeOf(Match match) {
+    return (match.ipSrc().length() * LENGTHS + match.ipDst().length()) << 18
+        | (match.ipProto() + 1) << 9
+        | (match.dscp() + 1) << 2
+        | (match.srcPort() == Match.ANY ? 0 : 2)
+        | (match.dstPort() == Match.ANY ? 0 : 1);
+  }
+
+  private static long actionOf(Action action) {
+    return action instanceof Action.Output(int port, int vlan, int setDscp)
+        ? (long) port << 19 | (long) vlan << 7 | (setDscp + 1)
+        : 0;
+  }
+
+  static Entry unpack(long[] words, int at) {
+    long first = words[at];
+    long second = words[at + 1];
+    int port = (int) (first >>> 32) & 0xffff;
+    if (isAttachment(first)) {
+      return new Attachment(port, (int) first, second);
+    }
+    long third = words[at + 2];
+    int shape = (int) (third >>> ACTION_BITS);
+    var match =
+        new Match(
+            port == 0 ? Match.ANY : port,
+            new Prefix((int) (second >>> 32), (shape >>> 18) / LENGTHS),
+            new Prefix((int) first, (shape >>> 18) % LENGTHS),
+            (shape >>> 9 & 0x1ff) - 1,
+            (shape & 2) == 0 ? Match.ANY : (int) (second >>> 16) & 0xffff,
+            (shape & 1) == 0 ? Match.ANY : (int) second & 0xffff,
+            (shape >>> 2 & 0x7f) - 1);
+    int output = outputOf(third);
+    Action action =
+        output == 0
+            ? Action.DROP
+            : new Action.Output(output, (int) (third >>> 7) & 0xfff, (int) (third & 0x7f) - 1);
+    return new Rule(priorityOf(first), match, action);
+  }
+
+  static boolean isAttachment(long first) {
+    return priorityOf(first) == 0;
+  }
+
+  static int priorityOf(long first) {
+    return (int) (first >>> 48);
+  }
+
+  /** The port that a rule sends to; 0 for a drop or an attachment. */
+  static int outputOf(long third) {
+    return (int) (third >>> 19) & 0xffff;
+  }
+
+  static int compareIdentity(long[] left, int l, long[] right, int r) {
+    int order = Long.compareUnsigned(left[l], right[r]);
+    if (order != 0 || isAttachment(left[l])) {
+      return order;
+    }
+    order = Long.compare(left[l + 1], right[r + 1]);
+    return order != 0
+        ? order
+        : Long.compare(left[l + 2] >>> ACTION_BITS, right[r + 2] >>> ACTION_BITS);
+  }
+
+  static boolean same(long[] left, int l, long[] right, int r) {
+    return left[l] == right[r] && left[l + 1] == right[r + 1] && left[l + 2] == right[r + 2];
+  }
+
+  static long hash(long[] words, int at) {
+    return Digests.mix(Digests.mix(Digests.mix(0, words[at]), words[at + 1]), words[at + 2]);
+  }
+}

@@ -1,0 +1,172 @@
+package dev.hitless.policy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+
+/** One version of a tenant's attachments and rules. Immutable; versions share unchanged slices. */
+public final class Policy {
+  public static final Policy NONE = new Builder().build(Version.NONE);
+
+  private final Version version;
+  // Parallel, and ordered by switch: a map would cost more than the rules of a typical slice.
+  private final SwitchId[] switches;
+  private final Slice[] slices;
+  private final int[] changedAt;
+
+  private Policy(Version version, SwitchId[] switches, Slice[] slices, int[] changedAt) {
+    this.version = version;
+    this.switches = switches;
+    this.slices = slices;
+    this.changedAt = changedAt;
+  }
+
+  public Version version() {
+    return version;
+  }
+
+  /** The switches on which the slice is not empty, in order. */
+  public List<SwitchId> switches() {
+    return Collections.unmodifiableList(Arrays.asList(switches));
+  }
+
+  /** The switches with attachments, in order. */
+  public List<SwitchId> edges() {
+    var edges = new ArrayList<SwitchId>();
+    for (int i = 0; i < switches.length; i++) {
+      if (slices[i].attachmentCount() > 0) {
+        edges.add(switches[i]);
+      }
+    }
+    return edges;
+  }
+
+  public Slice sliceOn(SwitchId switchId) {
+    int index = Arrays.binarySearch(switches, switchId);
+    return index < 0 ? Slice.EMPTY : slices[index];
+  }
+
+  /** The version since which a slice that is not empty has been as it is. */
+  public Version changedAt(SwitchId switchId) {
+    return new Version(changedAt[Arrays.binarySearch(switches, switchId)]);
+  }
+
+  public int ruleCount() {
+    return Arrays.stream(slices).mapToInt(Slice::ruleCount).sum();
+  }
+
+  /** Whether some rule sends onto a link that ends at that switch. */
+  public boolean sendsTo(Fabric.Switch target) {
+    return target.links().values().stream()
+        .map(Fabric.LinkEnd::peer)
+        .anyMatch(peer -> sliceOn(peer.switchId()).sendsTo(port -> port == peer.number()));
+  }
+
+  /** The exact edits that a change comes to, leaving out the switches where it does nothing. */
+  public Change differenceMadeBy(Change change) {
+    var edits = new TreeMap<SwitchId, Edit>();
+    if (change.replace()) {
+      for (int i = 0; i < switches.length; i++) {
+        edits.put(switches[i], new Edit(slices[i], Slice.EMPTY));
+      }
+    }
+    change
+        .edits()
+        .forEach(
+            (id, edit) -> {
+              Slice before = sliceOn(id);
+              edits.put(
+                  id, Edit.between(before, change.replace() ? edit.put() : edit.applyTo(before)));
+            });
+    edits.values().removeIf(Edit::isEmpty);
+    return new Change(edits, false);
+  }
+
+  /** The exact edits that turn this policy into that one. */
+  public Change differenceTo(Policy other) {
+    var edits = new TreeMap<SwitchId, Edit>();
+    for (SwitchId id : switchesThatDifferFrom(other)) {
+      edits.put(id, Edit.between(sliceOn(id), other.sliceOn(id)));
+    }
+    return new Change(edits, false);
+  }
+
+  public List<SwitchId> switchesThatDifferFrom(Policy other) {
+    var differing = new ArrayList<SwitchId>();
+    int mine = 0;
+    int theirs = 0;
+    while (mine < switches.length || theirs < other.switches.length) {
+      int order =
+          mine == switches.length
+              ? 1
+              : theirs == other.switches.length
+                  ? -1
+                  : switches[mine].compareTo(other.switches[theirs]);
+      if (order != 0 || !slices[mine].equals(other.slices[theirs])) {
+        differing.add(order <= 0 ? switches[mine] : other.switches[theirs]);
+      }
+      mine += order <= 0 ? 1 : 0;
+      theirs += order >= 0 ? 1 : 0;
+    }
+    return differing;
+  }
+
+  /** The policy that exact edits make of this one, under the given version. */
+  public Policy after(Change difference, Version next) {
+    var result = new Builder();
+    int mine = 0;
+    for (var edit : difference.edits().entrySet()) {
+      SwitchId id = edit.getKey();
+      for (; mine < switches.length && switches[mine].compareTo(id) < 0; mine++) {
+        result.add(switches[mine], slices[mine], changedAt[mine]);
+      }
+      Slice before =
+          mine < switches.length && switches[mine].equals(id) ? slices[mine++] : Slice.EMPTY;
+      result.add(id, edit.getValue().applyTo(before), next.value());
+    }
+    for (; mine < switches.length; mine++) {
+      result.add(switches[mine], slices[mine], changedAt[mine]);
+    }
+    return result.build(next);
+  }
+
+  /** Puts a policy together from slices that arrive in the order of their switches. */
+  public static final class Builder {
+    private SwitchId[] switches = new SwitchId[16];
+    private Slice[] slices = new Slice[16];
+    private int[] changedAt = new int[16];
+    private int count;
+
+    public Builder add(SwitchId switchId, Slice slice, Version since) {
+      if (count > 0 && switches[count - 1].compareTo(switchId) >= 0) {
+        throw new IllegalArgumentException(switchId + " is out of order");
+      }
+      add(switchId, slice, since.value());
+      return this;
+    }
+
+    private void add(SwitchId switchId, Slice slice, int since) {
+      if (slice.isEmpty()) {
+        return;
+      }
+      if (count == switches.length) {
+        switches = Arrays.copyOf(switches, 2 * count);
+        slices = Arrays.copyOf(slices, 2 * count);
+        changedAt = Arrays.copyOf(changedAt, 2 * count);
+      }
+      switches[count] = switchId;
+      slices[count] = slice;
+      changedAt[count++] = since;
+    }
+
+    public Policy build(Version version) {
+      return new Policy(
+          version,
+          Arrays.copyOf(switches, count),
+          Arrays.copyOf(slices, count),
+          Arrays.copyOf(changedAt, count));
+    }
+  }
+}

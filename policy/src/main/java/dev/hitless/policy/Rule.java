@@ -1,0 +1,15 @@
+package dev.hitless.policy;
+
+/** A rule of one tenant on one switch. Its identity there is its priority and match. */
+public record Rule(int priority, Match match, Action action) implements Entry {
+  public static final int HIGHEST_PRIORITY = 60_000;
+
+  public Rule {
+    InvalidPolicyException.requireRange("priority", priority, 1, HIGHEST_PRIORITY);
+  }
+
+  @Override
+  public String toString() {
+    return "rule [priority " + priority + ", " + match + " -> " + action + "]";
+  }
+}

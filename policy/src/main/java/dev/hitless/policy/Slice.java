@@ -1,0 +1,300 @@
+package dev.hitless.policy;
+
+import static dev.hitless.policy.Packing.WORDS;
+
+import java.nio.ByteBuffer;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tenant's part of one switch at one version: an immutable set of entries with distinct
+ * identities. Attachments come first, then rules by rising priority. An entry takes 24 bytes.
+ */
+public final class Slice implements Iterable<Entry> {
+  public static final Slice EMPTY = new Slice(new long[0]);
+  private static final int ENTRY_BYTES = WORDS * Long.BYTES;
+
+  private final long[] words;
+  private final int attachmentCount;
+  private final long digest;
+
+  private Slice(long[] words) {
+    this.words = words;
+    int attachments = 0;
+    long sum = 0;
+    for (int at = 0; at < words.length; at += WORDS) {
+      attachments += Packing.isAttachment(words[at]) ? 1 : 0;
+      sum += Packing.hash(words, at);
+    }
+    this.attachmentCount = attachments;
+    this.digest = sum;
+  }
+
+  public static Slice of(Entry... entries) {
+    return of(List.of(entries));
+  }
+
+  /** Of two entries with one identity, the later wins. */
+  public static Slice of(Collection<? extends Entry> entries) {
+    long[][] packed = new long[entries.size()][WORDS];
+    int count = 0;
+    for (Entry entry : entries) {
+      Packing.pack(entry, packed[count++], 0);
+    }
+    Arrays.sort(packed, (left, right) -> Packing.compareIdentity(left, 0, right, 0));
+    var result = new Appender(count * WORDS);
+    for (int i = 0; i < count; i++) {
+      if (i + 1 == count || Packing.compareIdentity(packed[i], 0, packed[i + 1], 0) != 0) {
+        result.add(packed[i], 0);
+      }
+    }
+    return result.slice();
+  }
+
+  /**
+   * Reads what {@link #toBytes} wrote. Checks order only; {@link #requireWellFormed} does the rest.
+   */
+  public static Slice fromBytes(ByteBuffer bytes) {
+    if (bytes.remaining() % ENTRY_BYTES != 0) {
+      throw new InvalidPolicyException("a packed slice ends in the middle of an entry");
+    }
+    long[] words = new long[bytes.remaining() / Long.BYTES];
+    bytes.asLongBuffer().get(words);
+    for (int at = WORDS; at < words.length; at += WORDS) {
+      if (Packing.compareIdentity(words, at - WORDS, words, at) >= 0) {
+        throw new InvalidPolicyException("a packed slice's entries are out of order");
+      }
+    }
+    return words.length == 0 ? EMPTY : new Slice(words);
+  }
+
+  public byte[] toBytes() {
+    var bytes = ByteBuffer.allocate(words.length * Long.BYTES);
+    bytes.asLongBuffer().put(words);
+    return bytes.array();
+  }
+
+  /** Refuses bits that no entry packs to. */
+  public Slice requireWellFormed() {
+    long[] again = new long[WORDS];
+    for (int at = 0; at < words.length; at += WORDS) {
+      Packing.pack(Packing.unpack(words, at), again, 0);
+      if (!Packing.same(words, at, again, 0)) {
+        throw new InvalidPolicyException("a packed slice has stray bits in entry " + at / WORDS);
+      }
+    }
+    return this;
+  }
+
+  public int size() {
+    return words.length / WORDS;
+  }
+
+  public boolean isEmpty() {
+    return words.length == 0;
+  }
+
+  public int attachmentCount() {
+    return attachmentCount;
+  }
+
+  public int ruleCount() {
+    return size() - attachmentCount;
+  }
+
+  /** The sum of the entries' hashes; 0 when empty. */
+  public long digest() {
+    return digest;
+  }
+
+  public Entry get(int index) {
+    return Packing.unpack(words, index * WORDS);
+  }
+
+  public List<Attachment> attachments() {
+    return view(0, attachmentCount, Attachment.class);
+  }
+
+  public List<Rule> rules() {
+    return view(attachmentCount, size(), Rule.class);
+  }
+
+  @Override
+  public Iterator<Entry> iterator() {
+    return view(0, size(), Entry.class).iterator();
+  }
+
+  /** Whether this very entry is here, action or address included. */
+  public boolean contains(Entry entry) {
+    int index = indexOf(entry);
+    return index >= 0 && get(index).equals(entry);
+  }
+
+  /** Where the entry with that one's identity is; if there is none, -1 less where it would go. */
+  public int indexOf(Entry entry) {
+    long[] key = new long[WORDS];
+    Packing.pack(entry, key, 0);
+    int low = 0;
+    int high = size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int order = Packing.compareIdentity(words, middle * WORDS, key, 0);
+      if (order == 0) {
+        return middle;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return -1 - low;
+  }
+
+  public boolean hasAttachment(int port, int vlan) {
+    return indexOf(new Attachment(port, vlan, Attachment.NO_MAC)) >= 0;
+  }
+
+  /** Whether some rule outputs to a port that passes the test. */
+  public boolean sendsTo(IntPredicate port) {
+    for (int at = attachmentCount * WORDS; at < words.length; at += WORDS) {
+      int output = Packing.outputOf(words[at + 2]);
+      if (output != 0 && port.test(output)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The rules of one priority. */
+  List<Rule> rulesAt(int priority) {
+    return view(firstAt(priority), firstAt(priority + 1), Rule.class);
+  }
+
+  private int firstAt(int priority) {
+    int low = 0;
+    int high = size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (Packing.priorityOf(words[middle * WORDS]) < priority) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** The entries here that the other slice doesn't hold exactly. */
+  public Slice minus(Slice other) {
+    return this == other ? EMPTY : filter(other, true);
+  }
+
+  /** The entries here whose identity the other slice doesn't have. */
+  public Slice withoutIdentities(Slice other) {
+    return filter(other, false);
+  }
+
+  private Slice filter(Slice other, boolean exact) {
+    if (isEmpty() || other.isEmpty()) {
+      return this;
+    }
+    var kept = new Appender(exact ? Math.min(words.length, 16 * WORDS) : words.length);
+    int theirs = 0;
+    for (int at = 0; at < words.length; at += WORDS) {
+      int order = 1;
+      while (theirs < other.words.length
+          && (order = Packing.compareIdentity(other.words, theirs, words, at)) < 0) {
+        theirs += WORDS;
+      }
+      if (order != 0 || (exact && !Packing.same(words, at, other.words, theirs))) {
+        kept.add(words, at);
+      }
+    }
+    return kept.length == words.length ? this : kept.slice();
+  }
+
+  /** This slice with those entries put in, replacing any of the same identity. */
+  public Slice with(Slice put) {
+    if (isEmpty() || put.isEmpty()) {
+      return isEmpty() ? put : this;
+    }
+    var merged = new Appender(words.length + put.words.length);
+    int mine = 0;
+    for (int theirs = 0; theirs < put.words.length; theirs += WORDS) {
+      int order;
+      while (mine < words.length
+          && (order = Packing.compareIdentity(words, mine, put.words, theirs)) <= 0) {
+        if (order < 0) {
+          merged.add(words, mine);
+        }
+        mine += WORDS;
+      }
+      merged.add(put.words, theirs);
+    }
+    for (; mine < words.length; mine += WORDS) {
+      merged.add(words, mine);
+    }
+    return merged.slice();
+  }
+
+  private <T> List<T> view(int from, int until, Class<T> kind) {
+    return new AbstractList<>() {
+      @Override
+      public T get(int index) {
+        return kind.cast(Slice.this.get(from + Objects.checkIndex(index, size())));
+      }
+
+      @Override
+      public int size() {
+        return until - from;
+      }
+    };
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Slice slice
+        && digest == slice.digest
+        && Arrays.equals(words, slice.words);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(digest);
+  }
+
+  @Override
+  public String toString() {
+    return view(0, size(), Entry.class).toString();
+  }
+
+  /** Collects packed entries that arrive in order. */
+  private static final class Appender {
+    private long[] words;
+    private int length;
+
+    Appender(int expectedWords) {
+      words = new long[expectedWords];
+    }
+
+    void add(long[] source, int at) {
+      if (length == words.length) {
+        words = Arrays.copyOf(words, 2 * length + WORDS);
+      }
+      System.arraycopy(source, at, words, length, WORDS);
+      length += WORDS;
+    }
+
+    Slice slice() {
+      return length == 0
+          ? EMPTY
+          : new Slice(length == words.length ? words : Arrays.copyOf(words, length));
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package dev.hitless.policy;
+
+/** Stands for a tenant in flows and digests. Positive, given by the ledger and never reused. */
+public record TenantNumber(int value) implements Comparable<TenantNumber> {
+  public int shard(int shardCount) {
+    return value % shardCount;
+  }
+
+  @Override
+  public int compareTo(TenantNumber other) {
+    return Integer.compare(value, other.value);
+  }
+
+  @Override
+  public String toString() {
+    return "#" + value;
+  }
+}

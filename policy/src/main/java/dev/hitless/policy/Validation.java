@@ -1,0 +1,88 @@
+package dev.hitless.policy;
+
+/** Decides whether the policy that results from a change is valid, looking only at what changed. */
+public final class Validation {
+  private Validation() {}
+
+  /**
+   * Checks a change to a valid policy.
+   *
+   * @return the exact edits that it comes to
+   * @throws InvalidPolicyException naming the first item that is wrong
+   */
+  public static Change check(Fabric fabric, Policy before, Change change) {
+    change.edits().keySet().forEach(fabric::require);
+    Change difference = before.differenceMadeBy(change);
+    if (difference.entryCount() > Change.MOST_ENTRIES) {
+      throw new InvalidPolicyException(
+          "this change adds and removes %,d rules and attachments, and the limit is %,d. Split it"
+              .formatted(difference.entryCount(), Change.MOST_ENTRIES));
+    }
+    difference
+        .edits()
+        .forEach(
+            (id, edit) ->
+                checkSlice(fabric, fabric.require(id), edit, edit.applyTo(before.sliceOn(id))));
+    return difference;
+  }
+
+  private static void checkSlice(Fabric fabric, Fabric.Switch on, Edit edit, Slice result) {
+    for (Attachment attachment : edit.put().attachments()) {
+      Fabric.LinkEnd link = on.links().get(attachment.port());
+      if (link != null) {
+        throw invalid(on, attachment, "is on the link to " + link.peer() + ". Use an edge port");
+      }
+    }
+    if (on.draining()) {
+      Slice fresh = edit.put().withoutIdentities(edit.delete());
+      if (!fresh.isEmpty()) {
+        throw invalid(on, fresh.get(0), "is new, and the switch is draining. Use another switch");
+      }
+    }
+    for (Rule rule : edit.put().rules()) {
+      checkLink(fabric, on, rule);
+    }
+    for (Rule rule : (edit.delete().attachmentCount() > 0 ? result : edit.put()).rules()) {
+      if (rule.action() instanceof Action.Output to
+          && to.delivers()
+          && !result.hasAttachment(to.port(), to.vlan())) {
+        throw invalid(
+            on,
+            rule,
+            "delivers to an attachment that this tenant would not have. Put the attachment, or delete the rule");
+      }
+    }
+    Ambiguity.find(edit.put(), result)
+        .ifPresent(
+            clash -> {
+              throw invalid(
+                  on,
+                  clash.added(),
+                  "is ambiguous with "
+                      + clash.other()
+                      + ": a packet can match both. Give one of them another priority");
+            });
+  }
+
+  private static void checkLink(Fabric fabric, Fabric.Switch on, Rule rule) {
+    if (rule.action() instanceof Action.Output to && !to.delivers()) {
+      Fabric.LinkEnd link = on.links().get(to.port());
+      if (link == null) {
+        throw invalid(
+            on,
+            rule,
+            "outputs to port "
+                + to.port()
+                + ", which is in no link. To deliver at an edge port, give an attachment's vlan too");
+      }
+      if (link.draining() || fabric.require(link.peer().switchId()).draining()) {
+        throw invalid(
+            on, rule, "sends to " + link.peer() + ", which is draining. Use another path");
+      }
+    }
+  }
+
+  private static InvalidPolicyException invalid(Fabric.Switch on, Entry entry, String problem) {
+    return new InvalidPolicyException(entry + " on " + on.id() + " " + problem);
+  }
+}

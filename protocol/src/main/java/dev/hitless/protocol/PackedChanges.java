@@ -1,0 +1,55 @@
+package dev.hitless.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Edit;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.ledger.PackedChange;
+import dev.hitless.wire.ledger.PackedEdit;
+import java.util.TreeMap;
+
+/** Changes and slices in the compact form that the ledger and the internal streams carry. */
+public final class PackedChanges {
+  private PackedChanges() {}
+
+  public static PackedChange pack(Change change) {
+    var packed = PackedChange.newBuilder().setReplace(change.replace());
+    change
+        .edits()
+        .forEach(
+            (id, edit) ->
+                packed.addEdits(
+                    PackedEdit.newBuilder()
+                        .setSwitch(id.value())
+                        .setDelete(pack(edit.delete()))
+                        .setPut(pack(edit.put()))));
+    return packed.build();
+  }
+
+  public static Change unpack(PackedChange packed) {
+    return unpack(packed, Fabric.EMPTY);
+  }
+
+  /** Uses the fabric's own ids where it has them, so that millions of slices share a few. */
+  public static Change unpack(PackedChange packed, Fabric fabric) {
+    var edits = new TreeMap<SwitchId, Edit>();
+    for (PackedEdit edit : packed.getEditsList()) {
+      var id = new SwitchId(edit.getSwitch());
+      edits.put(
+          fabric.find(id).map(Fabric.Switch::id).orElse(id),
+          new Edit(unpack(edit.getDelete()), unpack(edit.getPut())));
+    }
+    return new Change(edits, packed.getReplace());
+  }
+
+  static ByteString pack(Slice slice) {
+    return slice.isEmpty() ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(slice.toBytes());
+  }
+
+  static Slice unpack(ByteString bytes) {
+    return bytes.isEmpty() ? Slice.EMPTY : Slice.fromBytes(bytes.asReadOnlyByteBuffer());
+  }
+}

@@ -1,0 +1,107 @@
+package dev.hitless.protocol;
+
+import dev.hitless.policy.Edit;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
+import dev.hitless.wire.agent.Derivation;
+import dev.hitless.wire.agent.RowName;
+import dev.hitless.wire.agent.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Both ends of a {@link Write}. A write says everything that the switch is to hold for the tenant,
+ * but names the rows' slices by digest and carries only what the agent lacks. So its result never
+ * depends on which earlier writes arrived: it is the intended one, or nothing happens.
+ */
+public final class SliceWrites {
+  private SliceWrites() {}
+
+  /**
+   * Describes the desired slice to an agent.
+   *
+   * @param held the slices that the agent is expected to have, newest last; empty to send it whole
+   */
+  public static Write.Builder describe(TenantNumber tenant, LiveSlice desired, List<Slice> held) {
+    var write =
+        Write.newBuilder()
+            .setTenant(tenant.value())
+            .setOpenEnded(desired.openEnded())
+            .setStamp(desired.stamp().value());
+    var known = new ArrayList<>(held);
+    for (LiveSlice.Row row : desired.rows()) {
+      write.addRows(
+          RowName.newBuilder().setVersion(row.version().value()).setDigest(row.slice().digest()));
+      if (!known.contains(row.slice())) {
+        Slice base = known.isEmpty() ? Slice.EMPTY : known.getLast();
+        Edit edit = Edit.between(base, row.slice());
+        write.addDerivations(
+            Derivation.newBuilder()
+                .setBaseDigest(base.digest())
+                .setDelete(PackedChanges.pack(edit.delete()))
+                .setPut(PackedChanges.pack(edit.put())));
+        known.add(row.slice());
+      }
+    }
+    return write;
+  }
+
+  /**
+   * Works out what a write asks for. Slices that the agent holds already are shared, not copied.
+   *
+   * @param held the tenant's intact slices on this switch
+   * @return empty if the write names a digest that is neither held nor derived
+   * @throws InvalidPolicyException if the write makes no sense
+   */
+  public static Optional<LiveSlice> resolve(Write write, List<Slice> held) {
+    requireSensible(write);
+    var byDigest = new HashMap<Long, Slice>();
+    held.forEach(slice -> byDigest.put(slice.digest(), slice));
+    for (Derivation derivation : write.getDerivationsList()) {
+      Slice base =
+          derivation.getBaseDigest() == 0 ? Slice.EMPTY : byDigest.get(derivation.getBaseDigest());
+      if (base != null) {
+        Slice put = PackedChanges.unpack(derivation.getPut()).requireWellFormed();
+        Slice derived = new Edit(PackedChanges.unpack(derivation.getDelete()), put).applyTo(base);
+        byDigest.putIfAbsent(derived.digest(), derived);
+      }
+    }
+    var rows = new ArrayList<LiveSlice.Row>(write.getRowsCount());
+    for (RowName row : write.getRowsList()) {
+      Slice slice = byDigest.get(row.getDigest());
+      if (slice == null || slice.isEmpty()) {
+        return Optional.empty();
+      }
+      rows.add(new LiveSlice.Row(new Version(row.getVersion()), slice));
+    }
+    var result =
+        rows.isEmpty()
+            ? LiveSlice.ABSENT
+            : new LiveSlice(List.copyOf(rows), write.getOpenEnded(), new Version(write.getStamp()));
+    if (write.getStamp() != 0 && result.at(result.stamp()).attachmentCount() == 0) {
+      throw new InvalidPolicyException("a write stamps a version that has no attachment here");
+    }
+    return Optional.of(result);
+  }
+
+  private static void requireSensible(Write write) {
+    boolean sensible =
+        write.getTenant() > 0
+            && write.getStamp() >= 0
+            && Math.max(write.getRowsCount(), write.getDerivationsCount()) <= LiveSlice.MOST_ROWS;
+    int previous = 0;
+    for (RowName row : write.getRowsList()) {
+      sensible &= row.getVersion() > previous;
+      previous = row.getVersion();
+    }
+    if (!sensible) {
+      throw new InvalidPolicyException(
+          "a write needs a tenant and at most %d rows, in order".formatted(LiveSlice.MOST_ROWS));
+    }
+  }
+}
