@@ -1,0 +1,125 @@
+package dev.hitless.openflow.connection;
+
+import dev.hitless.openflow.flow.OpenFlowException;
+import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.wire.Messages;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.projectfloodlight.openflow.protocol.OFRoleStatus;
+
+/** The client's end of a connection: routes each reply to its request. Confined to the loop. */
+final class Exchanges extends OpenFlowHandler {
+  /** All the messages that share one xid. */
+  abstract static class Exchange<T> {
+    final CompletableFuture<T> result = new CompletableFuture<>();
+
+    abstract void start(ByteBuf out, int xid);
+
+    /** Handles a reply, and may write more to the switch. Completing the result ends it all. */
+    abstract void onReply(ByteBuf reply, ByteBuf out);
+
+    void onError(OpenFlowException refusal) {
+      result.completeExceptionally(refusal);
+    }
+  }
+
+  final CompletableFuture<Void> greeted = new CompletableFuture<>();
+  final CompletableFuture<RoleState> demoted = new CompletableFuture<>();
+  final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+  private final Endpoint peer;
+  private final Map<Integer, Exchange<?>> open = new HashMap<>();
+  private int lastXid;
+  private @Nullable Throwable whyClosed;
+
+  Exchanges(Endpoint peer) {
+    this.peer = peer;
+  }
+
+  void start(Channel channel, Exchange<?> exchange) {
+    if (closed.isDone()) {
+      exchange.result.completeExceptionally(lost());
+      return;
+    }
+    // Stays positive, because openflowj takes an xid as unsigned, and 0 marks what nobody asked
+    // for.
+    lastXid = lastXid == Integer.MAX_VALUE ? 1 : lastXid + 1;
+    open.put(lastXid, exchange);
+    ByteBuf out = channel.alloc().ioBuffer();
+    exchange.start(out, lastXid);
+    channel.writeAndFlush(out);
+  }
+
+  @Override
+  protected void onGreeted(ChannelHandlerContext context) {
+    greeted.complete(null);
+  }
+
+  @Override
+  protected void onMessage(ChannelHandlerContext context, ByteBuf message) {
+    if (Messages.type(message) == Messages.ROLE_STATUS) {
+      OFRoleStatus status = Messages.parse(message, OFRoleStatus.class);
+      Role role = Role.values()[status.getRole().ordinal()];
+      if (role == Role.SLAVE) {
+        demoted.complete(new RoleState(role, status.getGenerationId().getValue()));
+      }
+      return;
+    }
+    int xid = Messages.xid(message);
+    Exchange<?> exchange = open.get(xid);
+    if (exchange == null) {
+      return;
+    }
+    if (Messages.type(message) == Messages.ERROR) {
+      exchange.onError(new OpenFlowException(Messages.readError(message)));
+    } else {
+      deliver(context, exchange, message);
+    }
+    if (exchange.result.isDone()) {
+      open.remove(xid);
+    }
+  }
+
+  private static void deliver(ChannelHandlerContext context, Exchange<?> exchange, ByteBuf reply) {
+    ByteBuf out = context.alloc().ioBuffer();
+    try {
+      exchange.onReply(reply, out);
+      if (out.isReadable()) {
+        context.writeAndFlush(out.retain());
+      }
+    } finally {
+      out.release();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    whyClosed =
+        cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
+    super.exceptionCaught(context, cause);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    List<Exchange<?>> unanswered = List.copyOf(open.values());
+    open.clear();
+    closed.complete(null);
+    greeted.completeExceptionally(lost());
+    unanswered.forEach(exchange -> exchange.result.completeExceptionally(lost()));
+  }
+
+  IOException lost() {
+    String why = whyClosed == null ? "" : ": " + whyClosed.getMessage();
+    return new IOException("the connection to " + peer + " is closed" + why);
+  }
+}

@@ -1,0 +1,225 @@
+package dev.hitless.openflow.connection;
+
+import static dev.hitless.openflow.wire.Messages.FACTORY;
+
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.flow.FlowSink;
+import dev.hitless.openflow.flow.FlowTotals;
+import dev.hitless.openflow.flow.ForeignFlow;
+import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.wire.FlowModCodec;
+import dev.hitless.openflow.wire.FlowStatsCodec;
+import dev.hitless.openflow.wire.Messages;
+import dev.hitless.openflow.wire.Multipart;
+import dev.hitless.openflow.wire.TableFeaturesCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import org.projectfloodlight.openflow.protocol.OFAggregateStatsReply;
+import org.projectfloodlight.openflow.protocol.OFControllerRole;
+import org.projectfloodlight.openflow.protocol.OFDescStatsReply;
+import org.projectfloodlight.openflow.protocol.OFMessage;
+import org.projectfloodlight.openflow.protocol.OFRoleReply;
+import org.projectfloodlight.openflow.protocol.OFTableStatsReply;
+import org.projectfloodlight.openflow.types.U64;
+
+/**
+ * Drives one switch. Any thread may call it, and futures complete on the connection's own thread.
+ *
+ * <p>A future fails with {@link dev.hitless.openflow.flow.OpenFlowException} if the switch refused
+ * and changed nothing, or with {@link java.io.IOException} if the connection was lost and the
+ * outcome is unknown. Requests have no deadline, because a paused switch may still carry them out.
+ */
+public final class SwitchClient implements AutoCloseable {
+  private static final int HELLO_TIMEOUT_SECONDS = 30;
+
+  private final Channel channel;
+  private final Exchanges exchanges;
+
+  private SwitchClient(Channel channel, Exchanges exchanges) {
+    this.channel = channel;
+    this.exchanges = exchanges;
+  }
+
+  public static CompletableFuture<SwitchClient> connect(EventLoopGroup loops, Endpoint endpoint) {
+    var exchanges = new Exchanges(endpoint);
+    return endpoint
+        .connect(loops, channel -> channel.pipeline().addLast(exchanges))
+        .thenCompose(
+            channel -> {
+              var giveUp =
+                  channel
+                      .eventLoop()
+                      .schedule(() -> channel.close(), HELLO_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+              return exchanges
+                  .greeted
+                  .whenComplete((_, _) -> giveUp.cancel(false))
+                  .thenApply(_ -> new SwitchClient(channel, exchanges));
+            });
+  }
+
+  public CompletableFuture<RoleState> requestRole(Role role, long generation) {
+    return ask(
+        control(
+            FACTORY
+                .buildRoleRequest()
+                .setRole(OFControllerRole.values()[role.ordinal()])
+                .setGenerationId(U64.of(generation))),
+        message -> {
+          OFRoleReply reply = Messages.parse(message, OFRoleReply.class);
+          return new RoleState(
+              Role.values()[reply.getRole().ordinal()], reply.getGenerationId().getValue());
+        });
+  }
+
+  /** Completes when another connection takes the master's role from this one. */
+  public CompletableFuture<RoleState> demoted() {
+    return exchanges.demoted.copy();
+  }
+
+  public CompletableFuture<Void> closed() {
+    return exchanges.closed.copy();
+  }
+
+  /**
+   * Applies all of the changes or none. Bundles commit in the order of the calls, each whether or
+   * not the one before it failed. Any other request may overtake a bundle that has not completed.
+   */
+  public CompletableFuture<Void> commit(List<FlowMod> mods) {
+    return start(new BundleExchange(mods));
+  }
+
+  /** Applies one change outside any bundle. */
+  public CompletableFuture<Void> send(FlowMod mod) {
+    return confirm((out, xid) -> FlowModCodec.write(out, xid, mod));
+  }
+
+  public CompletableFuture<Void> deleteForeign(ForeignFlow flow) {
+    return confirm((out, xid) -> FlowModCodec.writeDelete(out, xid, flow));
+  }
+
+  public CompletableFuture<Void> barrier() {
+    return confirm((_, _) -> {});
+  }
+
+  /** Hands the entries to the sink as they arrive, on the connection's thread. */
+  public CompletableFuture<Void> dump(FlowFilter filter, FlowSink sink) {
+    return stream(
+        (out, xid) -> FlowStatsCodec.writeRequest(out, xid, Multipart.FLOWS, filter),
+        part -> FlowStatsCodec.readEntries(Multipart.body(part), sink));
+  }
+
+  public CompletableFuture<FlowTotals> aggregate(FlowFilter filter) {
+    return ask(
+        (out, xid) -> FlowStatsCodec.writeRequest(out, xid, Multipart.AGGREGATE, filter),
+        message -> {
+          var reply = Messages.parse(message, OFAggregateStatsReply.class);
+          return new FlowTotals(reply.getFlowCount(), reply.getPacketCount().getValue());
+        });
+  }
+
+  /** The number of entries in each table. */
+  public CompletableFuture<Map<Integer, Integer>> tableSizes() {
+    Map<Integer, Integer> sizes = new TreeMap<>();
+    return stream(
+            control(FACTORY.buildTableStatsRequest()),
+            part -> {
+              for (var table : Messages.parse(part, OFTableStatsReply.class).getEntries()) {
+                sizes.put((int) table.getTableId().getValue(), (int) table.getActiveCount());
+              }
+            })
+        .thenApply(_ -> sizes);
+  }
+
+  /** The most entries that each table can hold. */
+  public CompletableFuture<Map<Integer, Integer>> tableLimits() {
+    return tableFeatures(Map.of());
+  }
+
+  /** Open vSwitch refuses this: its limits are set in its database. */
+  public CompletableFuture<Void> setTableLimit(int table, int limit) {
+    return tableFeatures(Map.of(table, limit)).thenAccept(_ -> {});
+  }
+
+  /** The switch's manufacturer. */
+  public CompletableFuture<String> describe() {
+    return ask(
+        control(FACTORY.buildDescStatsRequest()),
+        message -> Messages.parse(message, OFDescStatsReply.class).getMfrDesc());
+  }
+
+  @Override
+  public void close() {
+    channel.close();
+  }
+
+  private CompletableFuture<Map<Integer, Integer>> tableFeatures(Map<Integer, Integer> toSet) {
+    Map<Integer, Integer> limits = new TreeMap<>();
+    return stream(
+            (out, xid) -> TableFeaturesCodec.writeRequest(out, xid, toSet),
+            part -> limits.putAll(TableFeaturesCodec.readLimits(part)))
+        .thenApply(_ -> limits);
+  }
+
+  private static ObjIntConsumer<ByteBuf> control(OFMessage.Builder message) {
+    return (out, xid) -> message.setXid(xid).build().writeTo(out);
+  }
+
+  /** Sends what has no reply of its own, and a barrier to learn that it has been carried out. */
+  private CompletableFuture<Void> confirm(ObjIntConsumer<ByteBuf> request) {
+    return stream(
+        (out, xid) -> {
+          request.accept(out, xid);
+          control(FACTORY.buildBarrierRequest()).accept(out, xid);
+        },
+        _ -> {});
+  }
+
+  private CompletableFuture<Void> stream(ObjIntConsumer<ByteBuf> request, Consumer<ByteBuf> parts) {
+    return ask(
+        request,
+        part -> {
+          parts.accept(part);
+          return null;
+        });
+  }
+
+  /** Reads each part of the reply, and yields what the last one gave. */
+  private <T> CompletableFuture<T> ask(ObjIntConsumer<ByteBuf> request, Function<ByteBuf, T> read) {
+    return start(
+        new Exchanges.Exchange<T>() {
+          @Override
+          void start(ByteBuf out, int xid) {
+            request.accept(out, xid);
+          }
+
+          @Override
+          void onReply(ByteBuf reply, ByteBuf out) {
+            T value = read.apply(reply);
+            if (Messages.type(reply) != Messages.MULTIPART_REPLY || !Multipart.hasMore(reply)) {
+              result.complete(value);
+            }
+          }
+        });
+  }
+
+  private <T> CompletableFuture<T> start(Exchanges.Exchange<T> exchange) {
+    try {
+      channel.eventLoop().execute(() -> exchanges.start(channel, exchange));
+    } catch (RejectedExecutionException loopHasStopped) {
+      exchange.result.completeExceptionally(exchanges.lost());
+    }
+    return exchange.result;
+  }
+}

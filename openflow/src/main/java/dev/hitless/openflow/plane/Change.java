@@ -1,0 +1,10 @@
+package dev.hitless.openflow.plane;
+
+import dev.hitless.openflow.flow.Flow;
+import java.util.List;
+
+/**
+ * The net effect of one bundle or flow-mod. An entry that was altered is in both lists, and one
+ * that was written again as it was is in neither.
+ */
+public record Change(String switchId, long timeNanos, List<Flow> removed, List<Flow> added) {}

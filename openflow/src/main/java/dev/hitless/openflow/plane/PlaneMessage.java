@@ -1,0 +1,26 @@
+package dev.hitless.openflow.plane;
+
+import dev.hitless.openflow.frame.Ending;
+import java.util.Set;
+
+/** What travels on a multiplexed connection. Requests are answered in the order they were sent. */
+public sealed interface PlaneMessage {
+  /**
+   * A frame at a port: arriving if sent to a switch process, leaving if sent by one to a
+   * subscriber.
+   */
+  record Frame(String switchId, int port, byte[] bytes, Journey journey) implements PlaneMessage {}
+
+  /** The end of a probe. See {@link dev.hitless.openflow.frame.Trace}. */
+  record Ended(Frame last, Ending ending, int table, long timeNanos) implements PlaneMessage {}
+
+  record Changed(Change change) implements PlaneMessage {}
+
+  record Subscribe(Set<Feed> feeds) implements PlaneMessage {}
+
+  /** A {@link Command}, as its line of text. */
+  record Execute(String line) implements PlaneMessage {}
+
+  /** Answers {@link Subscribe} and {@link Execute}, with an empty string if all went well. */
+  record Answer(String problem) implements PlaneMessage {}
+}

@@ -1,0 +1,76 @@
+package dev.hitless.openflow.wire;
+
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.FlowSink;
+import dev.hitless.openflow.flow.ForeignFlow;
+import dev.hitless.openflow.flow.Match;
+import dev.hitless.openflow.flow.OpenFlowError;
+import dev.hitless.openflow.flow.OpenFlowException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+
+/** The request for a dump, and the entries that answer it. */
+public final class FlowStatsCodec {
+  private static final int ANY_GROUP = -1;
+  private static final long NOT_COUNTED = -1;
+
+  private static final int TABLE_AT = 2;
+  private static final int PRIORITY_AT = 12;
+  private static final int TIMEOUTS_AT = 14;
+  private static final int COOKIE_AT = 24;
+  private static final int PACKETS_AT = 32;
+  private static final int MATCH_AT = 48;
+
+  private FlowStatsCodec() {}
+
+  /** Writes a request of the kind {@link Multipart#FLOWS} or {@link Multipart#AGGREGATE}. */
+  public static void writeRequest(ByteBuf out, int xid, int kind, FlowFilter filter) {
+    int start = Multipart.begin(out, Messages.MULTIPART_REQUEST, xid, kind);
+    out.writeByte(filter.table()).writeMedium(0);
+    out.writeInt(filter.outPort()).writeInt(ANY_GROUP).writeInt(0);
+    out.writeLong(filter.cookie()).writeLong(filter.cookieMask());
+    MatchCodec.write(out, filter.match());
+    Layout.end(out, start);
+  }
+
+  public static FlowFilter readRequest(ByteBuf message) {
+    ByteBuf in = Multipart.body(message);
+    int table = in.readUnsignedByte();
+    int outPort = in.skipBytes(3).readInt();
+    long cookie = in.skipBytes(8).readLong();
+    long cookieMask = in.readLong();
+    return new FlowFilter(table, MatchCodec.read(in), cookie, cookieMask, outPort);
+  }
+
+  public static void writeEntry(ByteBuf out, Flow flow, long packets) {
+    int start = out.writerIndex();
+    out.writeInt(flow.table() << 8).writeLong(0).writeShort(flow.priority());
+    out.writeLong(0).writeShort(0);
+    out.writeLong(flow.cookie()).writeLong(packets).writeLong(NOT_COUNTED);
+    MatchCodec.write(out, flow.match());
+    ActionCodec.write(out, flow.actions());
+    out.setShort(start, out.writerIndex() - start);
+  }
+
+  /** Reads entries to the end of the buffer. */
+  public static void readEntries(ByteBuf in, FlowSink sink) {
+    while (in.isReadable()) {
+      ByteBuf entry = in.readSlice(in.getUnsignedShort(in.readerIndex()));
+      int table = entry.getUnsignedByte(TABLE_AT);
+      int priority = entry.getUnsignedShort(PRIORITY_AT);
+      long cookie = entry.getLong(COOKIE_AT);
+      Flow flow;
+      try {
+        OpenFlowError.BAD_TIMEOUT.unless(entry.getInt(TIMEOUTS_AT) == 0);
+        Match match = MatchCodec.read(entry.readerIndex(MATCH_AT));
+        flow = new Flow(table, priority, cookie, match, ActionCodec.read(entry));
+      } catch (OpenFlowException outsideTheSubset) {
+        byte[] match = ByteBufUtil.getBytes(MatchCodec.slice(entry.readerIndex(MATCH_AT)));
+        sink.foreign(new ForeignFlow(table, priority, cookie, match));
+        continue;
+      }
+      sink.accept(flow, entry.getLong(PACKETS_AT));
+    }
+  }
+}

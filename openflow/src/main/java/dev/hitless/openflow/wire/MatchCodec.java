@@ -1,0 +1,129 @@
+package dev.hitless.openflow.wire;
+
+import dev.hitless.openflow.flow.Bits;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Match;
+import dev.hitless.openflow.flow.OpenFlowError;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** A match as a list of OXM fields: each a 4-byte header, a value, and perhaps a mask. */
+final class MatchCodec {
+  private static final int OXM_MATCH = 1;
+  private static final int BASIC_CLASS = 0x8000;
+  private static final int HAS_MASK = 0x100;
+  private static final int UDP_OFFSET = 2;
+  private static final Field[] FIELDS = Field.values();
+  private static final @Nullable Field[] BY_NUMBER = new Field[128];
+
+  static {
+    for (Field field : FIELDS) {
+      BY_NUMBER[number(field, false)] = field;
+      BY_NUMBER[number(field, true)] = field;
+    }
+  }
+
+  private MatchCodec() {}
+
+  static void write(ByteBuf out, Match match) {
+    int start = Layout.begin(out, OXM_MATCH);
+    boolean udp = match.value(Field.IP_PROTO) == Field.IP_PROTO_UDP;
+    for (Field field : FIELDS) {
+      long mask = match.mask(field);
+      if (mask != 0) {
+        boolean masked = mask != field.fullMask();
+        out.writeInt(header(field, udp, masked));
+        writeValue(out, field, match.value(field));
+        if (masked) {
+          writeValue(out, field, mask);
+        }
+      }
+    }
+    Layout.end(out, start);
+    Layout.pad(out, start);
+  }
+
+  /** Takes a whole match with its padding off the buffer, without looking inside. */
+  static ByteBuf slice(ByteBuf in) {
+    int length = in.getUnsignedShort(in.readerIndex() + 2);
+    OpenFlowError.BAD_MATCH_LENGTH.unless(
+        length >= 4 && Layout.padded(length) <= in.readableBytes());
+    return in.readSlice(Layout.padded(length));
+  }
+
+  static Match read(ByteBuf in) {
+    ByteBuf oxms = slice(in);
+    OpenFlowError.BAD_MATCH_TYPE.unless(oxms.readUnsignedShort() == OXM_MATCH);
+    oxms.writerIndex(oxms.readUnsignedShort());
+    Bits values = Bits.ZERO;
+    Bits masks = Bits.ZERO;
+    while (oxms.isReadable()) {
+      int header = oxms.readInt();
+      Field field = fieldOf(header, OpenFlowError.BAD_FIELD);
+      boolean masked = (header & HAS_MASK) != 0;
+      OpenFlowError.BAD_MATCH_LENGTH.unless((header & 0xff) == field.bytes() * (masked ? 2 : 1));
+      long value = readValue(oxms, field);
+      long mask = masked ? readValue(oxms, field) & field.fullMask() : field.fullMask();
+      boolean udp = values.get(Field.IP_PROTO) == Field.IP_PROTO_UDP;
+      OpenFlowError.BAD_PREREQUISITE.unless(
+          new Match(values, masks).guarantees(field) && header == header(field, udp, masked));
+      OpenFlowError.BAD_VALUE.unless(field.holds(value));
+      OpenFlowError.BAD_MASK.unless(!masked || field.maskable());
+      OpenFlowError.BAD_WILDCARDS.unless((value & ~mask) == 0);
+      OpenFlowError.REPEATED_FIELD.unless(masks.get(field) == 0);
+      values = values.with(field, value);
+      masks = masks.with(field, mask);
+    }
+    return new Match(values, masks);
+  }
+
+  static int header(Field field, boolean udp, boolean masked) {
+    int length = masked ? HAS_MASK | 2 * field.bytes() : field.bytes();
+    return BASIC_CLASS << 16 | number(field, udp) << 9 | length;
+  }
+
+  static Field fieldOf(int header, OpenFlowError ifUnknown) {
+    Field field = BY_NUMBER[header >>> 9 & 0x7f];
+    if (header >>> 16 != BASIC_CLASS || field == null) {
+      throw ifUnknown.exception();
+    }
+    return field;
+  }
+
+  static void writeValue(ByteBuf out, Field field, long value) {
+    switch (field.bytes()) {
+      case 1 -> out.writeByte((int) value);
+      case 2 -> out.writeShort((int) value);
+      case 4 -> out.writeInt((int) value);
+      case 6 -> out.writeShort((int) (value >>> 32)).writeInt((int) value);
+      default -> out.writeLong(value);
+    }
+  }
+
+  static long readValue(ByteBuf in, Field field) {
+    return switch (field.bytes()) {
+      case 1 -> in.readUnsignedByte();
+      case 2 -> in.readUnsignedShort();
+      case 4 -> in.readUnsignedInt();
+      case 6 -> (long) in.readUnsignedShort() << 32 | in.readUnsignedInt();
+      default -> in.readLong();
+    };
+  }
+
+  private static int number(Field field, boolean udp) {
+    return switch (field) {
+      case IN_PORT -> 0;
+      case METADATA -> 2;
+      case ETH_DST -> 3;
+      case ETH_SRC -> 4;
+      case ETH_TYPE -> 5;
+      case VLAN_VID -> 6;
+      case IP_DSCP -> 8;
+      case IP_PROTO -> 10;
+      case IPV4_SRC -> 11;
+      case IPV4_DST -> 12;
+      case SRC_PORT -> 13 + (udp ? UDP_OFFSET : 0);
+      case DST_PORT -> 14 + (udp ? UDP_OFFSET : 0);
+    };
+  }
+}
