@@ -1,0 +1,43 @@
+package dev.hitless.protocol;
+
+import dev.hitless.wire.api.Problem;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.protobuf.ProtoUtils;
+import java.util.Optional;
+
+/** How a {@link Problem} travels over gRPC. */
+public final class Problems {
+  private static final Metadata.Key<Problem> TRAILER =
+      Metadata.Key.of(
+          "hitless-problem-bin", ProtoUtils.metadataMarshaller(Problem.getDefaultInstance()));
+
+  private Problems() {}
+
+  /** Empty if the failure isn't a controller's own word, so says nothing about the outcome. */
+  public static Optional<Problem> in(Throwable failure) {
+    return Optional.ofNullable(Status.trailersFromThrowable(failure))
+        .map(trailers -> trailers.get(TRAILER));
+  }
+
+  public static StatusRuntimeException toException(Problem problem) {
+    var trailers = new Metadata();
+    trailers.put(TRAILER, problem);
+    return status(problem.getReason())
+        .withDescription(problem.getMessage())
+        .asRuntimeException(trailers);
+  }
+
+  private static Status status(Problem.Reason reason) {
+    return switch (reason) {
+      case UNKNOWN, UNRECOGNIZED -> Status.UNAVAILABLE;
+      case INVALID -> Status.INVALID_ARGUMENT;
+      case CONFLICT -> Status.ABORTED;
+      case TABLE_FULL, SWITCH_UNREACHABLE, TIMED_OUT -> Status.FAILED_PRECONDITION;
+      case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+      case FORBIDDEN -> Status.PERMISSION_DENIED;
+      case NOT_FOUND -> Status.NOT_FOUND;
+    };
+  }
+}

@@ -1,0 +1,187 @@
+package dev.hitless.trust;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/**
+ * The cluster's certificate authority. It writes {@code NAME.pem} and {@code NAME.key} into the
+ * folder that holds {@code ca.pem} and {@code ca.key}; issuing a name again renews it.
+ */
+public final class Authority {
+  public static final int DEFAULT_DAYS = 365;
+
+  static final String SIGNATURE = "SHA256withECDSA";
+
+  private static final Duration OWN_LIFETIME = Duration.ofDays(3650);
+  private static final Duration CLOCK_SKEW = Duration.ofHours(1);
+  private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final Path folder;
+  private final X509Certificate certificate;
+  private final PrivateKey key;
+  private final Duration lifetime;
+
+  private Authority(Path folder, Duration lifetime) {
+    this.folder = folder;
+    this.lifetime = lifetime;
+    certificate = PemFiles.readCertificates(certificateFile(folder)).getFirst();
+    key = PemFiles.readKey(PemFiles.keyFile(folder, PemFiles.AUTHORITY));
+  }
+
+  /** The folder's authority. If it has none, this makes one, and the first admin token with it. */
+  public static Authority in(Path folder) {
+    return in(folder, Duration.ofDays(DEFAULT_DAYS));
+  }
+
+  public static Authority in(Path folder, Duration lifetime) {
+    if (!Files.exists(certificateFile(folder))) {
+      found(folder);
+      AdminToken.create(folder);
+    }
+    return new Authority(folder, lifetime);
+  }
+
+  /** What clients of the API must trust. */
+  public static Path certificateFile(Path folder) {
+    return PemFiles.certificateFile(folder, PemFiles.AUTHORITY);
+  }
+
+  /** The certificate is good for its name, for loopback, and for these host names or addresses. */
+  public void issueController(String name, Collection<String> hosts) {
+    List<String> all =
+        Stream.of(List.of(name), LOOPBACK, hosts).flatMap(Collection::stream).distinct().toList();
+    issue(Identity.controller(name), all);
+  }
+
+  public void issueAgents(Collection<String> switchIds) {
+    switchIds.parallelStream().distinct().forEach(id -> issue(Identity.agent(id), List.of()));
+  }
+
+  private void issue(Identity identity, List<String> hosts) {
+    requireOwnName(identity);
+    try {
+      KeyPair pair = newKeyPair();
+      var draft =
+          draft(
+                  certificate.getSubjectX500Principal(),
+                  identity.subject(),
+                  pair.getPublic(),
+                  lifetime)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+              .addExtension(Extension.extendedKeyUsage, false, purposes(identity.kind()))
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  new JcaX509ExtensionUtils()
+                      .createAuthorityKeyIdentifier(certificate.getPublicKey()));
+      if (!hosts.isEmpty()) {
+        var names = hosts.stream().map(Authority::hostName).toArray(GeneralName[]::new);
+        draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+      }
+      PemFiles.writePair(folder, identity.name(), pair.getPrivate(), sign(draft, key));
+    } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+      throw new TrustException("can't issue a certificate to " + identity, e);
+    }
+  }
+
+  /** Controllers, agents and the authority share the folder's file names. */
+  private void requireOwnName(Identity identity) {
+    Path file = PemFiles.certificateFile(folder, identity.name());
+    if (Files.exists(file)
+        && Identity.of(PemFiles.readCertificates(file).getFirst())
+            .filter(identity::equals)
+            .isEmpty()) {
+      throw new TrustException(file + " belongs to somebody other than " + identity);
+    }
+  }
+
+  private static void found(Path folder) {
+    try {
+      KeyPair pair = newKeyPair();
+      // Distinct names let ca.pem hold the old and the new authority while one replaces the other.
+      var name = new X500Principal("CN=authority-" + new BigInteger(32, RANDOM) + ",O=hitless");
+      var draft =
+          draft(name, name, pair.getPublic(), OWN_LIFETIME)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+      byte[] signed = sign(draft, pair.getPrivate());
+      PemFiles.writePair(folder, PemFiles.AUTHORITY, pair.getPrivate(), signed);
+    } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+      throw new TrustException("can't make a certificate authority", e);
+    }
+  }
+
+  private static X509v3CertificateBuilder draft(
+      X500Principal issuer, X500Principal subject, PublicKey key, Duration lifetime)
+      throws IOException, GeneralSecurityException {
+    Instant now = Instant.now();
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(127, RANDOM),
+            Date.from(now.minus(CLOCK_SKEW)),
+            Date.from(now.plus(lifetime)),
+            subject,
+            key)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+  }
+
+  private static byte[] sign(X509v3CertificateBuilder draft, PrivateKey key)
+      throws IOException, OperatorCreationException {
+    return draft.build(new JcaContentSignerBuilder(SIGNATURE).build(key)).getEncoded();
+  }
+
+  private static ExtendedKeyUsage purposes(Identity.Kind kind) {
+    return switch (kind) {
+      case AGENT -> new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth);
+      case CONTROLLER ->
+          new ExtendedKeyUsage(
+              new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth});
+    };
+  }
+
+  private static GeneralName hostName(String host) {
+    return new GeneralName(
+        IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+  }
+
+  private static KeyPair newKeyPair() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
+    return generator.generateKeyPair();
+  }
+}

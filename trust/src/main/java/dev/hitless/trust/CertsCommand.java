@@ -1,0 +1,83 @@
+package dev.hitless.trust;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "certs",
+    mixinStandardHelpOptions = true,
+    description = {
+      "Makes or renews certificates.",
+      "The first run in a folder also makes the authority and the admin token."
+    },
+    footer = {
+      "%nExample:",
+      "  hitless certs --dir pki --controller c1,c2,c3 --host ctl.example.net --agent leaf-1,leaf-2"
+    })
+public final class CertsCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--dir", required = true, description = "The certificate folder.")
+  private Path folder;
+
+  @Option(names = "--controller", split = ",", paramLabel = "NAME", description = "Controllers.")
+  private List<String> controllers = new ArrayList<>();
+
+  @Option(
+      names = "--host",
+      split = ",",
+      paramLabel = "HOST",
+      description = "Names or addresses, besides loopback, by which clients reach them.")
+  private List<String> hosts = new ArrayList<>();
+
+  @Option(names = "--agent", split = ",", paramLabel = "SWITCH", description = "Switches' agents.")
+  private List<String> agents = new ArrayList<>();
+
+  @Option(names = "--days", description = "How long they last (default: ${DEFAULT-VALUE}).")
+  private int days = Authority.DEFAULT_DAYS;
+
+  @Option(names = "--new-admin-token", description = "Replace the admin token.")
+  private boolean newAdminToken;
+
+  @Override
+  public Integer call() {
+    try {
+      issue();
+      return 0;
+    } catch (TrustException | IllegalArgumentException e) {
+      spec.commandLine().getErr().println("error: " + e.getMessage());
+      return 1;
+    }
+  }
+
+  private void issue() {
+    if (days < 1) {
+      throw new IllegalArgumentException("--days must be at least 1");
+    }
+    boolean founded = !Files.exists(Authority.certificateFile(folder));
+    Authority authority = Authority.in(folder, Duration.ofDays(days));
+    controllers.forEach(name -> authority.issueController(name, hosts));
+    authority.issueAgents(agents);
+    if (newAdminToken) {
+      AdminToken.create(folder);
+    }
+    var out = spec.commandLine().getOut();
+    out.printf(
+        "Issued certificates to %d controllers and %d agents in %s.%n",
+        controllers.size(), agents.size(), folder);
+    if (founded || newAdminToken) {
+      out.println("The admin token is in " + AdminToken.secretFile(folder) + ".");
+      out.println(
+          "Each host needs ca.pem and its own .pem and .key; controllers admin.sha256 too.");
+      out.println("Keep ca.key and admin.token off those hosts.");
+    }
+  }
+}

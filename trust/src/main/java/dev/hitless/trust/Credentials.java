@@ -1,0 +1,89 @@
+package dev.hitless.trust;
+
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/**
+ * One member's side of mutual TLS. New handshakes use the files that are in the folder at the time,
+ * within a second, so certificates and authorities rotate without a restart.
+ */
+public final class Credentials {
+  private static final ApplicationProtocolConfig HTTP_2 =
+      new ApplicationProtocolConfig(
+          ApplicationProtocolConfig.Protocol.ALPN,
+          ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+          ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+          ApplicationProtocolNames.HTTP_2);
+
+  private final Path folder;
+  private final RotatingKeys keys;
+
+  private Credentials(Path folder, Identity identity) {
+    this.folder = folder;
+    keys = new RotatingKeys(folder, identity);
+  }
+
+  /** Throws {@link TrustException} if the files are missing, or are somebody else's. */
+  public static Credentials load(Path folder, Identity identity) {
+    return new Credentials(folder, identity);
+  }
+
+  public X509ExtendedKeyManager keys() {
+    return keys;
+  }
+
+  public X509ExtendedTrustManager trusting(Identity.Kind kind) {
+    return new KindTrust(folder, kind);
+  }
+
+  /** For a gRPC client. The handshake fails unless the server is a controller. */
+  public SslContext forDialingControllers() {
+    return build(
+        SslContextBuilder.forClient()
+            .keyManager(keys)
+            .trustManager(trusting(Identity.Kind.CONTROLLER)));
+  }
+
+  /** For a gRPC server. The handshake fails unless the client is of this kind. */
+  public SslContext forAccepting(Identity.Kind kind) {
+    return build(
+        SslContextBuilder.forServer(keys)
+            .trustManager(trusting(kind))
+            .clientAuth(ClientAuth.REQUIRE));
+  }
+
+  public Instant expiry() {
+    return keys.certificate().getNotAfter().toInstant();
+  }
+
+  /** Throws {@link TrustException} unless members with the same folder would accept this one. */
+  public void verify() {
+    X509Certificate own = keys.certificate();
+    try {
+      trusting(Identity.of(own).orElseThrow().kind())
+          .checkClientTrusted(keys.getCertificateChain(""), "EC");
+    } catch (CertificateException e) {
+      throw new TrustException(
+          Authority.certificateFile(folder) + " doesn't vouch for " + own.getSubjectX500Principal(),
+          e);
+    }
+  }
+
+  private static SslContext build(SslContextBuilder builder) {
+    try {
+      return builder.protocols("TLSv1.3").applicationProtocolConfig(HTTP_2).build();
+    } catch (SSLException e) {
+      throw new TrustException("can't set up TLS", e);
+    }
+  }
+}
