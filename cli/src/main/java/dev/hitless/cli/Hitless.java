@@ -1,6 +1,7 @@
 package dev.hitless.cli;
 
 import dev.hitless.lab.command.LabCommand;
+import dev.hitless.trust.CertsCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -8,7 +9,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "hitless",
     mixinStandardHelpOptions = true,
-    subcommands = {LabCommand.class})
+    subcommands = {CertsCommand.class, LabCommand.class})
 public final class Hitless {
   private Hitless() {}
 
