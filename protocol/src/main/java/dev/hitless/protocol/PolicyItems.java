@@ -1,0 +1,100 @@
+package dev.hitless.protocol;
+
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Entry;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.api.ActionSpec;
+import dev.hitless.wire.api.AttachmentSpec;
+import dev.hitless.wire.api.Difference;
+import dev.hitless.wire.api.Items;
+import dev.hitless.wire.api.MatchSpec;
+import dev.hitless.wire.api.RuleSpec;
+import java.util.HexFormat;
+import java.util.function.IntConsumer;
+
+/** Writes rules and attachments in their documented form. {@link PolicySpecs} reads them. */
+public final class PolicyItems {
+  private PolicyItems() {}
+
+  public static Difference.Builder difference(Change change) {
+    var delete = Items.newBuilder();
+    var put = Items.newBuilder();
+    change
+        .edits()
+        .forEach(
+            (id, edit) -> {
+              edit.delete().forEach(entry -> add(delete, id, entry));
+              edit.put().forEach(entry -> add(put, id, entry));
+            });
+    return Difference.newBuilder().setDelete(delete).setPut(put);
+  }
+
+  public static void add(Items.Builder items, SwitchId switchId, Entry entry) {
+    switch (entry) {
+      case Attachment attachment -> items.addAttachments(attachment(switchId, attachment));
+      case Rule rule -> items.addRules(rule(switchId, rule));
+    }
+  }
+
+  public static AttachmentSpec attachment(SwitchId switchId, Attachment attachment) {
+    var spec =
+        AttachmentSpec.newBuilder()
+            .setSwitch(switchId.value())
+            .setPort(attachment.port())
+            .setVlan(attachment.vlan());
+    if (attachment.mac() != Attachment.NO_MAC) {
+      byte[] octets = HexFormat.of().parseHex(HexFormat.of().toHexDigits(attachment.mac(), 12));
+      spec.setMac(HexFormat.ofDelimiter(":").formatHex(octets));
+    }
+    return spec.build();
+  }
+
+  public static RuleSpec rule(SwitchId switchId, Rule rule) {
+    return RuleSpec.newBuilder()
+        .setSwitch(switchId.value())
+        .setPriority(rule.priority())
+        .setMatch(match(rule.match()))
+        .setAction(action(rule.action()))
+        .build();
+  }
+
+  private static MatchSpec match(Match match) {
+    var spec = MatchSpec.newBuilder();
+    setUnless(Match.ANY, match.inPort(), spec::setInPort);
+    if (!match.ipSrc().equals(Prefix.ANY)) {
+      spec.setIpSrc(match.ipSrc().toString());
+    }
+    if (!match.ipDst().equals(Prefix.ANY)) {
+      spec.setIpDst(match.ipDst().toString());
+    }
+    setUnless(Match.ANY, match.ipProto(), spec::setIpProto);
+    setUnless(Match.ANY, match.srcPort(), spec::setSrcPort);
+    setUnless(Match.ANY, match.dstPort(), spec::setDstPort);
+    setUnless(Match.ANY, match.dscp(), spec::setDscp);
+    return spec.build();
+  }
+
+  private static ActionSpec action(Action action) {
+    var spec = ActionSpec.newBuilder();
+    switch (action) {
+      case Action.Drop _ -> spec.setDrop(true);
+      case Action.Output(int port, int vlan, int setDscp) -> {
+        spec.setOutput(port);
+        setUnless(Action.Output.NO_VLAN, vlan, spec::setVlan);
+        setUnless(Action.Output.KEEP_DSCP, setDscp, spec::setSetDscp);
+      }
+    }
+    return spec.build();
+  }
+
+  private static void setUnless(int absent, int value, IntConsumer setter) {
+    if (value != absent) {
+      setter.accept(value);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package dev.hitless.protocol;
+
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.api.ActionSpec;
+import dev.hitless.wire.api.AttachmentSpec;
+import dev.hitless.wire.api.Items;
+import dev.hitless.wire.api.MatchSpec;
+import dev.hitless.wire.api.RuleSpec;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Reads rules and attachments in their documented form. {@link PolicyItems} writes them. */
+public final class PolicySpecs {
+  private static final Pattern MAC = Pattern.compile("\\p{XDigit}{2}(:\\p{XDigit}{2}){5}");
+
+  private PolicySpecs() {}
+
+  /** Throws {@link InvalidPolicyException}, naming the first item that makes no sense. */
+  public static Change read(Items put, Items delete, boolean replace) {
+    long count = (long) size(put) + size(delete);
+    if (count > Change.MOST_ENTRIES) {
+      throw new InvalidPolicyException(
+          "the change names %d rules and attachments, and %d is the most. Split it"
+              .formatted(count, Change.MOST_ENTRIES));
+    }
+    var change = new Change.Builder();
+    each(
+        "delete.attachments",
+        delete.getAttachmentsList(),
+        AttachmentSpec::getSwitch,
+        spec -> change.delete(new SwitchId(spec.getSwitch()), attachment(spec)));
+    each(
+        "delete.rules",
+        delete.getRulesList(),
+        RuleSpec::getSwitch,
+        spec -> change.delete(new SwitchId(spec.getSwitch()), rule(spec, Action.DROP)));
+    each(
+        "put.attachments",
+        put.getAttachmentsList(),
+        AttachmentSpec::getSwitch,
+        spec -> change.put(new SwitchId(spec.getSwitch()), attachment(spec)));
+    each(
+        "put.rules",
+        put.getRulesList(),
+        RuleSpec::getSwitch,
+        spec -> change.put(new SwitchId(spec.getSwitch()), rule(spec)));
+    return change.build(replace);
+  }
+
+  private static int size(Items items) {
+    return items.getAttachmentsCount() + items.getRulesCount();
+  }
+
+  private static <S> void each(
+      String part, List<S> specs, Function<S, String> switchOf, Consumer<S> reader) {
+    for (int i = 0; i < specs.size(); i++) {
+      try {
+        reader.accept(specs.get(i));
+      } catch (InvalidPolicyException e) {
+        throw new InvalidPolicyException(
+            "%s[%d] on switch \"%.80s\": %s"
+                .formatted(part, i, switchOf.apply(specs.get(i)), e.getMessage()));
+      }
+    }
+  }
+
+  public static Attachment attachment(AttachmentSpec spec) {
+    return new Attachment(
+        number("port", spec.getPort()),
+        number("vlan", spec.getVlan()),
+        spec.hasMac() ? mac(spec.getMac()) : Attachment.NO_MAC);
+  }
+
+  public static Rule rule(RuleSpec spec) {
+    return rule(spec, action(spec.getAction()));
+  }
+
+  private static Rule rule(RuleSpec spec, Action action) {
+    return new Rule(number("priority", spec.getPriority()), match(spec.getMatch()), action);
+  }
+
+  private static Match match(MatchSpec spec) {
+    return new Match(
+        spec.hasInPort() ? number("inPort", spec.getInPort()) : Match.ANY,
+        spec.hasIpSrc() ? Prefix.parse(spec.getIpSrc()) : Prefix.ANY,
+        spec.hasIpDst() ? Prefix.parse(spec.getIpDst()) : Prefix.ANY,
+        spec.hasIpProto() ? number("ipProto", spec.getIpProto()) : Match.ANY,
+        spec.hasSrcPort() ? number("srcPort", spec.getSrcPort()) : Match.ANY,
+        spec.hasDstPort() ? number("dstPort", spec.getDstPort()) : Match.ANY,
+        spec.hasDscp() ? number("dscp", spec.getDscp()) : Match.ANY);
+  }
+
+  private static Action action(ActionSpec spec) {
+    if (spec.getDrop() == spec.hasOutput()) {
+      throw new InvalidPolicyException("the action needs either \"drop\": true or an output");
+    }
+    if (spec.getDrop()) {
+      if (spec.hasVlan() || spec.hasSetDscp()) {
+        throw new InvalidPolicyException("vlan and setDscp go with output, not with drop");
+      }
+      return Action.DROP;
+    }
+    if (spec.hasVlan() && spec.getVlan() == Action.Output.NO_VLAN) {
+      throw new InvalidPolicyException("vlan is 0, and must be from 1 to 4094");
+    }
+    return new Action.Output(
+        number("output", spec.getOutput()),
+        number("vlan", spec.getVlan()),
+        spec.hasSetDscp() ? number("setDscp", spec.getSetDscp()) : Action.Output.KEEP_DSCP);
+  }
+
+  private static long mac(String text) {
+    if (!MAC.matcher(text).matches()) {
+      throw new InvalidPolicyException(
+          "mac \"%.40s\" is not an address such as 02:00:00:00:00:07".formatted(text));
+    }
+    return HexFormat.fromHexDigitsToLong(text.replace(":", ""));
+  }
+
+  /** Java reads 4,294,967,295 as -1, which the policy types take to mean "absent". */
+  private static int number(String field, int unsigned) {
+    if (unsigned < 0) {
+      throw new InvalidPolicyException(
+          field + " is " + Integer.toUnsignedString(unsigned) + ", which is out of range");
+    }
+    return unsigned;
+  }
+}
