@@ -1,5 +1,6 @@
 package dev.hitless.lab.command;
 
+import dev.hitless.lab.generate.GenerateCommand;
 import picocli.CommandLine.Command;
 
 /** The {@code hitless lab} commands. */
@@ -7,5 +8,5 @@ import picocli.CommandLine.Command;
     name = "lab",
     description = "Run a whole network on this machine, break it, and check the promises.",
     mixinStandardHelpOptions = true,
-    subcommands = {})
+    subcommands = {GenerateCommand.class})
 public final class LabCommand {}

@@ -1,0 +1,119 @@
+package dev.hitless.lab.generate;
+
+import dev.hitless.checker.model.Fabric;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * A three-tier Clos fabric. Every leaf links to each spine of its pod. A pod's spines belong to one
+ * plane each, and link to every core of that plane.
+ */
+final class Clos {
+  static final int FEWEST_SWITCHES = 10;
+  static final int EDGE_PORTS = 16;
+  private static final int FIRST_UPLINK = 49;
+
+  enum Tier {
+    LEAF,
+    SPINE,
+    CORE
+  }
+
+  /**
+   * A switch.
+   *
+   * @param group a leaf's or spine's pod, or a core's plane
+   * @param place its position in that group, which for a spine is its plane
+   */
+  record Node(String id, Tier tier, int group, int place) {}
+
+  /** A way across the fabric: through one core, or between a pod's leaves through its plane. */
+  record Lane(Node core) {
+    int plane() {
+      return core.group();
+    }
+  }
+
+  private final int pods;
+  private final int planes;
+  private final List<Node> leaves = new ArrayList<>();
+  private final List<Node> spines = new ArrayList<>();
+  private final List<Node> cores = new ArrayList<>();
+
+  /** Half leaves, a third spines and a sixth cores is how routes spread their rules. */
+  Clos(int switches) {
+    pods = Math.max(2, (int) (0.8 * Math.sqrt(switches)));
+    planes = Math.max(2, Math.round(switches / 3f / pods));
+    int coreCount = planes * Math.max(1, Math.round(switches / 6f / planes));
+    addTier(spines, "spine-", Tier.SPINE, pods * planes, pods);
+    addTier(cores, "core-", Tier.CORE, coreCount, planes);
+    addTier(leaves, "leaf-", Tier.LEAF, switches - spines.size() - coreCount, pods);
+  }
+
+  List<Node> leaves() {
+    return leaves;
+  }
+
+  List<Node> switches() {
+    return Stream.of(leaves, spines, cores).flatMap(List::stream).toList();
+  }
+
+  Node spine(int pod, int plane) {
+    return spines.get(plane * pods + pod);
+  }
+
+  Lane anyLane(RandomGenerator random) {
+    return new Lane(Draw.one(cores, random));
+  }
+
+  Lane laneIn(int plane, RandomGenerator random) {
+    int place = random.nextInt(cores.size() / planes);
+    return new Lane(cores.get(place * planes + plane % planes));
+  }
+
+  /** Three switches within a pod, five between pods. */
+  List<Node> path(Node from, Node to, Lane lane) {
+    Node up = spine(from.group(), lane.plane());
+    return from.group() == to.group()
+        ? List.of(from, up, to)
+        : List.of(from, up, lane.core(), spine(to.group(), lane.plane()), to);
+  }
+
+  /** The port of {@code from} that leads to its neighbour. */
+  static int port(Node from, Node to) {
+    return switch (from.tier()) {
+      case LEAF -> FIRST_UPLINK + to.place();
+      // Leaves take a spine's odd ports and cores its even ones, however many there are of each.
+      case SPINE -> 2 * to.place() + (to.tier() == Tier.LEAF ? 1 : 2);
+      case CORE -> 1 + to.group();
+    };
+  }
+
+  List<Fabric.Link> links() {
+    var links = new ArrayList<Fabric.Link>();
+    for (Node leaf : leaves) {
+      for (int plane = 0; plane < planes; plane++) {
+        links.add(link(leaf, spine(leaf.group(), plane)));
+      }
+    }
+    for (Node core : cores) {
+      for (int pod = 0; pod < pods; pod++) {
+        links.add(link(spine(pod, core.group()), core));
+      }
+    }
+    return links;
+  }
+
+  private static Fabric.Link link(Node a, Node b) {
+    return new Fabric.Link(
+        new Fabric.Port(a.id(), port(a, b)), new Fabric.Port(b.id(), port(b, a)));
+  }
+
+  private static void addTier(List<Node> nodes, String prefix, Tier tier, int count, int groups) {
+    for (int index = 0; index < count; index++) {
+      nodes.add(new Node(prefix + (index + 1), tier, index % groups, index / groups));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.hitless.lab.generate;
+
+import static java.util.Comparator.comparingLong;
+
+import dev.hitless.checker.history.Event.Expectation;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The faults of a run, and the commits that they may rightly keep from meeting their deadline. */
+final class Faults {
+  static final int TIMEOUT_MS = 10_000;
+
+  /** A time in which commits can't get on: those that need these switches, or all if none. */
+  private record Block(long fromMs, long untilMs, List<String> switches) {}
+
+  private record Timed(long atMs, Map<String, Object> line) {}
+
+  private final List<Timed> faults = new ArrayList<>();
+  private final List<Block> blocks = new ArrayList<>();
+
+  void add(long atMs, String verb, Map<String, ?> fields) {
+    var line = new LinkedHashMap<String, Object>();
+    line.put("atMs", atMs);
+    line.put("do", verb);
+    line.putAll(new TreeMap<>(fields));
+    faults.add(new Timed(atMs, line));
+  }
+
+  void blockAll(long fromMs, long forMs) {
+    block(List.of(), fromMs, forMs);
+  }
+
+  void block(List<String> switches, long fromMs, long forMs) {
+    blocks.add(new Block(fromMs, fromMs + forMs, switches));
+  }
+
+  /** The lines of {@code faults.jsonl}. */
+  List<Map<String, Object>> lines() {
+    return faults.stream().sorted(comparingLong(Timed::atMs)).map(Timed::line).toList();
+  }
+
+  /** A commit must wait out faults, unless they take over half of the time that it has. */
+  Commit excusingIfBlocked(Commit commit) {
+    long fromMs = commit.atMs();
+    List<Block> during =
+        blocks.stream()
+            .filter(block -> block.untilMs() > fromMs && block.fromMs() < fromMs + TIMEOUT_MS)
+            .toList();
+    if (commit.expectation() != Expectation.COMMIT || during.isEmpty()) {
+      return commit;
+    }
+    Set<String> used = commit.tenant().switches();
+    var blockedMs = new BitSet(TIMEOUT_MS);
+    for (Block block : during) {
+      if (block.switches().isEmpty() || !Collections.disjoint(used, block.switches())) {
+        blockedMs.set(
+            Math.clamp(block.fromMs() - fromMs, 0, TIMEOUT_MS),
+            Math.clamp(block.untilMs() - fromMs, 0, TIMEOUT_MS));
+      }
+    }
+    boolean blocked = blockedMs.cardinality() > TIMEOUT_MS / 2;
+    return blocked ? commit.expecting(Expectation.EITHER) : commit;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.hitless.lab.generate;
+
+import dev.hitless.lab.LabException;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** All that a workload depends on: the same recipe gives the same files. Scale 1 is full size. */
+public record Recipe(
+    Scenario scenario,
+    double scale,
+    long seed,
+    double seconds,
+    double commitsPerSecond,
+    Set<CommitClass> classes) {
+  private static final int MAX_SCALE = 16;
+
+  public Recipe {
+    if (!(scale > 0 && scale <= MAX_SCALE)) {
+      throw new LabException("the scale must be above 0 and at most %d".formatted(MAX_SCALE));
+    }
+    if (!(seconds > 0 && commitsPerSecond >= 0) || classes.isEmpty()) {
+      throw new LabException("a workload needs a length above 0, a rate of 0 or more and a class");
+    }
+    classes = EnumSet.copyOf(classes);
+  }
+
+  public static Recipe of(Scenario scenario, double scale, long seed) {
+    var classes = EnumSet.allOf(CommitClass.class);
+    return new Recipe(scenario, scale, seed, scenario.seconds, scenario.commitsPerSecond, classes);
+  }
+
+  public Recipe lasting(double otherSeconds) {
+    return new Recipe(scenario, scale, seed, otherSeconds, commitsPerSecond, classes);
+  }
+
+  public Recipe atRate(double otherRate) {
+    return new Recipe(scenario, scale, seed, seconds, otherRate, classes);
+  }
+
+  public Recipe only(Set<CommitClass> otherClasses) {
+    return new Recipe(scenario, scale, seed, seconds, commitsPerSecond, otherClasses);
+  }
+
+  long lengthMs() {
+    return Math.round(seconds * 1000);
+  }
+
+  int scaled(int atFullSize, int atLeast) {
+    return Math.max(atLeast, (int) Math.round(atFullSize * scale));
+  }
+}

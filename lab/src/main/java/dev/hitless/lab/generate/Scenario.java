@@ -1,0 +1,20 @@
+package dev.hitless.lab.generate;
+
+/** The workloads that can be generated, with their usual length and commit rate. */
+public enum Scenario {
+  STEADY(120, 5),
+  RELEASE(300, 20),
+  /** The length is that of each of its two rounds. */
+  BURST(30, 500),
+  PRESSURE(120, 20),
+  CHAOS(300, 20),
+  FAIRNESS(120, 20);
+
+  final double seconds;
+  final double commitsPerSecond;
+
+  Scenario(double seconds, double commitsPerSecond) {
+    this.seconds = seconds;
+    this.commitsPerSecond = commitsPerSecond;
+  }
+}

@@ -1,0 +1,164 @@
+package dev.hitless.lab.generate;
+
+import static java.util.Comparator.comparingLong;
+
+import dev.hitless.checker.model.Change;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+
+/** What happens in each scenario: its commits and its faults. */
+final class Script {
+  private static final int PAUSE_BETWEEN_ROUNDS_MS = 10_000;
+  private static final int RUNAWAY_PER_SECOND = 50;
+  private static final int CHAOS_BURST_EVERY_MS = 60_000;
+
+  /** A commit that is yet to be drawn, because they are drawn in time order. */
+  private record Slot(long atMs, LongFunction<Commit> draw) {}
+
+  private final Recipe recipe;
+  private final Clos clos;
+  private final Population population;
+  private final Room room;
+  private final RandomGenerator random;
+  private final Operators operators;
+  private final Faults faults = new Faults();
+  private final List<Slot> slots = new ArrayList<>();
+  private final List<Commit> commits = new ArrayList<>();
+  private final List<Change> extraTenants = new ArrayList<>();
+
+  /** The room must already know the population's load. */
+  Script(Recipe recipe, Clos clos, Population population, Room room, RandomGenerator random) {
+    this.recipe = recipe;
+    this.clos = clos;
+    this.population = population;
+    this.room = room;
+    this.random = random;
+    operators = new Operators(recipe, clos, population, room, random);
+    switch (recipe.scenario()) {
+      case STEADY -> everyday();
+      case RELEASE -> release();
+      case BURST -> burst();
+      case PRESSURE -> pressure();
+      case CHAOS -> chaos();
+      case FAIRNESS -> fairness();
+    }
+    drawSlots();
+    commits.replaceAll(faults::excusingIfBlocked);
+    commits.sort(comparingLong(Commit::atMs));
+  }
+
+  List<Commit> commits() {
+    return commits;
+  }
+
+  List<Map<String, Object>> faults() {
+    return faults.lines();
+  }
+
+  List<Change> extraTenants() {
+    return extraTenants;
+  }
+
+  Map<String, List<Route.Probe>> watchedProbes() {
+    return operators.watchedProbes();
+  }
+
+  private void everyday() {
+    schedule(0, recipe.lengthMs(), recipe.commitsPerSecond(), operators::everyday);
+  }
+
+  private void release() {
+    everyday();
+    int batch = Math.max(1, clos.switches().size() / 50);
+    faults.add(around(0.05), "upgradeControllers", Map.of());
+    faults.add(around(0.35), "upgradeAgents", Map.of("batch", batch));
+    faults.add(around(0.70), "killController", Map.of("target", "leader", "forMs", 3_000));
+    faults.add(around(0.90), "pauseController", Map.of("target", "leader", "forMs", 10_000));
+  }
+
+  /** The second round has a label of its own, so that the first can be read off the classes. */
+  private void burst() {
+    long lengthMs = recipe.lengthMs();
+    long secondMs = lengthMs + PAUSE_BETWEEN_ROUNDS_MS;
+    double hotRate = recipe.commitsPerSecond() / 10;
+    OrdinaryTenant hot = population.ordinary().getLast();
+    LongFunction<Commit> fromHot = atMs -> operators.small(atMs, hot);
+    schedule(0, lengthMs, 9 * hotRate, operators::everyday);
+    schedule(0, lengthMs, hotRate, atMs -> fromHot.apply(atMs).labelled("hot"));
+    schedule(
+        secondMs, lengthMs, 9 * hotRate, atMs -> operators.everyday(atMs).labelled("failover"));
+    schedule(secondMs, lengthMs, hotRate, atMs -> fromHot.apply(atMs).labelled("failover"));
+    faults.add(
+        secondMs + lengthMs / 2, "killController", Map.of("target", "leader", "forMs", 5_000));
+  }
+
+  private void pressure() {
+    everyday();
+    schedule(0, recipe.lengthMs(), 0.2, operators::invalid);
+    drawSlots();
+    var pressure = new Pressure(recipe, population, operators, room, random);
+    pressure.draw();
+    commits.addAll(pressure.commits());
+    extraTenants.addAll(pressure.firstPolicies());
+  }
+
+  private void chaos() {
+    everyday();
+    schedule(0, recipe.lengthMs(), 0.2, operators::invalid);
+    for (long fromMs = 0; fromMs < recipe.lengthMs(); fromMs += CHAOS_BURST_EVERY_MS) {
+      long atMs =
+          fromMs + random.nextLong(Math.min(CHAOS_BURST_EVERY_MS, recipe.lengthMs() - fromMs));
+      schedule(atMs, 2_000, 10 * recipe.commitsPerSecond(), operators::everyday);
+    }
+    new Chaos(recipe, clos, faults, random).draw();
+  }
+
+  /** A calm first third to compare with, then a dead switch, a slow one and a runaway tenant. */
+  private void fairness() {
+    long fromMs = recipe.lengthMs() / 3;
+    long forMs = recipe.lengthMs() - fromMs;
+    OrdinaryTenant runaway = population.ordinary().getLast();
+    var elsewhere = new ArrayList<>(clos.switches().stream().map(Clos.Node::id).toList());
+    elsewhere.removeAll(runaway.switches());
+    List<String> troubled =
+        Draw.some(elsewhere.size() < 2 ? runaway.switches() : elsewhere, 2, random);
+    List<String> dead = troubled.subList(0, 1);
+    List<String> slow = troubled.subList(1, 2);
+    faults.add(fromMs, "rebootSwitches", Map.of("switches", dead, "forMs", forMs));
+    faults.add(fromMs, "slowControl", Map.of("switches", slow, "forMs", forMs, "delayMs", 500));
+    faults.block(troubled, fromMs, forMs + Faults.TIMEOUT_MS);
+    schedule(
+        fromMs, forMs, RUNAWAY_PER_SECOND, at -> operators.small(at, runaway).labelled("runaway"));
+    schedule(
+        0,
+        recipe.lengthMs(),
+        recipe.commitsPerSecond(),
+        atMs -> {
+          Commit commit = operators.everyday(atMs);
+          boolean apart =
+              !commit.tenant().equals(runaway)
+                  && Collections.disjoint(commit.tenant().switches(), troubled);
+          return commit.labelled(!apart ? "affected" : atMs < fromMs ? "usual" : "bystander");
+        });
+  }
+
+  private void schedule(long fromMs, long forMs, double perSecond, LongFunction<Commit> draw) {
+    for (long atMs : operators.arrivals(fromMs, forMs, perSecond)) {
+      slots.add(new Slot(atMs, draw));
+    }
+  }
+
+  private void drawSlots() {
+    slots.sort(comparingLong(Slot::atMs));
+    slots.forEach(slot -> commits.add(slot.draw().apply(slot.atMs())));
+    slots.clear();
+  }
+
+  private long around(double partOfRun) {
+    return Math.round((partOfRun + random.nextDouble(-0.02, 0.02)) * recipe.lengthMs());
+  }
+}

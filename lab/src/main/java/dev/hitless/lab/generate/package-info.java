@@ -1,0 +1,2 @@
+/** Writes the benchmark and fault workloads from a seed. */
+package dev.hitless.lab.generate;
