@@ -1,0 +1,34 @@
+package dev.hitless.client;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How to reach a cluster.
+ *
+ * @param controllers each as https://HOST:PORT, or http://HOST:PORT for one without TLS
+ * @param authority the certificate to trust, in PEM; the system's authorities if empty
+ */
+public record ClientSettings(
+    List<URI> controllers, Optional<Path> authority, Optional<String> token) {
+  public ClientSettings {
+    controllers = List.copyOf(controllers);
+    if (controllers.isEmpty()) {
+      throw new IllegalArgumentException("give at least one controller's address");
+    }
+    for (URI each : controllers) {
+      boolean known = "https".equals(each.getScheme()) || "http".equals(each.getScheme());
+      if (!known || each.getHost() == null || each.getPort() < 0) {
+        throw new IllegalArgumentException(
+            each + " is not a controller's address, such as https://c1.example.net:7101");
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "the controllers at " + controllers;
+  }
+}

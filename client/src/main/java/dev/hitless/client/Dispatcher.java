@@ -1,0 +1,156 @@
+package dev.hitless.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.hitless.client.Health.State;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The one thread that owns the links and the open calls, and looks at them all on every tick. */
+final class Dispatcher {
+  private static final int TICK_MS = 10;
+  private static final int BUSY_FOR_TICKS = 500;
+  private static final int MOST_OPEN_CALLS = 100_000;
+
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("hitless-client").factory());
+  // Callers' continuations may block, and must not hold up the pings.
+  private final Executor completions =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("hitless-answer").factory());
+  private final List<Link> links;
+  private final Set<Call<?>> open = new LinkedHashSet<>();
+  private final HedgeBudget budget = new HedgeBudget();
+  private final CompletableFuture<Void> contact = new CompletableFuture<>();
+  private volatile Counters counters = Counters.NONE;
+  private int turn = ThreadLocalRandom.current().nextInt();
+  private long idleTicks;
+  private long readyLinks;
+  private boolean closed;
+
+  Dispatcher(ClientSettings settings) {
+    links = settings.controllers().stream().map(at -> new Link(at, settings, this::run)).toList();
+    thread.scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
+  }
+
+  /** Any thread. */
+  void submit(Call<?> call) {
+    if (!run(() -> admit(call))) {
+      call.result().completeExceptionally(new CallFailure(CallFailure.unknown("closed")));
+    }
+  }
+
+  private void admit(Call<?> call) {
+    open.add(call);
+    if (closed || open.size() > MOST_OPEN_CALLS) {
+      call.fail(CallFailure.unknown(closed ? "closed" : "this client has too many calls open"));
+      return;
+    }
+    idleTicks = 0;
+    turn++;
+    budget.earn();
+    call.advance(System.nanoTime());
+  }
+
+  private void tick() {
+    idleTicks = open.isEmpty() ? idleTicks + 1 : 0;
+    links.forEach(link -> link.tick(idleTicks < BUSY_FOR_TICKS));
+    if (!contact.isDone() && best(List.of(), null).isPresent()) {
+      completions.execute(() -> contact.complete(null));
+    }
+    long readyBefore = readyLinks;
+    readyLinks = links.stream().filter(link -> link.health().state() == State.READY).count();
+    long nowNanos = System.nanoTime();
+    for (Call<?> call : List.copyOf(open)) {
+      if (readyLinks > readyBefore) {
+        call.hurry(nowNanos);
+      }
+      call.advance(nowNanos);
+    }
+  }
+
+  /** The healthiest controller that answers, and of those the one with the least unanswered. */
+  Optional<Link> best(List<Link> excluded, @Nullable Link disliked) {
+    Comparator<Link> preference =
+        Comparator.<Link, State>comparing(link -> link.health().state())
+            .thenComparing(link -> link != disliked)
+            .thenComparingInt(link -> -link.unanswered());
+    Link best = null;
+    for (int i = 0; i < links.size(); i++) {
+      Link link = links.get(Math.floorMod(turn + i, links.size()));
+      if (link.health().state() != State.SILENT
+          && !excluded.contains(link)
+          && (best == null || preference.compare(link, best) > 0)) {
+        best = link;
+      }
+    }
+    return Optional.ofNullable(best);
+  }
+
+  boolean isOpen(Call<?> call) {
+    return open.contains(call);
+  }
+
+  void finish(Call<?> call, Runnable completion) {
+    open.remove(call);
+    completions.execute(completion);
+  }
+
+  HedgeBudget budget() {
+    return budget;
+  }
+
+  void count(Counters event) {
+    counters = counters.plus(event);
+  }
+
+  /** Any thread. */
+  Counters counters() {
+    return counters;
+  }
+
+  /** Any thread. */
+  CompletableFuture<Void> contact() {
+    return contact.copy();
+  }
+
+  /** Any thread. */
+  CompletableFuture<String> describe() {
+    return CompletableFuture.supplyAsync(this::describeLinks, thread);
+  }
+
+  String describeLinks() {
+    return links.stream().map(link -> "\n  " + link).collect(Collectors.joining());
+  }
+
+  /** Any thread. */
+  void close() {
+    run(
+        () -> {
+          closed = true;
+          List.copyOf(open).forEach(call -> call.fail(CallFailure.unknown("closed")));
+          links.forEach(Link::close);
+          thread.shutdown();
+        });
+  }
+
+  private boolean run(Runnable task) {
+    try {
+      thread.execute(task);
+      return true;
+    } catch (RejectedExecutionException _) {
+      return false;
+    }
+  }
+}

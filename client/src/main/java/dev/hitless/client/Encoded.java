@@ -1,0 +1,41 @@
+package dev.hitless.client;
+
+import com.google.protobuf.MessageLite;
+import io.grpc.KnownLength;
+import io.grpc.MethodDescriptor;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+
+/**
+ * A request as bytes. It is encoded once, on the caller's thread, so that a huge one holds up no
+ * other and every attempt sends exactly the same.
+ */
+record Encoded<R>(MethodDescriptor<byte[], R> method, byte[] bytes) {
+  private static final MethodDescriptor.Marshaller<byte[]> AS_IS =
+      new MethodDescriptor.Marshaller<>() {
+        @Override
+        public InputStream stream(byte[] value) {
+          return new SizedStream(value);
+        }
+
+        @Override
+        public byte[] parse(InputStream stream) {
+          throw new UnsupportedOperationException("a client only sends requests");
+        }
+      };
+
+  static <Q extends MessageLite, R> Encoded<R> of(MethodDescriptor<Q, R> method, Q request) {
+    return new Encoded<>(
+        method.toBuilder(AS_IS, method.getResponseMarshaller()).build(), request.toByteArray());
+  }
+
+  int size() {
+    return bytes.length;
+  }
+
+  private static final class SizedStream extends ByteArrayInputStream implements KnownLength {
+    SizedStream(byte[] bytes) {
+      super(bytes);
+    }
+  }
+}

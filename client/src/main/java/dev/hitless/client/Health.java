@@ -1,0 +1,79 @@
+package dev.hitless.client;
+
+/**
+ * What pings say about one controller. It counts the dispatcher's ticks rather than time, so a
+ * pause of the client itself puts no controller under suspicion.
+ */
+final class Health {
+  /** Worst first. */
+  enum State {
+    /** Dead, paused or out of reach. */
+    SILENT,
+    /** It answers, but is starting, stopping or cut off from the ledger. */
+    UNREADY,
+    READY
+  }
+
+  private static final int SILENT_AFTER_TICKS = 5;
+  private static final int LOST_AFTER_TICKS = 100;
+  private static final int BUSY_PING_TICKS = 2;
+  private static final int IDLE_PING_TICKS = 50;
+  private static final int REDIAL_TICKS = 10;
+
+  private State state = State.SILENT;
+  private String complaint = "no answer yet";
+  private boolean awaitingPong;
+  private boolean unreachable;
+  private long ticksSincePing = IDLE_PING_TICKS;
+  private long ticksNotReady;
+  // A distant controller is given its round trip on top.
+  private long quickestPongTicks = LOST_AFTER_TICKS;
+
+  /** Says whether to send a ping now. */
+  boolean tick(boolean busy) {
+    ticksSincePing++;
+    ticksNotReady = state == State.READY ? 0 : ticksNotReady + 1;
+    if (awaitingPong) {
+      if (ticksSincePing >= SILENT_AFTER_TICKS + 2 * quickestPongTicks && state != State.SILENT) {
+        state = State.SILENT;
+        complaint = "it has stopped answering";
+      }
+      return false;
+    }
+    int interval = !busy ? IDLE_PING_TICKS : unreachable ? REDIAL_TICKS : BUSY_PING_TICKS;
+    if (ticksSincePing >= interval) {
+      ticksSincePing = 0;
+      awaitingPong = true;
+    }
+    return awaitingPong;
+  }
+
+  void onPong(boolean ready) {
+    awaitingPong = false;
+    unreachable = false;
+    quickestPongTicks = Math.min(quickestPongTicks, ticksSincePing);
+    state = ready ? State.READY : State.UNREADY;
+    complaint = "it is starting, stopping or cut off from the other controllers";
+  }
+
+  void onPingFailed(String why) {
+    awaitingPong = false;
+    unreachable = true;
+    state = State.SILENT;
+    complaint = why;
+  }
+
+  State state() {
+    return state;
+  }
+
+  /** In trouble for so long that whatever it was sent is better sent again, at any cost. */
+  boolean isLost() {
+    return ticksNotReady >= LOST_AFTER_TICKS;
+  }
+
+  @Override
+  public String toString() {
+    return state == State.READY ? "ready" : complaint;
+  }
+}

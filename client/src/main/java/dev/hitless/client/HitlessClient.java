@@ -1,0 +1,128 @@
+package dev.hitless.client;
+
+import com.google.protobuf.MessageLite;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.GetCommitRequest;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.Problem;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster's operator API, through whichever controllers are working. Thread-safe; no method
+ * blocks. Keep one for the life of the program, since it keeps its connections ready.
+ */
+public final class HitlessClient implements AutoCloseable {
+  private static final Duration COMMIT_PATIENCE = Duration.ofSeconds(60);
+  private static final Duration CALL_PATIENCE = Duration.ofSeconds(30);
+
+  private final Dispatcher dispatcher;
+
+  private HitlessClient(Dispatcher dispatcher) {
+    this.dispatcher = dispatcher;
+  }
+
+  public static HitlessClient connect(ClientSettings settings) {
+    return new HitlessClient(new Dispatcher(settings));
+  }
+
+  /** Completes when a first controller has answered. Calls needn't wait for it. */
+  public CompletableFuture<Void> ready() {
+    return dispatcher.contact();
+  }
+
+  /** What each controller last did, a line each, for an error message. */
+  public CompletableFuture<String> describeControllers() {
+    return dispatcher.describe();
+  }
+
+  /** As the other form, with patience for a minute beyond the commit's own timeout. */
+  public CompletableFuture<Outcome> commit(CommitRequest request) {
+    return commit(request, Timing.timeoutOf(request).plus(COMMIT_PATIENCE));
+  }
+
+  /**
+   * Sends the commit, as often as it takes, under one request id, which is made up if it is empty.
+   * Every attempt carries the whole timeout. The future never fails.
+   *
+   * @param patience when to give up, with an unknown outcome
+   */
+  public CompletableFuture<Outcome> commit(CommitRequest request, Duration patience) {
+    if (request.getValidateOnly()) {
+      throw new IllegalArgumentException("validateOnly commits nothing: send it with call()");
+    }
+    CommitRequest named =
+        request.getRequestId().isEmpty()
+            ? request.toBuilder().setRequestId(UUID.randomUUID().toString()).build()
+            : request;
+    return submit(OperatorGrpc.getCommitMethod(), named, Timing.of(named, patience), _ -> false)
+        .handle((status, failure) -> outcomeOf(named, status, failure));
+  }
+
+  /**
+   * How far a request id has got. Unlike {@link #call}, it doesn't wait for a commit that is under
+   * way: that fails at once, as unknown, with the switches that it waits for.
+   */
+  public CompletableFuture<CommitStatus> progress(String tenant, String requestId) {
+    return submit(
+        OperatorGrpc.getGetCommitMethod(),
+        GetCommitRequest.newBuilder().setTenant(tenant).setRequestId(requestId).build(),
+        Timing.unhedged(CALL_PATIENCE),
+        Problem::hasSwitchCount);
+  }
+
+  /** As the other form, with patience for 30 seconds. */
+  public <Q extends MessageLite, R> CompletableFuture<R> call(
+      MethodDescriptor<Q, R> method, Q request) {
+    return call(method, request, CALL_PATIENCE);
+  }
+
+  /**
+   * Any call of {@link OperatorGrpc}. It is sent again if its controller fails, is overloaded, or
+   * has been silent for a second. The future fails with {@link CallFailure}.
+   */
+  public <Q extends MessageLite, R> CompletableFuture<R> call(
+      MethodDescriptor<Q, R> method, Q request, Duration patience) {
+    return submit(method, request, Timing.unhedged(patience), _ -> false);
+  }
+
+  public Counters counters() {
+    return dispatcher.counters();
+  }
+
+  /** Calls that are still open end as unknown. */
+  @Override
+  public void close() {
+    dispatcher.close();
+  }
+
+  private <Q extends MessageLite, R> CompletableFuture<R> submit(
+      MethodDescriptor<Q, R> method, Q request, Timing timing, Predicate<Problem> isAnswer) {
+    var call = new Call<>(Encoded.of(method, request), timing, isAnswer, dispatcher);
+    dispatcher.submit(call);
+    return call.result();
+  }
+
+  private static Outcome outcomeOf(
+      CommitRequest request, CommitStatus status, @Nullable Throwable failure) {
+    if (failure == null) {
+      return new Outcome.Committed(status);
+    }
+    Problem problem =
+        (failure instanceof CallFailure failed
+                ? failed.problem()
+                : CallFailure.unknown(failure.toString()))
+            .toBuilder()
+                .setTenant(request.getTenant())
+                .setRequestId(request.getRequestId())
+                .build();
+    return problem.getReason() == Problem.Reason.UNKNOWN
+        ? new Outcome.Unknown(problem)
+        : new Outcome.Refused(problem);
+  }
+}

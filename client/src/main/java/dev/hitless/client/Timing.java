@@ -1,0 +1,39 @@
+package dev.hitless.client;
+
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitState;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * How long a call and its attempts may take.
+ *
+ * @param hedgeAfter when an unanswered attempt counts as late; empty for a call that should not be
+ *     running on two controllers at once
+ */
+record Timing(Duration patience, Duration attemptLimit, Optional<Duration> hedgeAfter) {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(5);
+  private static final Duration LATE = Duration.ofMillis(80);
+  private static final Duration COLLECTION = Duration.ofSeconds(1);
+  private static final Duration PER_BYTE = Duration.ofNanos(500);
+
+  static Timing unhedged(Duration patience) {
+    return new Timing(patience, patience, Optional.empty());
+  }
+
+  static Timing of(CommitRequest request, Duration patience) {
+    Duration bulk = PER_BYTE.multipliedBy(request.getSerializedSize());
+    Duration collection = request.getWait() == CommitState.COLLECTED ? COLLECTION : Duration.ZERO;
+    return new Timing(
+        patience,
+        timeoutOf(request).plus(TIME_TO_ANSWER).plus(bulk),
+        Optional.of(LATE.plus(bulk).plus(collection)));
+  }
+
+  static Duration timeoutOf(CommitRequest request) {
+    return request.hasTimeoutMs()
+        ? Duration.ofMillis(Integer.toUnsignedLong(request.getTimeoutMs()))
+        : DEFAULT_TIMEOUT;
+  }
+}

@@ -1,0 +1,130 @@
+package dev.hitless.client;
+
+import dev.hitless.protocol.Problems;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitState;
+import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.PingRequest;
+import dev.hitless.wire.api.Pong;
+import dev.hitless.wire.api.Problem;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerCredentials;
+import io.grpc.ServerInterceptor;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+
+/** A gRPC server that answers pings and commits as a test tells it to. */
+final class FakeController extends OperatorGrpc.OperatorImplBase implements ServerInterceptor {
+  record Received(CommitRequest request, long nanos) {}
+
+  interface Behaviour extends BiConsumer<CommitRequest, StreamObserver<CommitStatus>> {}
+
+  static final Behaviour COMMIT =
+      (request, answer) -> {
+        answer.onNext(
+            CommitStatus.newBuilder()
+                .setRequestId(request.getRequestId())
+                .setState(CommitState.IN_FORCE)
+                .build());
+        answer.onCompleted();
+      };
+  static final Behaviour HANG = (_, _) -> {};
+
+  final Queue<Received> received = new ConcurrentLinkedQueue<>();
+  volatile Behaviour behaviour = COMMIT;
+  volatile boolean ready = true;
+  volatile String authorization = "";
+
+  private final Queue<Runnable> held = new ConcurrentLinkedQueue<>();
+  private final Server server;
+  private final int port;
+  private boolean paused;
+
+  FakeController() {
+    this(InsecureServerCredentials.create());
+  }
+
+  FakeController(ServerCredentials credentials) {
+    server =
+        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0), credentials)
+            .maxInboundMessageSize(Integer.MAX_VALUE)
+            .addService(this)
+            .intercept(this)
+            .build();
+    try {
+      port = server.start().getPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static Behaviour failWith(Problem.Builder problem) {
+    return (_, answer) -> answer.onError(Problems.toException(problem.build()));
+  }
+
+  URI address(String scheme) {
+    return URI.create(scheme + "://127.0.0.1:" + port);
+  }
+
+  synchronized void pause() {
+    paused = true;
+  }
+
+  synchronized void resume() {
+    paused = false;
+    held.forEach(Runnable::run);
+    held.clear();
+  }
+
+  int heldCalls() {
+    return held.size();
+  }
+
+  void kill() {
+    server.shutdownNow();
+  }
+
+  @Override
+  public void ping(PingRequest request, StreamObserver<Pong> answer) {
+    unlessPaused(
+        () -> {
+          answer.onNext(Pong.newBuilder().setReady(ready).build());
+          answer.onCompleted();
+        });
+  }
+
+  @Override
+  public void commit(CommitRequest request, StreamObserver<CommitStatus> answer) {
+    received.add(new Received(request, System.nanoTime()));
+    unlessPaused(() -> behaviour.accept(request, answer));
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    authorization =
+        String.valueOf(
+            headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER)));
+    return next.startCall(call, headers);
+  }
+
+  private synchronized void unlessPaused(Runnable work) {
+    if (paused) {
+      held.add(work);
+    } else {
+      work.run();
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.hitless.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HedgeBudgetTest {
+  private final HedgeBudget budget = new HedgeBudget();
+
+  @Test
+  void hedgesSettleAtATenthOfTheCalls() {
+    int hedges = 0;
+    for (int call = 0; call < 100_000; call++) {
+      budget.earn();
+      hedges += budget.spendOnEvidence(100) ? 1 : 0;
+    }
+    assertThat(hedges).isBetween(10_000, 10_000 + HedgeBudget.MOST_HEDGES_AT_ONCE);
+  }
+
+  @Test
+  void guessesLeaveRoomForAControllerThatFallsSilent() {
+    IntStream.range(0, 10_000).forEach(_ -> budget.spendOnGuess(100));
+    assertThat(budget.spendOnGuess(100)).isFalse();
+    assertThat(budget.spendOnEvidence(100)).isTrue();
+  }
+
+  @Test
+  void hugeRequestIsNeverHedged() {
+    assertThat(budget.spendOnEvidence(4 << 20)).isFalse();
+  }
+}

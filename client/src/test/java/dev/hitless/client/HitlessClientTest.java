@@ -1,0 +1,234 @@
+package dev.hitless.client;
+
+import static dev.hitless.client.FakeController.COMMIT;
+import static dev.hitless.client.FakeController.HANG;
+import static dev.hitless.client.FakeController.failWith;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.hitless.client.FakeController.Behaviour;
+import dev.hitless.client.FakeController.Received;
+import dev.hitless.client.Outcome.Committed;
+import dev.hitless.client.Outcome.Refused;
+import dev.hitless.client.Outcome.Unknown;
+import dev.hitless.trust.Authority;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.Problem.Reason;
+import io.grpc.Status;
+import io.grpc.TlsServerCredentials;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HitlessClientTest {
+  private static final Duration LONG = Duration.ofSeconds(60);
+  // Longer than any test, so that no attempt ends by running out of time.
+  private static final CommitRequest CHANGE =
+      CommitRequest.newBuilder().setTenant("acme").setTimeoutMs(3_600_000).build();
+
+  private final List<FakeController> cluster =
+      Stream.generate(FakeController::new).limit(3).toList();
+  private final HitlessClient client =
+      HitlessClient.connect(
+          new ClientSettings(
+              cluster.stream().map(each -> each.address("http")).toList(),
+              Optional.empty(),
+              Optional.empty()));
+
+  @AfterEach
+  void stop() {
+    client.close();
+    cluster.forEach(FakeController::kill);
+  }
+
+  @Test
+  void commitOutlivesTheControllerThatTookIt() {
+    assertSurvives(CHANGE, FakeController::kill);
+    assertThat(received().stream().map(each -> each.request().getRequestId()).distinct())
+        .singleElement()
+        .isNotEqualTo("");
+  }
+
+  @Test
+  void commitDoesNotWaitOutAPause() {
+    assertSurvives(CHANGE, FakeController::pause);
+  }
+
+  @Test
+  void commitLeavesAControllerThatAnswersPingsButIsStuck() {
+    assertSurvives(CHANGE, _ -> {});
+  }
+
+  @Test
+  void hugeCommitLeavesAControllerThatIsCutOff() {
+    assertSurvives(huge(), controller -> controller.ready = false);
+  }
+
+  @Test
+  void hugeCommitLeavesAPausedController() {
+    assertSurvives(huge(), FakeController::pause);
+  }
+
+  @Test
+  void silentControllerGetsNoCommitsUntilItAnswersAgain() {
+    FakeController silent = cluster.getFirst();
+    await().atMost(LONG).until(() -> isThoughtReady(silent));
+    silent.pause();
+    // Pings go one at a time, so once one is held no earlier answer is still on its way.
+    await().atMost(LONG).until(() -> silent.heldCalls() > 0 && !isThoughtReady(silent));
+    commitAll(100);
+    assertThat(silent.received).isEmpty();
+
+    silent.resume();
+    await().atMost(LONG).until(() -> commitAll(10) > 0 && !silent.received.isEmpty());
+  }
+
+  @Test
+  void slowClusterDoesNotGetItsLoadMultiplied() {
+    behave(HANG);
+    int calls = 3000;
+    Stream.generate(() -> client.commit(CHANGE, Duration.ofSeconds(2)))
+        .limit(calls)
+        .toList()
+        .forEach(outcome -> assertThat(outcome.join()).isInstanceOf(Unknown.class));
+    assertThat(client.counters().hedges()).isLessThan(calls);
+  }
+
+  @Test
+  void overloadIsRetriedNoSoonerThanAsked() {
+    var refusals = new AtomicInteger(3);
+    Behaviour overloaded = failWith(Problem.newBuilder().setRetryAfterMs(200));
+    behave(
+        (request, answer) ->
+            (refusals.getAndDecrement() > 0 ? overloaded : COMMIT).accept(request, answer));
+    // With nowhere to hedge to, every attempt is a retry however slow this machine is.
+    cluster.stream().skip(1).forEach(FakeController::kill);
+    assertThat(client.commit(CHANGE).join()).isInstanceOf(Committed.class);
+    List<Received> attempts = received();
+    assertThat(attempts.getLast().nanos() - attempts.getFirst().nanos())
+        .isGreaterThan(Duration.ofMillis(600).toNanos());
+  }
+
+  @Test
+  void refusalIsFinal() {
+    behave(failWith(Problem.newBuilder().setReason(Reason.TABLE_FULL).setMessage("leaf-1")));
+    assertThat(client.commit(CHANGE).join())
+        .isInstanceOfSatisfying(
+            Refused.class,
+            refused -> assertThat(refused.problem().getMessage()).isEqualTo("leaf-1"));
+    assertThat(client.counters().retries()).isZero();
+  }
+
+  @Test
+  void bareStatusIsNeverARefusal() {
+    behave((_, answer) -> answer.onError(Status.FAILED_PRECONDITION.asException()));
+    assertThat(client.commit(CHANGE, Duration.ofMillis(500)).join())
+        .isInstanceOfSatisfying(
+            Unknown.class, unknown -> assertThat(unknown.problem().getRequestId()).isNotEmpty());
+  }
+
+  @Test
+  void denialAfterAnUnansweredAttemptLeavesTheOutcomeUnknown() {
+    var first = new AtomicInteger();
+    Behaviour revoked = failWith(Problem.newBuilder().setReason(Reason.UNAUTHENTICATED));
+    behave(
+        (request, answer) ->
+            (first.getAndIncrement() == 0 ? HANG : revoked).accept(request, answer));
+    assertThat(client.commit(CHANGE).join()).isInstanceOf(Unknown.class);
+  }
+
+  @Test
+  void closingEndsOpenCommitsAsUnknown() {
+    behave(HANG);
+    CompletableFuture<Outcome> open = client.commit(CHANGE);
+    client.close();
+    assertThat(open.join()).isInstanceOf(Unknown.class);
+    assertThat(client.commit(CHANGE).join()).isInstanceOf(Unknown.class);
+  }
+
+  @Test
+  void tokenGoesOnlyToAControllerThatTheAuthorityVouchesFor(@TempDir Path own, @TempDir Path other)
+      throws IOException {
+    Authority.in(own).issueController("c1", List.of());
+    Authority.in(other);
+    var secure =
+        new FakeController(
+            TlsServerCredentials.create(
+                own.resolve("c1.pem").toFile(), own.resolve("c1.key").toFile()));
+    try (var doubting = trusting(other, secure)) {
+      await()
+          .atMost(LONG)
+          .until(() -> doubting.describeControllers().join().matches("(?s).*(cert|path).*"));
+      assertThat(secure.authorization).isEmpty();
+    }
+    try (var trusting = trusting(own, secure)) {
+      assertThat(trusting.commit(CHANGE).join()).isInstanceOf(Committed.class);
+      assertThat(secure.authorization).isEqualTo("Bearer secret");
+    } finally {
+      secure.kill();
+    }
+  }
+
+  private static HitlessClient trusting(Path folder, FakeController controller) {
+    return HitlessClient.connect(
+        new ClientSettings(
+            List.of(controller.address("https")),
+            Optional.of(Authority.certificateFile(folder)),
+            Optional.of("secret")));
+  }
+
+  /** Whichever controller gets the commit first never answers it, and suffers the fault. */
+  private void assertSurvives(CommitRequest change, Consumer<FakeController> fault) {
+    var taken = new AtomicInteger();
+    for (FakeController each : cluster) {
+      each.behaviour =
+          (request, answer) -> {
+            if (taken.getAndIncrement() == 0) {
+              fault.accept(each);
+            } else {
+              COMMIT.accept(request, answer);
+            }
+          };
+    }
+    assertThat(client.commit(change).join()).isInstanceOf(Committed.class);
+    assertThat(received()).hasSizeGreaterThan(1);
+  }
+
+  private static CommitRequest huge() {
+    return CHANGE.toBuilder().setSource("x".repeat(5_000_000)).build();
+  }
+
+  private void behave(Behaviour behaviour) {
+    cluster.forEach(each -> each.behaviour = behaviour);
+  }
+
+  private boolean isThoughtReady(FakeController controller) {
+    return client.describeControllers().join().contains(controller.address("http") + ": ready");
+  }
+
+  private int commitAll(int count) {
+    var outcomes = Stream.generate(() -> client.commit(CHANGE)).limit(count).toList();
+    outcomes.forEach(outcome -> assertThat(outcome.join()).isInstanceOf(Committed.class));
+    return outcomes.size();
+  }
+
+  private List<Received> received() {
+    return cluster.stream()
+        .flatMap(each -> each.received.stream())
+        .sorted(Comparator.comparingLong(Received::nanos))
+        .toList();
+  }
+}
