@@ -10,6 +10,7 @@
   <!-- Each module depends only on those above it. -->
   <modules>
     <module>policy</module>
+    <module>network</module>
     <module>trust</module>
     <module>protocol</module>
     <module>openflow</module>
@@ -80,6 +81,11 @@
       <dependency>
         <groupId>dev.hitless</groupId>
         <artifactId>hitless-policy</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.hitless</groupId>
+        <artifactId>hitless-network</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -162,6 +168,11 @@
         <artifactId>rocksdbjni</artifactId>
         <version>11.8.1</version>
         <classifier>linux64</classifier>
+      </dependency>
+      <dependency>
+        <groupId>org.yaml</groupId>
+        <artifactId>snakeyaml</artifactId>
+        <version>2.7</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

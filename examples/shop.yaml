@@ -1,0 +1,15 @@
+# A shop: two web servers, a database that only they may use, and an office that may look at the site.
+tenant: shop
+
+endpoints:
+  web-1:  {switch: leaf-1, port: 1, vlan: 10, address: 10.0.1.1}
+  web-2:  {switch: leaf-2, port: 1, vlan: 10, address: 10.0.1.2}
+  db:     {switch: leaf-3, port: 1, vlan: 10, address: 10.0.2.1}
+  office: {switch: leaf-4, port: 1, vlan: 10, address: 10.0.9.0/24}
+
+# The first rule that covers a packet decides. What no rule covers is denied.
+rules:
+  - deny:  {from: office, to: db}
+  - allow: {from: web-*, to: db, protocol: tcp, ports: 5432, replies: true}
+  - allow: {from: office, to: web-*, protocol: tcp, ports: [80, 443], replies: true}
+  - allow: {from: any, to: any, protocol: icmp}

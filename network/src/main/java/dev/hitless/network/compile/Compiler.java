@@ -1,0 +1,150 @@
+package dev.hitless.network.compile;
+
+import static dev.hitless.policy.Match.ANY;
+
+import dev.hitless.network.compile.Filter.Verdict;
+import dev.hitless.network.compile.Routes.Hop;
+import dev.hitless.network.source.Network;
+import dev.hitless.network.source.Network.Clause;
+import dev.hitless.network.source.Network.Endpoint;
+import dev.hitless.network.source.NetworkException;
+import dev.hitless.network.source.Service;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Compiles a network. A packet is judged once, at the port where it enters; after that it is only
+ * forwarded, to the waypoint if there is one and then by its destination.
+ */
+public final class Compiler {
+  // The bands of priority. Within the first and last, a longer destination prefix ranks higher.
+  private static final int TO_DESTINATION = 100;
+  private static final int TO_WAYPOINT = 500;
+  private static final int DENY_THE_REST = 900;
+  private static final int FILTER = 1000;
+
+  private final Network network;
+  private final Routes routes;
+  private final Optional<SwitchId> waypoint;
+  private final Change.Builder policy = new Change.Builder();
+
+  private Compiler(Network network, Placement placement) {
+    this.network = network;
+    this.routes = placement.routes();
+    this.waypoint = placement.waypoint();
+  }
+
+  /**
+   * The tenant's whole policy, as a change that replaces it. The same input gives the same rules.
+   *
+   * @throws NetworkException if the network doesn't fit this fabric
+   */
+  public static Change compile(Network network, Fabric fabric) {
+    var compiler = new Compiler(network, Placement.of(network, fabric));
+    network.endpoints().forEach(compiler::admit);
+    return compiler.policy.build(true);
+  }
+
+  private void admit(Endpoint source) {
+    policy.put(source.switchId(), source.attachment());
+    policy.put(
+        source.switchId(), new Rule(DENY_THE_REST, from(source.attachment().port()), Action.DROP));
+    List<Clause> clauses =
+        network.clauses().stream().filter(each -> each.from().contains(source.name())).toList();
+    var filters = new LinkedHashMap<Endpoint, Filter>();
+    for (Endpoint target : network.endpoints()) {
+      filters.put(
+          target,
+          Filter.of(
+              clauses.stream()
+                  .filter(each -> !target.equals(source) && each.to().contains(target.name()))
+                  .toList()));
+    }
+    List<Prefix> open =
+        filters.entrySet().stream()
+            .filter(each -> each.getValue().allowsAnything())
+            .map(each -> each.getKey().address())
+            .toList();
+    filters.forEach(
+        (target, filter) -> {
+          if (filter.allowsAnything()) {
+            Action onward = connect(source, target);
+            filter.verdicts().forEach(verdict -> judge(source, target, verdict, onward));
+          }
+          // What is allowed to a gateway's wide prefix must not reach the endpoints inside it.
+          if (!filter.decidesEverything() && liesInside(target.address(), open)) {
+            judge(source, target, new Verdict(Service.ALL, false), Action.DROP);
+          }
+        });
+  }
+
+  private static boolean liesInside(Prefix inner, List<Prefix> outer) {
+    return outer.stream()
+        .anyMatch(each -> each.length() < inner.length() && each.contains(inner.address()));
+  }
+
+  private void judge(Endpoint source, Endpoint target, Verdict verdict, Action onward) {
+    Service service = verdict.service();
+    policy.put(
+        source.switchId(),
+        new Rule(
+            FILTER + target.address().length() * Filter.SPECIFICITIES + verdict.specificity(),
+            new Match(
+                source.attachment().port(),
+                source.address(),
+                target.address(),
+                service.protocol(),
+                service.srcPort(),
+                service.dstPort(),
+                ANY),
+            verdict.allow() ? onward : Action.DROP));
+  }
+
+  /**
+   * Lays the path, and gives the action that starts a packet on it. The way to the waypoint only
+   * gets nearer to it and the way on only gets further, so no link carries both in one direction,
+   * and the port that a packet came in by tells which way it is on.
+   */
+  private Action connect(Endpoint source, Endpoint target) {
+    SwitchId turn = waypoint.orElse(source.switchId());
+    Placement.requireConnected(routes, source, turn);
+    Placement.requireConnected(routes, target, turn);
+    List<Hop> approach = routes.path(source.switchId(), turn);
+    for (int i = 1; i < approach.size(); i++) {
+      Match arriving = from(approach.get(i - 1).in().number());
+      Hop next = approach.get(i);
+      policy.put(next.out().switchId(), new Rule(TO_WAYPOINT, arriving, onto(next)));
+    }
+    List<Hop> departure = routes.path(turn, target.switchId());
+    var bound = new Match(ANY, Prefix.ANY, target.address(), ANY, ANY, ANY, ANY);
+    int priority = TO_DESTINATION + target.address().length();
+    for (int i = approach.isEmpty() ? 1 : 0; i <= departure.size(); i++) {
+      SwitchId at = i == 0 ? turn : departure.get(i - 1).in().switchId();
+      policy.put(at, new Rule(priority, bound, step(departure, i, target)));
+    }
+    return approach.isEmpty() ? step(departure, 0, target) : onto(approach.getFirst());
+  }
+
+  private static Action step(List<Hop> path, int index, Endpoint target) {
+    return index < path.size()
+        ? onto(path.get(index))
+        : new Action.Output(
+            target.attachment().port(), target.attachment().vlan(), Action.Output.KEEP_DSCP);
+  }
+
+  private static Action onto(Hop hop) {
+    return new Action.Output(hop.out().number(), Action.Output.NO_VLAN, Action.Output.KEEP_DSCP);
+  }
+
+  private static Match from(int port) {
+    return new Match(port, Prefix.ANY, Prefix.ANY, ANY, ANY, ANY, ANY);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.hitless.network.compile;
+
+import static dev.hitless.policy.Match.ANY;
+
+import dev.hitless.network.source.Network.Clause;
+import dev.hitless.network.source.Service;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What passes from one endpoint to another, with the clauses' order worked out: the most specific
+ * verdict wins. A priority then depends only on what a rule matches and not on its place in the
+ * file, so that inserting a clause renumbers nothing.
+ *
+ * @param verdicts least specific first, each an exception to those before it or to denying all
+ */
+record Filter(List<Verdict> verdicts) {
+  static final int SPECIFICITIES = 5;
+
+  record Verdict(Service service, boolean allow) {
+    int specificity() {
+      return specificityOf(service);
+    }
+  }
+
+  static Filter of(List<Clause> clauses) {
+    var verdicts = new ArrayList<Verdict>();
+    for (Service kind : kindsOfTraffic(clauses)) {
+      boolean wanted =
+          clauses.stream()
+              .filter(clause -> clause.service().covers(kind))
+              .findFirst()
+              .map(Clause::allow)
+              .orElse(false);
+      boolean soFar =
+          verdicts.reversed().stream()
+              .filter(verdict -> verdict.service().covers(kind))
+              .findFirst()
+              .map(Verdict::allow)
+              .orElse(false);
+      if (wanted != soFar) {
+        verdicts.add(new Verdict(kind, wanted));
+      }
+    }
+    return new Filter(verdicts);
+  }
+
+  boolean allowsAnything() {
+    return !verdicts.isEmpty();
+  }
+
+  boolean decidesEverything() {
+    return allowsAnything() && verdicts.getFirst().service().equals(Service.ALL);
+  }
+
+  /** Every kind that the clauses can tell apart, least specific first. */
+  private static List<Service> kindsOfTraffic(List<Clause> clauses) {
+    Set<Service> named = new LinkedHashSet<>(clauses.stream().map(Clause::service).toList());
+    var kinds = new LinkedHashSet<>(named);
+    for (Service from : named) {
+      for (Service to : named) {
+        if (from.protocol() == to.protocol() && from.srcPort() != ANY && to.dstPort() != ANY) {
+          kinds.add(new Service(from.protocol(), from.srcPort(), to.dstPort()));
+        }
+      }
+    }
+    return kinds.stream().sorted(Comparator.comparingInt(Filter::specificityOf)).toList();
+  }
+
+  /** Two different services that are equally specific have no packet in common. */
+  private static int specificityOf(Service service) {
+    return (service.protocol() == ANY ? 0 : 1)
+        + (service.srcPort() == ANY ? 0 : 1)
+        + (service.dstPort() == ANY ? 0 : 2);
+  }
+}

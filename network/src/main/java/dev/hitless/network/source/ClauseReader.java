@@ -1,0 +1,95 @@
+package dev.hitless.network.source;
+
+import static dev.hitless.policy.Match.ANY;
+
+import dev.hitless.network.source.Network.Clause;
+import dev.hitless.policy.Match;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Reads one allow or deny of a network file into a clause for each port and direction. */
+final class ClauseReader {
+  static final String EVERY_ENDPOINT = "any";
+
+  private final List<String> endpoints;
+
+  ClauseReader(List<String> endpoints) {
+    this.endpoints = endpoints;
+  }
+
+  List<Clause> read(Value item) {
+    var verbs = new Value("a rule", item.line(), item.node()).withKeys("allow", "deny").entries();
+    if (verbs.size() != 1) {
+      throw item.line().error("a rule is one allow or one deny. Start each with its own \"- \"");
+    }
+    Value rule = verbs.values().iterator().next();
+    rule.withKeys("from", "to", "protocol", "ports", "replies");
+    boolean allow = rule.name().equals("allow");
+    Set<String> from = select(rule.require("from", EVERY_ENDPOINT));
+    Set<String> to = select(rule.require("to", EVERY_ENDPOINT));
+    boolean replies = rule.find("replies").map(Value::flag).orElse(false);
+    var clauses = new ArrayList<Clause>();
+    for (Service service : services(rule)) {
+      clauses.add(new Clause(allow, from, to, service));
+      if (replies) {
+        clauses.add(new Clause(allow, to, from, service.replies()));
+      }
+    }
+    return clauses;
+  }
+
+  private Set<String> select(Value list) {
+    var selected = new HashSet<String>();
+    for (Value item : atLeastOne(list)) {
+      String pattern = item.text().equals(EVERY_ENDPOINT) ? "*" : item.text();
+      List<String> matching = endpoints.stream().filter(name -> matches(pattern, name)).toList();
+      if (matching.isEmpty()) {
+        throw item.line()
+            .error(
+                "there is no endpoint %s. %s",
+                item.text(),
+                Spelling.didYouMean(pattern, endpoints).orElse("Add it under endpoints"));
+      }
+      selected.addAll(matching);
+    }
+    return selected;
+  }
+
+  private static boolean matches(String pattern, String name) {
+    return pattern.endsWith("*")
+        ? name.startsWith(pattern.substring(0, pattern.length() - 1))
+        : name.equals(pattern);
+  }
+
+  private static List<Service> services(Value rule) {
+    int protocol = rule.find("protocol").map(ClauseReader::protocol).orElse(ANY);
+    Optional<Value> ports = rule.find("ports");
+    if (ports.isEmpty()) {
+      return List.of(new Service(protocol, ANY, ANY));
+    }
+    if (protocol != Match.TCP && protocol != Match.UDP) {
+      throw ports.get().line().error("ports need a protocol. Add \"protocol: tcp\" or udp");
+    }
+    return atLeastOne(ports.get()).stream()
+        .map(port -> new Service(protocol, ANY, port.number(0, 65_535)))
+        .toList();
+  }
+
+  private static int protocol(Value value) {
+    return Service.protocolNamed(value.text())
+        .orElseThrow(
+            () ->
+                value.line().error("protocol is %s. Use tcp, udp, icmp or 0 to 255", value.text()));
+  }
+
+  // An empty list could as well mean "all" as "none", and a wrong guess would open the network.
+  private static List<Value> atLeastOne(Value list) {
+    if (list.items().isEmpty()) {
+      throw list.line().error("%s is empty. Give it a value, or remove the rule", list.name());
+    }
+    return list.items();
+  }
+}

@@ -1,0 +1,32 @@
+package dev.hitless.network.source;
+
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One tenant's network.
+ *
+ * @param clauses in order: the first that covers a packet decides, and the rest is denied
+ * @param throughOneOf all traffic crosses one of these; empty if it needn't
+ */
+public record Network(
+    TenantId tenant,
+    List<Endpoint> endpoints,
+    List<Clause> clauses,
+    List<NamedSwitch> throughOneOf,
+    List<NamedSwitch> avoid) {
+
+  /** Addresses behind an attachment. Where endpoints' addresses nest, the longest prefix wins. */
+  public record Endpoint(
+      String name, SwitchId switchId, Attachment attachment, Prefix address, Line line) {}
+
+  /** Allows or denies one service in one direction, between endpoints given by name. */
+  public record Clause(boolean allow, Set<String> from, Set<String> to, Service service) {}
+
+  /** A switch as the file names it, which the fabric may not have. */
+  public record NamedSwitch(SwitchId id, Line line) {}
+}

@@ -1,0 +1,35 @@
+package dev.hitless.network.source;
+
+import static dev.hitless.policy.Match.ANY;
+
+import dev.hitless.policy.Match;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/** A kind of traffic. A field that is {@link Match#ANY} stands for every value. */
+public record Service(int protocol, int srcPort, int dstPort) {
+  public static final Service ALL = new Service(ANY, ANY, ANY);
+
+  private static final Map<String, Integer> PROTOCOLS =
+      Map.of("icmp", 1, "tcp", Match.TCP, "udp", Match.UDP);
+
+  /** Reads icmp, tcp, udp or an IP protocol number. */
+  public static OptionalInt protocolNamed(String name) {
+    if (PROTOCOLS.containsKey(name)) {
+      return OptionalInt.of(PROTOCOLS.get(name));
+    }
+    return name.matches("[0-9]{1,3}") && Integer.parseInt(name) <= 255
+        ? OptionalInt.of(Integer.parseInt(name))
+        : OptionalInt.empty();
+  }
+
+  public boolean covers(Service other) {
+    return (protocol == ANY || protocol == other.protocol)
+        && (srcPort == ANY || srcPort == other.srcPort)
+        && (dstPort == ANY || dstPort == other.dstPort);
+  }
+
+  Service replies() {
+    return new Service(protocol, dstPort, srcPort);
+  }
+}
