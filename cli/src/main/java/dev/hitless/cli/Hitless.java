@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "hitless",
     mixinStandardHelpOptions = true,
-    subcommands = {CertsCommand.class, LabCommand.class})
+    subcommands = {CertsCommand.class, LabCommand.class, SwitchCommand.class})
 public final class Hitless {
   private Hitless() {}
 

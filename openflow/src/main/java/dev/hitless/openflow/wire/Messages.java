@@ -2,6 +2,7 @@ package dev.hitless.openflow.wire;
 
 import dev.hitless.openflow.flow.OpenFlowError;
 import io.netty.buffer.ByteBuf;
+import java.util.function.Function;
 import org.projectfloodlight.openflow.exceptions.OFParseError;
 import org.projectfloodlight.openflow.protocol.OFFactory;
 import org.projectfloodlight.openflow.protocol.OFMessage;
@@ -57,6 +58,15 @@ public final class Messages {
       OpenFlowError.BAD_LENGTH.unless(expected.isInstance(parsed));
       return expected.cast(parsed);
     } catch (OFParseError | RuntimeException malformed) {
+      throw OpenFlowError.BAD_LENGTH.exception();
+    }
+  }
+
+  /** Runs one of this package's readers, and refuses a message that ends too soon for it. */
+  public static <T> T read(ByteBuf message, Function<ByteBuf, T> reader) {
+    try {
+      return reader.apply(message);
+    } catch (IndexOutOfBoundsException cutShort) {
       throw OpenFlowError.BAD_LENGTH.exception();
     }
   }

@@ -1,0 +1,17 @@
+package dev.hitless.softswitch.control;
+
+import dev.hitless.softswitch.table.FlowTables;
+import dev.hitless.softswitch.table.TableChange;
+import java.util.function.Consumer;
+
+/**
+ * All that a switch knows between power-on and power-off, which its sessions share.
+ *
+ * @param witness told of each change before the change is acknowledged
+ */
+public record Datapath(
+    String id, FlowTables tables, Roles<Session> roles, Consumer<TableChange> witness) {
+  public Datapath(String id, FlowTables tables, Consumer<TableChange> witness) {
+    this(id, tables, new Roles<>(), witness);
+  }
+}

@@ -1,0 +1,11 @@
+package dev.hitless.softswitch.control;
+
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+
+/** Where a session's messages to its controller go. */
+@FunctionalInterface
+public interface Outbox {
+  /** Calls the writer at once with an empty buffer, and sends that unless the writer throws. */
+  void send(Consumer<ByteBuf> writer);
+}

@@ -1,0 +1,167 @@
+package dev.hitless.softswitch.host;
+
+import dev.hitless.openflow.flow.OpenFlowException;
+import dev.hitless.openflow.frame.Ending;
+import dev.hitless.openflow.plane.Command;
+import dev.hitless.openflow.plane.PlaneMessage.Frame;
+import dev.hitless.softswitch.control.Datapath;
+import dev.hitless.softswitch.table.FlowTables;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One switch of a process: on, paused or off. Any thread may hand it a frame or a command. The work
+ * is done on the switch's own event loop, which also serves its OpenFlow connections.
+ */
+final class HostedSwitch {
+  private static final long MAX_WAITING_BYTES = 64 << 20;
+  private static final int OVERHEAD_BYTES_PER_FRAME = 160;
+
+  final Ports ports;
+
+  private final Command.AddSwitch settings;
+  private final EventLoop loop;
+  private final SwitchProcess process;
+  private final AtomicLong waitingBytes = new AtomicLong();
+  private final Queue<Frame> heldByPause = new ArrayDeque<>();
+  private final Map<Integer, Integer> limits = new HashMap<>();
+  private final Set<OpenFlowConnection> connections = new HashSet<>();
+
+  /** Null while the power is off. */
+  private @Nullable Datapath datapath;
+
+  private CompletableFuture<@Nullable Channel> listener = CompletableFuture.completedFuture(null);
+  private boolean paused;
+
+  HostedSwitch(Command.AddSwitch settings, EventLoop loop, SwitchProcess process) {
+    this.settings = settings;
+    this.loop = loop;
+    this.process = process;
+    this.ports = new Ports(process);
+  }
+
+  void receive(Frame frame) {
+    if (waitingBytes.addAndGet(weight(frame)) > MAX_WAITING_BYTES) {
+      waitingBytes.addAndGet(-weight(frame));
+      process.feeds.ended(frame, Ending.QUEUE_FULL, 0);
+    } else {
+      loop.execute(() -> forward(frame));
+    }
+  }
+
+  CompletableFuture<?> execute(Command command) {
+    return CompletableFuture.completedFuture(command).thenComposeAsync(this::carryOut, loop);
+  }
+
+  private void forward(Frame frame) {
+    if (paused) {
+      heldByPause.add(frame);
+      return;
+    }
+    waitingBytes.addAndGet(-weight(frame));
+    try {
+      if (datapath == null) {
+        process.feeds.ended(frame, Ending.SWITCH_DOWN, 0);
+      } else {
+        ports.forward(datapath.tables(), frame);
+      }
+    } catch (RuntimeException | Error broken) {
+      process.fail(broken);
+    }
+  }
+
+  private static long weight(Frame frame) {
+    return OVERHEAD_BYTES_PER_FRAME + frame.bytes().length + frame.journey().encoded().length;
+  }
+
+  private CompletableFuture<?> carryOut(Command command) {
+    switch (command) {
+      case Command.AddSwitch _ -> powerOn();
+      case Command.Link link -> ports.link(link);
+      case Command.OnPort order -> ports.execute(order);
+      case Command.Limit limit -> setLimit(limit);
+      case Command.OnSwitch order -> {
+        switch (order.verb()) {
+          case PAUSE -> paused = datapath != null;
+          case RESUME -> resume();
+          case POWER_ON -> powerOn();
+          case POWER_OFF, REMOVE -> powerOff();
+        }
+      }
+    }
+    return listener;
+  }
+
+  private void setLimit(Command.Limit limit) {
+    try {
+      FlowTables tables = datapath == null ? new FlowTables(0) : datapath.tables();
+      tables.setLimit(limit.table(), limit.entries());
+      limits.put(limit.table(), limit.entries());
+    } catch (OpenFlowException refusal) {
+      throw new IllegalArgumentException(refusal.getMessage(), refusal);
+    }
+  }
+
+  private void resume() {
+    paused = false;
+    while (!heldByPause.isEmpty()) {
+      forward(heldByPause.remove());
+    }
+    List.copyOf(connections).forEach(OpenFlowConnection::carryOn);
+  }
+
+  private void powerOn() {
+    if (datapath != null) {
+      return;
+    }
+    var tables = new FlowTables(settings.capacity());
+    limits.forEach(tables::setLimit);
+    var fresh =
+        new Datapath(settings.id(), tables, change -> process.feeds.changed(settings.id(), change));
+    datapath = fresh;
+    listener =
+        settings.openflow().listen(loop, channel -> accept(channel, fresh)).thenApply(c -> c);
+    listener.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            loop.execute(this::powerOff);
+          }
+        });
+  }
+
+  private void accept(Channel channel, Datapath servedBy) {
+    if (datapath != servedBy) {
+      channel.close();
+      return;
+    }
+    var connection = new OpenFlowConnection(channel, servedBy, () -> paused, process::fail);
+    connections.add(connection);
+    channel.closeFuture().addListener(_ -> connections.remove(connection));
+    channel.pipeline().addLast(new FlushConsolidationHandler(), connection);
+  }
+
+  private void powerOff() {
+    datapath = null;
+    List.copyOf(connections).forEach(OpenFlowConnection::close);
+    listener =
+        listener.handle(
+            (channel, _) -> {
+              if (channel != null) {
+                channel.close();
+              }
+              return null;
+            });
+    resume();
+  }
+}

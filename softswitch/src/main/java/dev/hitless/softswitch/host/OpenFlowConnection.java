@@ -1,0 +1,97 @@
+package dev.hitless.softswitch.host;
+
+import dev.hitless.openflow.connection.OpenFlowHandler;
+import dev.hitless.softswitch.control.Datapath;
+import dev.hitless.softswitch.control.Session;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Joins a {@link Session} to a socket. It stops reading while the switch is paused or the peer is
+ * not taking its replies, so what waits stays in the kernel's bounded buffers.
+ */
+final class OpenFlowConnection extends OpenFlowHandler {
+  private final Channel channel;
+  private final Session session;
+  private final BooleanSupplier paused;
+  private final Consumer<Throwable> onBrokenInvariant;
+
+  OpenFlowConnection(
+      Channel channel,
+      Datapath datapath,
+      BooleanSupplier paused,
+      Consumer<Throwable> onBrokenInvariant) {
+    this.channel = channel;
+    this.session = new Session(datapath, this::send);
+    this.paused = paused;
+    this.onBrokenInvariant = onBrokenInvariant;
+  }
+
+  /** Takes up the messages that have been waiting, if it may. */
+  void carryOn() {
+    if (channel.isActive()) {
+      channel.config().setAutoRead(true);
+      channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
+    }
+  }
+
+  void close() {
+    channel.close();
+  }
+
+  @Override
+  protected void onGreeted(ChannelHandlerContext context) {}
+
+  @Override
+  protected void onMessage(ChannelHandlerContext context, ByteBuf message) {
+    try {
+      session.on(message);
+    } catch (RuntimeException | Error broken) {
+      onBrokenInvariant.accept(broken);
+      throw broken;
+    }
+  }
+
+  @Override
+  protected boolean wantsMessages(ChannelHandlerContext context) {
+    boolean wanted = channel.isWritable() && !paused.getAsBoolean();
+    if (!wanted) {
+      channel.config().setAutoRead(false);
+    }
+    return wanted;
+  }
+
+  /** The inherited method would read on until it had decoded something, and so without bound. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      // Later, because a flush inside the decoder can be what made room.
+      channel.eventLoop().execute(this::carryOn);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    session.close();
+  }
+
+  private void send(Consumer<ByteBuf> writer) {
+    ByteBuf out = channel.alloc().ioBuffer();
+    try {
+      writer.accept(out);
+      channel.writeAndFlush(out.retain(), channel.voidPromise());
+    } finally {
+      out.release();
+    }
+  }
+}

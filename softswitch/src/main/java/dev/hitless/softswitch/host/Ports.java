@@ -1,0 +1,113 @@
+package dev.hitless.softswitch.host;
+
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.frame.Ending;
+import dev.hitless.openflow.frame.Hop;
+import dev.hitless.openflow.frame.Probe;
+import dev.hitless.openflow.frame.WallClock;
+import dev.hitless.openflow.plane.Command;
+import dev.hitless.openflow.plane.Journey;
+import dev.hitless.openflow.plane.PlaneMessage.Frame;
+import dev.hitless.softswitch.pipeline.Pipeline;
+import dev.hitless.softswitch.pipeline.Verdict;
+import dev.hitless.softswitch.table.FlowTables;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * What lies behind each port of one switch, and the way of a frame from port to port. Confined to
+ * the switch's event loop, but for {@link #attach}.
+ */
+final class Ports {
+  static final int MAX_FRAME_BYTES = 0xffff;
+
+  /** Ends a probe in a loop that doesn't decrement its time to live. Over 1,000 hops. */
+  private static final int MAX_JOURNEY_BYTES = 1 << 20;
+
+  private final SwitchProcess process;
+  private final Map<Integer, Command.Link> links = new HashMap<>();
+  private final BitSet cut = new BitSet();
+  private final Map<Integer, Channel> attached = new ConcurrentHashMap<>();
+
+  Ports(SwitchProcess process) {
+    this.process = process;
+  }
+
+  void link(Command.Link link) {
+    links.put(link.port(), link);
+  }
+
+  void execute(Command.OnPort order) {
+    switch (order.verb()) {
+      case UNLINK -> links.remove(order.port());
+      case CUT -> cut.set(order.port());
+      case RESTORE -> cut.clear(order.port());
+    }
+  }
+
+  /** Gives an edge port's frames to a channel, and closes the one that had them. */
+  void attach(int port, Channel channel) {
+    Channel before = attached.put(port, channel);
+    channel.closeFuture().addListener(_ -> attached.remove(port, channel));
+    if (before != null) {
+      before.close();
+    }
+  }
+
+  void forward(FlowTables tables, Frame arrived) {
+    if (cut.get(arrived.port())) {
+      process.feeds.ended(arrived, Ending.LINK_DOWN, 0);
+      return;
+    }
+    if (arrived.journey().encoded().length > MAX_JOURNEY_BYTES) {
+      process.feeds.ended(arrived, Ending.TTL_EXPIRED, 0);
+      return;
+    }
+    boolean traced = Probe.idOf(arrived.bytes()).isPresent();
+    long timeNanos = traced ? WallClock.nanos() : 0;
+    Verdict verdict = Pipeline.process(tables, arrived.port(), arrived.bytes());
+    Journey journey =
+        traced ? arrived.journey().plus(hop(arrived, timeNanos, verdict)) : Journey.NONE;
+    String id = arrived.switchId();
+    if (verdict.drop() != null) {
+      var dropped = new Frame(id, arrived.port(), verdict.frame(), journey);
+      process.feeds.ended(dropped, verdict.drop(), verdict.lastTable());
+    }
+    for (Verdict.Departure departure : verdict.departures()) {
+      send(new Frame(id, departure.port(), departure.frame(), journey), verdict.lastTable());
+    }
+  }
+
+  private static Hop hop(Frame arrived, long timeNanos, Verdict verdict) {
+    long tracedTables = Probe.tracedTablesOf(arrived.bytes());
+    List<Flow> hits = new ArrayList<>(verdict.hits());
+    hits.removeIf(flow -> (tracedTables >>> flow.table() & 1) == 0);
+    return new Hop(arrived.switchId(), arrived.port(), timeNanos, hits);
+  }
+
+  private void send(Frame leaving, int lastTable) {
+    Command.Link link = links.get(leaving.port());
+    if (leaving.bytes().length > MAX_FRAME_BYTES) {
+      process.feeds.ended(leaving, Ending.MALFORMED, lastTable);
+    } else if (cut.get(leaving.port())) {
+      process.feeds.ended(leaving, Ending.LINK_DOWN, lastTable);
+    } else if (link != null) {
+      var arriving = new Frame(link.peerId(), link.peerPort(), leaving.bytes(), leaving.journey());
+      process.carry(
+          arriving, link.peerProcess(), why -> process.feeds.ended(leaving, why, lastTable));
+    } else {
+      Channel host = attached.get(leaving.port());
+      if (host != null && host.isWritable()) {
+        host.writeAndFlush(Unpooled.wrappedBuffer(leaving.bytes()));
+      }
+      process.feeds.left(leaving);
+      process.feeds.ended(leaving, Ending.LEFT, lastTable);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.hitless.softswitch.host;
+
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.openflow.frame.Ending;
+import dev.hitless.openflow.plane.Command;
+import dev.hitless.openflow.plane.PlaneMessage.Frame;
+import io.netty.channel.EventLoopGroup;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Any number of switches on a few threads. Any thread may call it. */
+public final class SwitchProcess implements AutoCloseable {
+  private static final int CLOSE_TIMEOUT_SECONDS = 10;
+
+  final Feeds feeds = new Feeds();
+
+  private final EventLoopGroup switchLoops;
+
+  /** Apart from the switches' loops, so that a large dump delays no other switch's frames. */
+  private final EventLoopGroup linkLoops;
+
+  private final Map<String, HostedSwitch> switches = new ConcurrentHashMap<>();
+  private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
+  private final CompletableFuture<Throwable> broken = new CompletableFuture<>();
+
+  public SwitchProcess(int threads) {
+    switchLoops = Endpoint.newLoops(threads, "switch");
+    linkLoops = Endpoint.newLoops(Math.ceilDiv(threads, 4), "links");
+  }
+
+  /** Starts to take frames, subscriptions and commands. */
+  public CompletableFuture<?> listen(Endpoint endpoint) {
+    return endpoint.listen(linkLoops, channel -> channel.pipeline().addLast(new Doorway(this)));
+  }
+
+  /** Completes when the command has taken effect. Commands to one switch keep their order. */
+  public CompletableFuture<?> execute(Command command) {
+    try {
+      if (command instanceof Command.AddSwitch settings) {
+        return add(settings);
+      }
+      HostedSwitch hosted = existing(command.id());
+      if (command instanceof Command.OnSwitch order && order.verb() == Command.SwitchVerb.REMOVE) {
+        switches.remove(command.id());
+      }
+      return hosted.execute(command);
+    } catch (IllegalArgumentException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+  }
+
+  /** Completes with the cause if a switch's state can no longer be trusted. */
+  public CompletableFuture<Throwable> broken() {
+    return broken.copy();
+  }
+
+  /** What to tell a person about a failed command, or nothing if there was no failure. */
+  public static String problem(@Nullable Throwable failure) {
+    if (failure == null) {
+      return "";
+    }
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause == null || cause.getMessage() == null ? failure.toString() : cause.getMessage();
+  }
+
+  @Override
+  public void close() {
+    linkLoops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).syncUninterruptibly();
+    switchLoops
+        .shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .syncUninterruptibly();
+  }
+
+  void fail(Throwable cause) {
+    broken.complete(cause);
+  }
+
+  HostedSwitch existing(String id) {
+    HostedSwitch hosted = switches.get(id);
+    if (hosted == null) {
+      throw new IllegalArgumentException("this process has no switch '" + id + "'");
+    }
+    return hosted;
+  }
+
+  void receive(Frame frame) {
+    HostedSwitch hosted = switches.get(frame.switchId());
+    if (hosted == null) {
+      feeds.ended(frame, Ending.SWITCH_DOWN, 0);
+    } else {
+      hosted.receive(frame);
+    }
+  }
+
+  /** Takes a frame over a link: straight to its switch if that is here, or else by a socket. */
+  void carry(Frame frame, Endpoint process, Consumer<Ending> ifLost) {
+    if (switches.containsKey(frame.switchId())) {
+      receive(frame);
+    } else {
+      peers.computeIfAbsent(process, _ -> new Peer(process, linkLoops.next())).send(frame, ifLost);
+    }
+  }
+
+  private CompletableFuture<?> add(Command.AddSwitch settings) {
+    var hosted = new HostedSwitch(settings, switchLoops.next(), this);
+    if (switches.putIfAbsent(settings.id(), hosted) != null) {
+      throw new IllegalArgumentException("this process already has '" + settings.id() + "'");
+    }
+    return hosted
+        .execute(settings)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                switches.remove(settings.id(), hosted);
+              }
+            });
+  }
+}

@@ -1,0 +1,96 @@
+package dev.hitless.softswitch.pipeline;
+
+import dev.hitless.openflow.flow.Bits;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.frame.Checksum;
+import dev.hitless.openflow.frame.Headers;
+
+/** A frame on its way through the tables, and its headers, kept in step as actions edit it. */
+final class Packet {
+  private static final int ADDRESS_BYTES = 6;
+  private static final int TAG_CONTROL_AT = Headers.TYPE_AT + 2;
+  private static final int VLAN_ID_BITS = 0xfff;
+  private static final int TOS_AT = 1;
+  private static final int TTL_AT = 8;
+  private static final int ECN_BITS = 3;
+
+  private byte[] frame;
+  private Bits headers;
+
+  /** Counted from the end of the frame, which tags don't move. */
+  private final int ipFromEnd;
+
+  Packet(int inPort, byte[] arrived) {
+    frame = arrived.clone();
+    headers = Headers.of(frame).with(Field.IN_PORT, inPort);
+    int ip = Headers.ipv4At(frame);
+    ipFromEnd = ip == Headers.ABSENT ? Headers.ABSENT : frame.length - ip;
+  }
+
+  Bits headers() {
+    return headers;
+  }
+
+  byte[] copyOfFrame() {
+    return frame.clone();
+  }
+
+  void writeMetadata(long value, long mask) {
+    headers = headers.with(Field.METADATA, headers.get(Field.METADATA) & ~mask | value & mask);
+  }
+
+  void pushVlan() {
+    resizeAfterAddresses(Headers.TAG_BYTES);
+    Headers.write(frame, Headers.TYPE_AT, Headers.TAG_BYTES, (long) Headers.ETH_TYPE_VLAN << 16);
+    headers = headers.with(Field.VLAN_VID, Field.VLAN_PRESENT);
+  }
+
+  void popVlan() {
+    if (Headers.tagged(frame)) {
+      resizeAfterAddresses(-Headers.TAG_BYTES);
+      headers = headers.with(Field.VLAN_VID, Headers.of(frame).get(Field.VLAN_VID));
+    }
+  }
+
+  void set(Field field, long value) {
+    headers = headers.with(field, value);
+    switch (field) {
+      case ETH_DST -> Headers.write(frame, 0, ADDRESS_BYTES, value);
+      case ETH_SRC -> Headers.write(frame, ADDRESS_BYTES, ADDRESS_BYTES, value);
+      case VLAN_VID -> {
+        if (Headers.tagged(frame)) {
+          long control = Headers.read(frame, TAG_CONTROL_AT, 2);
+          Headers.write(frame, TAG_CONTROL_AT, 2, control & ~VLAN_ID_BITS | value & VLAN_ID_BITS);
+        }
+      }
+      case IP_DSCP -> {
+        if (ipFromEnd != Headers.ABSENT) {
+          Checksum.replace(frame, ip(), TOS_AT, (int) value << 2 | frame[ip() + TOS_AT] & ECN_BITS);
+        }
+      }
+      default -> throw new IllegalStateException(field + " can't be set");
+    }
+  }
+
+  /** False if the packet may go no further. */
+  boolean decrementTtl() {
+    int ttl = ipFromEnd == Headers.ABSENT ? 0 : Byte.toUnsignedInt(frame[ip() + TTL_AT]);
+    if (ttl <= 1) {
+      return false;
+    }
+    Checksum.replace(frame, ip(), TTL_AT, ttl - 1);
+    return true;
+  }
+
+  private int ip() {
+    return frame.length - ipFromEnd;
+  }
+
+  private void resizeAfterAddresses(int growth) {
+    byte[] resized = new byte[frame.length + growth];
+    int tail = Math.min(frame.length, resized.length) - Headers.TYPE_AT;
+    System.arraycopy(frame, 0, resized, 0, Headers.TYPE_AT);
+    System.arraycopy(frame, frame.length - tail, resized, resized.length - tail, tail);
+    frame = resized;
+  }
+}

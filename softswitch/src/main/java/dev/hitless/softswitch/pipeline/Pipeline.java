@@ -1,0 +1,77 @@
+package dev.hitless.softswitch.pipeline;
+
+import dev.hitless.openflow.flow.Action;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.frame.Ending;
+import dev.hitless.openflow.frame.Headers;
+import dev.hitless.softswitch.pipeline.Verdict.Departure;
+import dev.hitless.softswitch.table.FlowTables;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One frame's way through the tables. It ends because a goto can only name a later table. */
+public final class Pipeline {
+  private static final int FINISHED = -1;
+
+  private final int inPort;
+  private final Packet packet;
+  private final List<Flow> hits = new ArrayList<>();
+  private final List<Departure> departures = new ArrayList<>(1);
+  private Ending ifNoDeparture = Ending.DROPPED;
+
+  private Pipeline(int inPort, byte[] frame) {
+    this.inPort = inPort;
+    this.packet = new Packet(inPort, frame);
+  }
+
+  /** Counts the frame on the entries that it hits, and leaves the array as it is. */
+  public static Verdict process(FlowTables tables, int inPort, byte[] frame) {
+    if (frame.length < Headers.ETHERNET_BYTES) {
+      return new Verdict(List.of(), List.of(), Ending.MALFORMED, 0, frame);
+    }
+    return new Pipeline(inPort, frame).run(tables);
+  }
+
+  private Verdict run(FlowTables tables) {
+    int table = 0;
+    for (int next = 0; next != FINISHED; ) {
+      table = next;
+      Flow flow = tables.hit(table, packet.headers());
+      if (flow == null) {
+        ifNoDeparture = Ending.MISSED;
+        break;
+      }
+      hits.add(flow);
+      next = execute(flow.actions());
+    }
+    Ending drop = departures.isEmpty() ? ifNoDeparture : null;
+    return new Verdict(hits, departures, drop, table, packet.copyOfFrame());
+  }
+
+  /** Returns the table to go to. */
+  private int execute(List<Action> actions) {
+    for (Action action : actions) {
+      switch (action) {
+        case Action.Output(int port) when port == inPort -> ifNoDeparture = Ending.INGRESS_PORT;
+        case Action.Output(int port) ->
+            departures.add(
+                new Departure(port == Action.Output.IN_PORT ? inPort : port, packet.copyOfFrame()));
+        case Action.PushVlan _ -> packet.pushVlan();
+        case Action.PopVlan _ -> packet.popVlan();
+        case Action.SetField(Field field, long value) -> packet.set(field, value);
+        case Action.WriteMetadata(long value, long mask) -> packet.writeMetadata(value, mask);
+        case Action.DecrementTtl _ -> {
+          if (!packet.decrementTtl()) {
+            ifNoDeparture = Ending.TTL_EXPIRED;
+            return FINISHED;
+          }
+        }
+        case Action.GotoTable(int next) -> {
+          return next;
+        }
+      }
+    }
+    return FINISHED;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.hitless.softswitch.table;
+
+import dev.hitless.openflow.flow.Action;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.flow.Match;
+import dev.hitless.openflow.flow.OpenFlowError;
+import java.util.List;
+
+/** What OpenFlow demands of a flow-mod whatever the tables hold. As strict as Open vSwitch. */
+public final class Validation {
+  private static final int MAX_ACTIONS = 64;
+  private static final Field[] FIELDS = Field.values();
+
+  private Validation() {}
+
+  /** Throws {@link dev.hitless.openflow.flow.OpenFlowException} with the first fault. */
+  public static void check(FlowMod mod) {
+    switch (mod) {
+      case FlowMod.Add(Flow flow) -> checkEntry(flow.table(), flow.match(), flow.actions());
+      case FlowMod.Modify m -> checkEntry(m.filter().table(), m.filter().match(), m.actions());
+      case FlowMod.ModifyStrict m ->
+          checkEntry(m.filter().table(), m.filter().match(), m.actions());
+      case FlowMod.Delete m -> checkFilter(m.filter());
+      case FlowMod.DeleteStrict m -> checkFilter(m.filter());
+    }
+  }
+
+  private static void checkFilter(FlowFilter filter) {
+    OpenFlowError.BAD_TABLE.unless(
+        filter.table() == FlowFilter.ALL_TABLES || FlowTables.exists(filter.table()));
+    checkMatch(filter.match());
+  }
+
+  private static void checkMatch(Match match) {
+    for (Field field : FIELDS) {
+      OpenFlowError.BAD_PREREQUISITE.unless(!match.has(field) || match.guarantees(field));
+    }
+  }
+
+  private static void checkEntry(int table, Match match, List<Action> actions) {
+    OpenFlowError.BAD_TABLE.unless(FlowTables.exists(table));
+    checkMatch(match);
+    OpenFlowError.TOO_MANY_ACTIONS.unless(actions.size() <= MAX_ACTIONS);
+    int tags = (match.value(Field.VLAN_VID) & Field.VLAN_PRESENT) == 0 ? 0 : 1;
+    for (int i = 0; i < actions.size(); i++) {
+      boolean last = i == actions.size() - 1;
+      switch (actions.get(i)) {
+        case Action.Output(int port) ->
+            OpenFlowError.BAD_OUT_PORT.unless(
+                port == Action.Output.IN_PORT || (port >= 1 && port <= Action.Output.MAX_PORT));
+        case Action.PushVlan _ -> tags++;
+        case Action.PopVlan _ -> OpenFlowError.MATCH_INCONSISTENT.unless(tags-- > 0);
+        case Action.DecrementTtl _ ->
+            OpenFlowError.MATCH_INCONSISTENT.unless(match.guarantees(Field.IP_PROTO));
+        case Action.SetField(Field field, long value) when field == Field.VLAN_VID -> {
+          OpenFlowError.BAD_SET_VALUE.unless((value & Field.VLAN_PRESENT) != 0);
+          OpenFlowError.MATCH_INCONSISTENT.unless(tags > 0);
+        }
+        case Action.SetField set ->
+            OpenFlowError.MATCH_INCONSISTENT.unless(match.guarantees(set.field()));
+        case Action.WriteMetadata _ ->
+            OpenFlowError.REPEATED_INSTRUCTION.unless(
+                last || actions.get(i + 1) instanceof Action.GotoTable);
+        case Action.GotoTable(int next) ->
+            OpenFlowError.BAD_GOTO.unless(last && next > table && FlowTables.exists(next));
+      }
+    }
+  }
+}
