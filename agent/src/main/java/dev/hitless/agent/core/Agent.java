@@ -1,0 +1,90 @@
+package dev.hitless.agent.core;
+
+import dev.hitless.agent.tables.Tables;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Order;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The decisions of one switch's agent, for as long as one OpenFlow connection lasts. When that
+ * breaks, the agent can't vouch for the tables: its streams end, and {@link #afterReconnect} starts
+ * over. Confined to one thread.
+ */
+public final class Agent {
+  /** Repair and re-reads get every this-many-th turn even if commits never let up. */
+  private static final int TURNS_PER_BACKGROUND_TURN = 16;
+
+  private final SwitchId id;
+  private final Outbox outbox = new Outbox();
+  private final Tables tables = new Tables();
+  private final Streams streams = new Streams(outbox);
+  private final Upkeep upkeep = new Upkeep(outbox, tables, streams);
+  private final Takeover takeover;
+  private @Nullable Fence fence;
+  private int urgentTurns;
+  private boolean rereadWentLast;
+
+  public Agent(SwitchId id) {
+    this(id, 0);
+  }
+
+  private Agent(SwitchId id, long formerGeneration) {
+    this.id = id;
+    this.takeover = new Takeover(outbox, tables, formerGeneration, this::beginServing);
+  }
+
+  /** The agent for the next connection. It yields to any that has been started since this one. */
+  public Agent afterReconnect() {
+    return new Agent(id, takeover.generation());
+  }
+
+  /** Begins the takeover. Streams may be opened before and after. */
+  public List<Effect> start() {
+    takeover.start();
+    return outbox.drain();
+  }
+
+  public List<Effect> on(Event event) {
+    if (outbox.isStopped()) {
+      return List.of();
+    }
+    switch (event) {
+      case Event.StreamOpened(long stream, String controller) -> streams.open(stream, controller);
+      case Event.StreamEnded(long stream) -> streams.end(stream);
+      case Event.Received(long stream, List<Order> orders) -> streams.receive(stream, orders);
+      case Event.RereadDue _ -> upkeep.advanceCycle();
+      case Event.Demoted _ -> outbox.stop(new Effect.Replaced());
+      case Event.Reply reply -> outbox.resume(reply);
+    }
+    if (fence != null && outbox.isIdle()) {
+      takeTurn(fence);
+    }
+    return outbox.drain();
+  }
+
+  private void beginServing(Effect.Serving serving) {
+    fence = new Fence(id, serving.epoch(), outbox, tables, streams, upkeep);
+    if (takeover.sawStrays()) {
+      upkeep.sweep();
+    }
+    outbox.emit(serving);
+  }
+
+  private void takeTurn(Fence fence) {
+    List<Inbox> urgent = streams.where(Inbox::isUrgent);
+    List<Inbox> repairs = streams.where(inbox -> !inbox.isUrgent() && !inbox.isEmpty());
+    boolean backgroundWaits = !repairs.isEmpty() || upkeep.isDue();
+    if (!urgent.isEmpty() && (!backgroundWaits || ++urgentTurns < TURNS_PER_BACKGROUND_TURN)) {
+      fence.serve(urgent);
+    } else if (backgroundWaits) {
+      urgentTurns = 0;
+      rereadWentLast = upkeep.isDue() && (repairs.isEmpty() || !rereadWentLast);
+      if (rereadWentLast) {
+        upkeep.rereadNext();
+      } else {
+        fence.serve(repairs);
+      }
+    }
+  }
+}

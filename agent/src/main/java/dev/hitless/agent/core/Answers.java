@@ -1,0 +1,72 @@
+package dev.hitless.agent.core;
+
+import dev.hitless.agent.tables.Tables;
+import dev.hitless.openflow.flow.OpenFlowError;
+import dev.hitless.policy.Epoch;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.agent.Echoed;
+import dev.hitless.wire.agent.Fenced;
+import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.ListSlices;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.SliceList;
+import dev.hitless.wire.agent.Survey;
+import dev.hitless.wire.agent.Surveyed;
+import dev.hitless.wire.agent.Written;
+import java.util.HashSet;
+import java.util.List;
+
+/** Builds reports. Those that answer an order still lack its id. */
+final class Answers {
+  private Answers() {}
+
+  static Report hello(SwitchId id, Epoch epoch) {
+    var hello = Hello.newBuilder().setSwitch(id.value()).setEpoch(epoch.value());
+    return Report.newBuilder().setHello(hello.setLevel(FormatLevel.SUPPORTED)).build();
+  }
+
+  static Report.Builder fenced(Epoch epoch) {
+    return Report.newBuilder().setFenced(Fenced.newBuilder().setEpoch(epoch.value()));
+  }
+
+  static Report.Builder written() {
+    return Report.newBuilder().setWritten(Written.getDefaultInstance());
+  }
+
+  static Report.Builder declined(Declined.Cause cause, String detail) {
+    return Report.newBuilder().setDeclined(Declined.newBuilder().setCause(cause).setDetail(detail));
+  }
+
+  static Report.Builder refused(OpenFlowError error) {
+    boolean full = error.equals(OpenFlowError.TABLE_FULL);
+    return declined(full ? Declined.Cause.FULL : Declined.Cause.FAILED, "answered: " + error);
+  }
+
+  static Report.Builder echoed(Epoch epoch, int used, int capacity) {
+    return Report.newBuilder()
+        .setEchoed(Echoed.newBuilder().setEpoch(epoch.value()).setUsed(used).setCapacity(capacity));
+  }
+
+  static Report.Builder surveyed(Survey survey, Tables tables) {
+    if (!Settings.isSensible(survey)) {
+      return declined(
+          Declined.Cause.FAILED, "a survey's shard count, capacity or port is out of range");
+    }
+    List<Long> digests = tables.shardDigests(survey.getShardCount());
+    return Report.newBuilder().setSurveyed(Surveyed.newBuilder().addAllDigests(digests));
+  }
+
+  static Report.Builder listed(ListSlices request, Tables tables) {
+    if (!Settings.isShardCount(request.getShardCount())) {
+      return declined(Declined.Cause.FAILED, "the shard count is out of range");
+    }
+    var shards = new HashSet<>(request.getShardsList());
+    var list = SliceList.newBuilder();
+    tables
+        .digests(tenant -> shards.contains(tenant.shard(request.getShardCount())))
+        .forEach((tenant, digest) -> list.addTenants(tenant.value()).addDigests(digest));
+    return Report.newBuilder().setSliceList(list);
+  }
+}

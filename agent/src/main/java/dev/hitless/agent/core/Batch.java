@@ -1,0 +1,146 @@
+package dev.hitless.agent.core;
+
+import dev.hitless.agent.pipeline.Fixtures;
+import dev.hitless.agent.pipeline.FlowDiff;
+import dev.hitless.agent.pipeline.Placement;
+import dev.hitless.agent.tables.Holding;
+import dev.hitless.agent.tables.Tables;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Epoch;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.SliceWrites;
+import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+
+/**
+ * Orders that share one bundle. Each is decided against the tables as those before it leave them,
+ * so one that is declined affects no other. Their answers hold only once the bundle is applied.
+ */
+final class Batch {
+  /** Bounds how long a commit that arrives next can wait. One write alone may be larger. */
+  private static final int FULL_FLOW_MODS = 2_000;
+
+  private static final int FULL_ORDERS = 1_000;
+
+  /** An order, and the answer that it gets if the bundle is applied. */
+  record Taken(Inbox inbox, Order order, Report.Builder answer) {}
+
+  private record Replaced(TenantNumber tenant, Holding old) {}
+
+  private final Tables tables;
+  private final Upkeep upkeep;
+  private final Epoch epoch;
+  private final List<Taken> taken = new ArrayList<>();
+  private final List<FlowMod> bundle = new ArrayList<>();
+  private final List<Replaced> replaced = new ArrayList<>();
+  private final Tally tally = new Tally();
+
+  Batch(Tables tables, Upkeep upkeep, Epoch epoch) {
+    this.tables = tables;
+    this.upkeep = upkeep;
+    this.epoch = epoch;
+  }
+
+  List<Taken> taken() {
+    return taken;
+  }
+
+  List<FlowMod> bundle() {
+    return bundle;
+  }
+
+  List<Effect.Fact> facts() {
+    return tally.facts(epoch);
+  }
+
+  boolean isFull() {
+    return bundle.size() >= FULL_FLOW_MODS || taken.size() >= FULL_ORDERS;
+  }
+
+  /** Takes the inbox's next order, whose epoch must not be newer than this batch's. */
+  void takeFrom(Inbox inbox) {
+    Order order = inbox.take();
+    Report.Builder answer;
+    try {
+      answer = decide(order);
+    } catch (InvalidPolicyException senseless) {
+      answer = Answers.declined(Declined.Cause.FAILED, String.valueOf(senseless.getMessage()));
+    }
+    taken.add(new Taken(inbox, order, answer));
+  }
+
+  void undo() {
+    replaced.reversed().forEach(change -> tables.put(change.tenant(), change.old()));
+  }
+
+  private Report.Builder decide(Order order) {
+    if (!order.hasEcho() && order.getEpoch() != epoch.value()) {
+      tally.reject(new Epoch(order.getEpoch()));
+      return Answers.fenced(epoch);
+    }
+    return switch (order.getKindCase()) {
+      case ECHO -> Answers.echoed(epoch, tables.usage().rules(), upkeep.ruleLimit());
+      case SURVEY -> Answers.surveyed(order.getSurvey(), tables);
+      case LIST_SLICES -> Answers.listed(order.getListSlices(), tables);
+      case WRITE -> write(order.getWrite());
+      case KIND_NOT_SET -> throw new InvalidPolicyException("this agent doesn't know the order");
+    };
+  }
+
+  private Report.Builder write(Write write) {
+    Settings settings =
+        upkeep.settings().orElseThrow(() -> new InvalidPolicyException("a write before a survey"));
+    var tenant = new TenantNumber(write.getTenant());
+    Holding held = tables.of(tenant);
+    Optional<LiveSlice> desired = SliceWrites.resolve(write, held.slices());
+    if (desired.isEmpty()) {
+      return Answers.declined(Declined.Cause.MISMATCH, "doesn't hold the slice that was expected");
+    }
+    Placement placement = held.place(desired.get());
+    Holding next = Holding.of(placement);
+    Optional<Report.Builder> refusal = admit(tenant, next, settings.capacity());
+    if (refusal.isPresent()) {
+      return refusal.get();
+    }
+    FlowDiff diff = held.changesFor(tenant, placement);
+    diff.addTo(bundle);
+    tally.accept(diff, held instanceof Holding.Damaged);
+    replace(tenant, held, next, settings);
+    return Answers.written();
+  }
+
+  private Optional<Report.Builder> admit(TenantNumber tenant, Holding next, int capacity) {
+    Optional<Attachment> contested = tables.contested(tenant, next);
+    if (contested.isPresent()) {
+      String detail = "still has another tenant on " + contested.get();
+      return Optional.of(Answers.declined(Declined.Cause.ATTACHMENT_IN_USE, detail));
+    }
+    return tables
+        .overflow(tenant, next, capacity)
+        .map(detail -> Answers.declined(Declined.Cause.FULL, detail));
+  }
+
+  private void replace(TenantNumber tenant, Holding held, Holding next, Settings settings) {
+    replaced.add(new Replaced(tenant, held));
+    if (Set.copyOf(held.claims()).equals(Set.copyOf(next.claims()))) {
+      tables.put(tenant, next);
+      return;
+    }
+    SortedSet<Integer> before = settings.portsInUse(tables);
+    tables.put(tenant, next);
+    SortedSet<Integer> after = settings.portsInUse(tables);
+    if (!before.equals(after)) {
+      FlowDiff.between(Fixtures.turnbacks(before), Fixtures.turnbacks(after)).addTo(bundle);
+    }
+  }
+}

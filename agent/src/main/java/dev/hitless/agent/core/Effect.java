@@ -1,0 +1,72 @@
+package dev.hitless.agent.core;
+
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.flow.ForeignFlow;
+import dev.hitless.openflow.flow.Role;
+import dev.hitless.policy.Epoch;
+import dev.hitless.wire.agent.Report;
+import java.util.List;
+
+/** What an {@link Agent} wants done, in order. */
+public sealed interface Effect {
+  /** Work for the switch or the disk. The next comes only after this one's {@link Event.Reply}. */
+  sealed interface Request extends Effect {}
+
+  /** Answered by one {@link Event.FlowsRead} for all the filters. */
+  record ReadFlows(List<FlowFilter> filters) implements Request {}
+
+  /** Answered by {@link Event.RoleKnown} or {@link Event.Refused}. */
+  record RequestRole(Role role, long generation) implements Request {}
+
+  /**
+   * Deletes the foreign entries, then applies the rest as one atomic bundle. Answered by {@link
+   * Event.Applied} or {@link Event.Refused}.
+   */
+  record Apply(List<FlowMod> bundle, List<ForeignFlow> foreign) implements Request {}
+
+  /**
+   * Sets {@link Layout#limit} on each table, if the switch can. Answered by {@link
+   * Event.LimitsSet}.
+   */
+  record SetLimits(int capacity) implements Request {}
+
+  /** Answered by {@link Event.DiskRead}, once what it reports is durable. */
+  record ReadDisk() implements Request {}
+
+  /** Answered by {@link Event.Stored}. The disk keeps the highest, whoever writes last. */
+  record StoreGeneration(long generation) implements Request {}
+
+  /** Answered by {@link Event.Stored}. The disk keeps the highest, whoever writes last. */
+  record StoreEpoch(Epoch epoch) implements Request {}
+
+  record Send(long stream, List<Report> reports) implements Effect {}
+
+  record EndStream(long stream, String why) implements Effect {}
+
+  /** A fact for the witness log. */
+  sealed interface Fact extends Effect {}
+
+  /** The takeover is complete. */
+  record Serving(long generation, Epoch epoch) implements Fact {}
+
+  record EpochAccepted(Epoch epoch) implements Fact {}
+
+  /**
+   * Writes of one epoch took effect. The fence let them through when the last request was made.
+   *
+   * @param retagged rules that stay, but had their generation bits changed
+   */
+  record Accepted(Epoch epoch, int writes, int added, int removed, int retagged) implements Fact {}
+
+  record Rejected(Epoch stale, Epoch current) implements Fact {}
+
+  /** That many flow entries were written or deleted because they had drifted. */
+  record Repaired(int entries) implements Fact {}
+
+  /** Another agent has the switch. This one does nothing more, and its streams must end. */
+  record Replaced() implements Fact {}
+
+  /** The switch holds somebody else's entries. This agent does nothing more. */
+  record Unfit(String whatToFix) implements Effect {}
+}

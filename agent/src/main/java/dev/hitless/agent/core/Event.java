@@ -1,0 +1,47 @@
+package dev.hitless.agent.core;
+
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.ForeignFlow;
+import dev.hitless.openflow.flow.OpenFlowError;
+import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.policy.Epoch;
+import dev.hitless.wire.agent.Order;
+import java.util.List;
+
+/** What an {@link Agent} is told. */
+public sealed interface Event {
+  /** Supersedes any earlier stream to that controller. The agent says hello when it is ready. */
+  record StreamOpened(long stream, String controller) implements Event {}
+
+  record StreamEnded(long stream) implements Event {}
+
+  record Received(long stream, List<Order> orders) implements Event {}
+
+  /** Time to read the next of the {@link Part#COUNT} parts of the tables. */
+  record RereadDue() implements Event {}
+
+  /** The switch has another master. May come at any time, also in place of a {@link Reply}. */
+  record Demoted() implements Event {}
+
+  /** The outcome of the one {@link Effect.Request} that is under way. */
+  sealed interface Reply extends Event {}
+
+  record FlowsRead(List<Flow> flows, List<ForeignFlow> foreign) implements Reply {}
+
+  record RoleKnown(RoleState state) implements Reply {}
+
+  /** The highest of each that any agent of this switch has stored; 0 on an empty disk. */
+  record DiskRead(Epoch epoch, long generation) implements Reply {}
+
+  /** It will survive a loss of power. */
+  record Stored() implements Reply {}
+
+  /** Packets see the bundle. */
+  record Applied() implements Reply {}
+
+  /** The switch refused a bundle or a role, and changed nothing. */
+  record Refused(OpenFlowError error) implements Reply {}
+
+  /** How many entries the switch's rule table now takes. */
+  record LimitsSet(int ruleLimit) implements Reply {}
+}

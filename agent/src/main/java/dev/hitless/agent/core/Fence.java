@@ -1,0 +1,147 @@
+package dev.hitless.agent.core;
+
+import dev.hitless.agent.tables.Tables;
+import dev.hitless.openflow.flow.OpenFlowError;
+import dev.hitless.policy.Epoch;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/**
+ * Lets orders through to the switch, one bundle at a time.
+ *
+ * <p>Rule 7 holds because nothing else happens between checking a batch's epochs and the switch's
+ * reply, and a newer epoch is stored between batches. No answer leaves before a round trip to the
+ * switch has shown that this agent is still its master. So a successor, which reads the disk after
+ * it became master, knows every epoch that was ever acknowledged.
+ */
+final class Fence {
+  private final SwitchId id;
+  private final Outbox outbox;
+  private final Tables tables;
+  private final Streams streams;
+  private final Upkeep upkeep;
+  private Epoch epoch;
+
+  /** After a refused bundle, that many orders go alone, to find the one to blame. */
+  private int suspects;
+
+  private int turns;
+
+  Fence(SwitchId id, Epoch epoch, Outbox outbox, Tables tables, Streams streams, Upkeep upkeep) {
+    this.id = id;
+    this.epoch = epoch;
+    this.outbox = outbox;
+    this.tables = tables;
+    this.streams = streams;
+    this.upkeep = upkeep;
+  }
+
+  /** Starts one request on behalf of these inboxes, each of which needs a hello or has orders. */
+  void serve(List<Inbox> inboxes) {
+    if (!inboxes.stream().allMatch(Inbox::isGreeted)) {
+      outbox.confirmMaster(() -> inboxes.forEach(this::greet));
+      return;
+    }
+    Collections.rotate(inboxes, turns++);
+    for (Inbox inbox : inboxes) {
+      if (raisesEpoch(inbox.peek())) {
+        store(new Epoch(inbox.peek().getEpoch()));
+        return;
+      }
+    }
+    for (Inbox inbox : inboxes) {
+      if (bringsSettings(inbox.peek())) {
+        upkeep.adopt(Settings.of(inbox.peek().getSurvey()), error -> decline(inbox, error));
+        return;
+      }
+    }
+    run(fill(inboxes));
+  }
+
+  private void greet(Inbox inbox) {
+    if (!inbox.isGreeted()) {
+      inbox.greet();
+      streams.send(inbox, List.of(Answers.hello(id, epoch)));
+    }
+  }
+
+  private boolean raisesEpoch(Order order) {
+    return !order.hasEcho() && order.getEpoch() > epoch.value();
+  }
+
+  private void store(Epoch newer) {
+    outbox.ask(
+        new Effect.StoreEpoch(newer),
+        Event.Stored.class,
+        _ -> {
+          epoch = newer;
+          outbox.emit(new Effect.EpochAccepted(newer));
+        });
+  }
+
+  private boolean bringsSettings(Order order) {
+    return order.hasSurvey()
+        && order.getEpoch() == epoch.value()
+        && Settings.isSensible(order.getSurvey())
+        && upkeep.isNews(order.getSurvey().getFabricRevision());
+  }
+
+  private void decline(Inbox inbox, OpenFlowError error) {
+    streams.send(inbox, List.of(Answers.refused(error).setId(inbox.take().getId()).build()));
+  }
+
+  private Batch fill(List<Inbox> inboxes) {
+    var batch = new Batch(tables, upkeep, epoch);
+    if (suspects > 0) {
+      suspects--;
+      batch.takeFrom(inboxes.getFirst());
+      return batch;
+    }
+    for (Inbox inbox : inboxes) {
+      while (!batch.isFull()
+          && !inbox.isEmpty()
+          && !raisesEpoch(inbox.peek())
+          && !bringsSettings(inbox.peek())) {
+        batch.takeFrom(inbox);
+      }
+    }
+    return batch;
+  }
+
+  private void run(Batch batch) {
+    if (batch.bundle().isEmpty()) {
+      outbox.confirmMaster(() -> answer(batch));
+    } else {
+      var apply = new Effect.Apply(batch.bundle(), List.of());
+      outbox.apply(apply, () -> answer(batch), error -> takeBack(batch, error));
+    }
+  }
+
+  private void answer(Batch batch) {
+    batch.facts().forEach(outbox::emit);
+    var reports = new LinkedHashMap<Inbox, List<Report>>();
+    for (Batch.Taken taken : batch.taken()) {
+      reports
+          .computeIfAbsent(taken.inbox(), _ -> new ArrayList<>())
+          .add(taken.answer().setId(taken.order().getId()).build());
+    }
+    reports.forEach(streams::send);
+  }
+
+  /** The switch refused what was admitted, so its tables may not be as remembered. */
+  private void takeBack(Batch batch, OpenFlowError error) {
+    batch.undo();
+    batch.taken().reversed().forEach(taken -> taken.inbox().putBack(taken.order()));
+    upkeep.sweep();
+    if (batch.taken().size() == 1) {
+      decline(batch.taken().getFirst().inbox(), error);
+    } else {
+      suspects = batch.taken().size();
+    }
+  }
+}

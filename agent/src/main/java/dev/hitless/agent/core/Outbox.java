@@ -1,0 +1,93 @@
+package dev.hitless.agent.core;
+
+import dev.hitless.agent.tables.Part;
+import dev.hitless.openflow.flow.OpenFlowError;
+import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.flow.RoleState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects an agent's effects, and remembers what is to follow its one request under way. */
+final class Outbox {
+  private List<Effect> effects = new ArrayList<>();
+  private @Nullable Consumer<Event.Reply> awaiting;
+  private boolean stopped;
+
+  void emit(Effect effect) {
+    effects.add(effect);
+  }
+
+  <R extends Event.Reply> void ask(Effect.Request request, Class<R> kind, Consumer<R> then) {
+    if (awaiting != null) {
+      throw new IllegalStateException("a second request at once: " + request);
+    }
+    awaiting = reply -> then.accept(kind.cast(reply));
+    emit(request);
+  }
+
+  /** Goes on only if the switch answers that this agent is its master. */
+  void askRole(Role role, long generation, Runnable then) {
+    ask(
+        new Effect.RequestRole(role, generation),
+        Event.Reply.class,
+        reply -> {
+          if (reply instanceof Event.RoleKnown(RoleState state) && state.role() == Role.MASTER) {
+            then.run();
+          } else {
+            stop(new Effect.Replaced());
+          }
+        });
+  }
+
+  void confirmMaster(Runnable then) {
+    askRole(Role.NO_CHANGE, 0, then);
+  }
+
+  /** Only a master's bundle is applied, so either outcome also confirms the role. */
+  void apply(Effect.Apply apply, Runnable applied, Consumer<OpenFlowError> refused) {
+    ask(
+        apply,
+        Event.Reply.class,
+        reply -> {
+          if (reply instanceof Event.Refused(OpenFlowError error)) {
+            confirmMaster(() -> refused.accept(error));
+          } else {
+            applied.run();
+          }
+        });
+  }
+
+  void read(Part part, Consumer<Event.FlowsRead> then) {
+    ask(new Effect.ReadFlows(List.of(part.filter())), Event.FlowsRead.class, then);
+  }
+
+  void resume(Event.Reply reply) {
+    Consumer<Event.Reply> then = awaiting;
+    if (then == null) {
+      throw new IllegalStateException("a reply to no request: " + reply);
+    }
+    awaiting = null;
+    then.accept(reply);
+  }
+
+  void stop(Effect last) {
+    emit(last);
+    stopped = true;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  boolean isIdle() {
+    return awaiting == null && !stopped;
+  }
+
+  List<Effect> drain() {
+    List<Effect> drained = effects;
+    effects = new ArrayList<>();
+    return drained;
+  }
+}

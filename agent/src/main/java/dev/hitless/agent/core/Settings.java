@@ -1,0 +1,34 @@
+package dev.hitless.agent.core;
+
+import dev.hitless.agent.tables.Tables;
+import dev.hitless.policy.Port;
+import dev.hitless.wire.agent.Survey;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** A switch's part of the fabric. */
+record Settings(long revision, SortedSet<Integer> linkPorts, int capacity) {
+  private static final int MOST_SHARDS = 1 << 16;
+
+  static Settings of(Survey survey) {
+    return new Settings(
+        survey.getFabricRevision(), new TreeSet<>(survey.getLinkPortsList()), survey.getCapacity());
+  }
+
+  static boolean isSensible(Survey survey) {
+    return isShardCount(survey.getShardCount())
+        && survey.getCapacity() >= 0
+        && survey.getLinkPortsList().stream().allMatch(port -> port >= 1 && port <= Port.HIGHEST);
+  }
+
+  static boolean isShardCount(int count) {
+    return count >= 1 && count <= MOST_SHARDS;
+  }
+
+  /** The ports that a packet can both enter and leave by. */
+  SortedSet<Integer> portsInUse(Tables tables) {
+    var ports = new TreeSet<>(linkPorts);
+    ports.addAll(tables.edgePorts());
+    return ports;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.hitless.agent.pipeline;
+
+import dev.hitless.openflow.flow.Action;
+import dev.hitless.openflow.flow.Action.GotoTable;
+import dev.hitless.openflow.flow.Action.Output;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.Match;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+
+/** The entries that belong to no tenant. */
+public final class Fixtures {
+  private static final List<Flow> CONSTANT = constant();
+
+  private Fixtures() {}
+
+  /** All of them, for a switch with these links. The ports in use include them. */
+  public static List<Flow> of(SortedSet<Integer> linkPorts, SortedSet<Integer> portsInUse) {
+    var flows = new ArrayList<>(CONSTANT);
+    linkPorts.forEach(port -> flows.add(link(port)));
+    flows.addAll(turnbacks(portsInUse));
+    return flows;
+  }
+
+  public static List<Flow> turnbacks(SortedSet<Integer> ports) {
+    return ports.stream().map(Fixtures::turnback).toList();
+  }
+
+  /** Whether only an agent would have written this entry. */
+  public static boolean isSignature(Flow flow) {
+    return flow.table() == Layout.FLOOR && flow.priority() > 0 && CONSTANT.contains(flow);
+  }
+
+  private static Flow link(int port) {
+    return fixture(
+        Layout.PORTS, 1, Match.ANY.with(Field.IN_PORT, port), new GotoTable(Layout.VERSIONS));
+  }
+
+  private static Flow turnback(int port) {
+    Match match =
+        Match.ANY
+            .with(Field.IN_PORT, port)
+            .with(Field.METADATA, Layout.portMetadata(port), Layout.PORT_MASK);
+    return fixture(Layout.TURNBACK, 1, match, new Output(Output.IN_PORT));
+  }
+
+  /** The highest bit in which version and floor differ says which of them is the greater. */
+  private static List<Flow> constant() {
+    var flows = new ArrayList<Flow>();
+    var pass = new GotoTable(Layout.RULES);
+    flows.add(fixture(Layout.PORTS, 0, Match.ANY, new GotoTable(Layout.ATTACHMENTS)));
+    flows.add(fixture(Layout.FLOOR, 0, Match.ANY, pass));
+    for (int bit = 0; bit < Layout.VERSION_BITS; bit++) {
+      long version = 1L << bit;
+      long floor = Layout.floorMetadata(1 << bit);
+      Match older = Match.ANY.with(Field.ETH_SRC, 0, version).with(Field.METADATA, floor, floor);
+      Match newer = Match.ANY.with(Field.ETH_SRC, version, version).with(Field.METADATA, 0, floor);
+      flows.add(fixture(Layout.FLOOR, 1 + bit, older));
+      flows.add(fixture(Layout.FLOOR, 1 + bit, newer, pass));
+    }
+    return List.copyOf(flows);
+  }
+
+  private static Flow fixture(int table, int priority, Match match, Action... actions) {
+    return new Flow(table, priority, 0, match, List.of(actions));
+  }
+}

@@ -1,0 +1,131 @@
+package dev.hitless.agent.pipeline;
+
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Match;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.TenantNumber;
+import java.util.List;
+
+/**
+ * Where everything lies on a switch: the tables, and the bits of tag, metadata and cookie.
+ *
+ * <pre>
+ * Ethernet destination   02:00, then the tenant's number     written at the edge, and
+ * Ethernet source        02:00, then the version             replaced on delivery
+ * metadata  0-31         one bit: the generation that this packet sees
+ * metadata 32-63         the floor, on the way from VERSIONS to FLOOR
+ * metadata 32-47         the output port, from RULES on
+ * cookie    0-31         the tenant's number; 0 for a fixture
+ * cookie   32-63         in VERSIONS, half of the digest of the row's slice
+ * </pre>
+ */
+public final class Layout {
+  /** Lets in the tagged frames of link ports, and sends all others to {@link #ATTACHMENTS}. */
+  public static final int PORTS = 0;
+
+  /** Port and VLAN give the tenant. */
+  public static final int ATTACHMENTS = 1;
+
+  /** The tenant gives the version. A flip changes one entry here. */
+  public static final int STAMPS = 2;
+
+  /** Tenant and version give the generation. */
+  public static final int VERSIONS = 3;
+
+  /** Drops a packet that reached the open-ended row with a version older than that row's. */
+  public static final int FLOOR = 4;
+
+  /** Exactly one entry for each distinct live rule. */
+  public static final int RULES = 5;
+
+  /** Replaces the tag with addresses that a host accepts. */
+  public static final int DELIVERY = 6;
+
+  /** Sends a packet back where it came from, which a plain output refuses to do. */
+  public static final int TURNBACK = 7;
+
+  /** The tables after these are not the agent's, and it never writes to them. */
+  public static final int TABLE_COUNT = 8;
+
+  /** The tables that grow with the tenants, and that a switch's capacity bounds. */
+  public static final List<Integer> TENANT_TABLES =
+      List.of(ATTACHMENTS, STAMPS, VERSIONS, RULES, DELIVERY);
+
+  public static final long TENANT_COOKIE_MASK = 0xffff_ffffL;
+
+  /** The source address of every delivered frame. */
+  static final long GATEWAY_ADDRESS = 0x0200_0000_0001L;
+
+  /** The destination of a frame delivered to an attachment that names no address. */
+  static final long BROADCAST_ADDRESS = 0xffff_ffff_ffffL;
+
+  static final int VERSION_BITS = 32;
+  static final long PORT_MASK = 0xffffL << 32;
+  private static final long TAG_PREFIX = 0x0200L << 32;
+
+  private Layout() {}
+
+  /** The most entries that a table may hold on a switch of that capacity. */
+  public static int limit(int table, int capacity) {
+    return TENANT_TABLES.contains(table) ? capacity : Math.max(capacity, Port.HIGHEST + 1);
+  }
+
+  /** The tenant that a cookie names; not positive if it names none. */
+  public static int tenantOf(long cookie) {
+    return (int) cookie;
+  }
+
+  static long cookie(TenantNumber tenant) {
+    return tenant.value();
+  }
+
+  static long rowCookie(TenantNumber tenant, Slice slice) {
+    return slice.digest() & ~TENANT_COOKIE_MASK | tenant.value();
+  }
+
+  static Match packetsOf(TenantNumber tenant) {
+    return Match.ANY.with(Field.ETH_DST, tag(tenant.value()));
+  }
+
+  static long tag(int number) {
+    return TAG_PREFIX | Integer.toUnsignedLong(number);
+  }
+
+  static int numberIn(long tag) {
+    return (int) tag;
+  }
+
+  /** An entry matches when the bits of all generations that lack it are clear. */
+  static long generationMetadata(int bits) {
+    return Integer.toUnsignedLong(bits);
+  }
+
+  static int generationsIn(long metadata) {
+    return (int) metadata;
+  }
+
+  static long floorMetadata(int version) {
+    return (long) version << 32;
+  }
+
+  static int floorIn(long metadata) {
+    return (int) (metadata >>> 32);
+  }
+
+  static long portMetadata(int port) {
+    return (long) port << 32;
+  }
+
+  static int portIn(long metadata) {
+    return (int) ((metadata & PORT_MASK) >>> 32);
+  }
+
+  static long vlanField(int vlan) {
+    return Field.VLAN_PRESENT | vlan;
+  }
+
+  static int vlanIn(long field) {
+    return (int) field & ~Field.VLAN_PRESENT;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.hitless.agent.pipeline;
+
+import static dev.hitless.policy.Match.ANY;
+
+import dev.hitless.openflow.flow.Action;
+import dev.hitless.openflow.flow.Action.DecrementTtl;
+import dev.hitless.openflow.flow.Action.GotoTable;
+import dev.hitless.openflow.flow.Action.PushVlan;
+import dev.hitless.openflow.flow.Action.SetField;
+import dev.hitless.openflow.flow.Action.WriteMetadata;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.Match;
+import dev.hitless.policy.Action.Output;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.TenantNumber;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A rule as an entry of the rule table, and back. */
+public final class RuleFlows {
+  private RuleFlows() {}
+
+  /** The entry that the packets of all generations but the {@code lacking} ones see. */
+  static Flow write(TenantNumber tenant, Rule rule, int lacking) {
+    var packets = rule.match();
+    Match match =
+        Layout.packetsOf(tenant)
+            .with(Field.METADATA, 0, Layout.generationMetadata(lacking))
+            .with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4);
+    match = narrow(match, Field.IN_PORT, packets.inPort());
+    match = narrow(match, Field.IPV4_SRC, packets.ipSrc());
+    match = narrow(match, Field.IPV4_DST, packets.ipDst());
+    match = narrow(match, Field.IP_PROTO, packets.ipProto());
+    match = narrow(match, Field.SRC_PORT, packets.srcPort());
+    match = narrow(match, Field.DST_PORT, packets.dstPort());
+    match = narrow(match, Field.IP_DSCP, packets.dscp());
+    List<Action> actions = rule.action() instanceof Output output ? actionsOf(output) : List.of();
+    return new Flow(Layout.RULES, rule.priority(), Layout.cookie(tenant), match, actions);
+  }
+
+  private static Match narrow(Match match, Field field, int value) {
+    return value == ANY ? match : match.with(field, value);
+  }
+
+  private static Match narrow(Match match, Field field, Prefix prefix) {
+    return match.with(
+        field, Integer.toUnsignedLong(prefix.address()), Integer.toUnsignedLong(prefix.mask()));
+  }
+
+  private static List<Action> actionsOf(Output output) {
+    var actions = new ArrayList<Action>(5);
+    if (output.setDscp() != Output.KEEP_DSCP) {
+      actions.add(new SetField(Field.IP_DSCP, output.setDscp()));
+    }
+    if (output.delivers()) {
+      actions.add(new PushVlan());
+      actions.add(new SetField(Field.VLAN_VID, Layout.vlanField(output.vlan())));
+    } else {
+      actions.add(new DecrementTtl());
+      actions.add(new Action.Output(output.port()));
+    }
+    actions.add(new WriteMetadata(Layout.portMetadata(output.port()), Layout.PORT_MASK));
+    actions.add(new GotoTable(output.delivers() ? Layout.DELIVERY : Layout.TURNBACK));
+    return actions;
+  }
+
+  /**
+   * The rule nearest to an entry. Only writing it again shows whether the entry is exactly that.
+   *
+   * @throws InvalidPolicyException if no rule comes near
+   */
+  public static Rule read(Flow flow) {
+    Match match = flow.match();
+    var packets =
+        new dev.hitless.policy.Match(
+            number(match, Field.IN_PORT),
+            prefix(match, Field.IPV4_SRC),
+            prefix(match, Field.IPV4_DST),
+            number(match, Field.IP_PROTO),
+            number(match, Field.SRC_PORT),
+            number(match, Field.DST_PORT),
+            number(match, Field.IP_DSCP));
+    if (flow.actions().isEmpty()) {
+      return new Rule(flow.priority(), packets, dev.hitless.policy.Action.DROP);
+    }
+    var output =
+        new Output(
+            Layout.portIn(Assigned.metadata(flow)),
+            Layout.vlanIn(Assigned.field(flow, Field.VLAN_VID, Output.NO_VLAN)),
+            (int) Assigned.field(flow, Field.IP_DSCP, Output.KEEP_DSCP));
+    return new Rule(flow.priority(), packets, output);
+  }
+
+  private static int number(Match match, Field field) {
+    return match.has(field) ? (int) match.value(field) : ANY;
+  }
+
+  private static Prefix prefix(Match match, Field field) {
+    return new Prefix((int) match.value(field), Long.bitCount(match.mask(field)));
+  }
+}

@@ -1,0 +1,125 @@
+package dev.hitless.agent.pipeline;
+
+import dev.hitless.agent.pipeline.Placement.Generation;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Entry;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+
+/** Recovers a tenant's live slice from its flow entries. */
+public final class SliceReader {
+  private record Row(Version version, boolean open, int bit) {}
+
+  private record Versioned(Entry entry, int lacking) {}
+
+  private final List<Row> rows = new ArrayList<>();
+  private final List<Versioned> entries = new ArrayList<>();
+  private Version stamp = Version.NONE;
+
+  private SliceReader() {}
+
+  /** Whether the entry takes only packets of the tenant that its cookie names. */
+  public static boolean belongsToTenant(Flow flow) {
+    var tenant = new TenantNumber(Layout.tenantOf(flow.cookie()));
+    if (tenant.value() <= 0 || !Layout.TENANT_TABLES.contains(flow.table())) {
+      return false;
+    }
+    if (flow.table() != Layout.ATTACHMENTS) {
+      return Layout.packetsOf(tenant).includes(flow.match());
+    }
+    try {
+      Attachment place = AttachmentFlows.readIngress(flow);
+      return flow.equals(AttachmentFlows.ingress(tenant, place, !flow.actions().isEmpty()));
+    } catch (InvalidPolicyException noSuchPlace) {
+      return false;
+    }
+  }
+
+  /**
+   * Stands for an entry of {@link Layout#VERSIONS} or {@link Layout#STAMPS}. Every write changes
+   * one of those, because a row's cookie carries its slice's digest.
+   */
+  public static long fingerprint(Flow flow) {
+    long hash = mix(flow.cookie());
+    hash = mix(hash + flow.match().value(Field.ETH_SRC));
+    hash = mix(hash + Assigned.metadata(flow));
+    return mix(hash + Assigned.field(flow, Field.ETH_SRC, 0));
+  }
+
+  private static long mix(long word) {
+    return HashCommon.murmurHash3(word);
+  }
+
+  /** Empty unless the entries are exactly, no more and no fewer, those of some placement. */
+  public static Optional<Placement> read(TenantNumber tenant, List<Flow> flows) {
+    var reader = new SliceReader();
+    try {
+      flows.forEach(reader::take);
+    } catch (InvalidPolicyException unreadable) {
+      return Optional.empty();
+    }
+    return reader
+        .placement()
+        .filter(found -> FlowDiff.between(flows, SliceFlows.of(tenant, found)).size() == 0);
+  }
+
+  private void take(Flow flow) {
+    int lacking = Layout.generationsIn(flow.match().mask(Field.METADATA));
+    switch (flow.table()) {
+      case Layout.RULES -> entries.add(new Versioned(RuleFlows.read(flow), lacking));
+      case Layout.DELIVERY ->
+          entries.add(new Versioned(AttachmentFlows.readDelivery(flow), lacking));
+      case Layout.VERSIONS -> rows.add(rowOf(flow));
+      case Layout.STAMPS ->
+          stamp = new Version(Layout.numberIn(Assigned.field(flow, Field.ETH_SRC, 0)));
+      default -> {} // Ingress entries follow from the others.
+    }
+  }
+
+  private static Row rowOf(Flow flow) {
+    long metadata = Assigned.metadata(flow);
+    boolean open = flow.priority() == SliceFlows.OPEN_ROW_PRIORITY;
+    int version =
+        open ? Layout.floorIn(metadata) : Layout.numberIn(flow.match().value(Field.ETH_SRC));
+    return new Row(new Version(version), open, Layout.generationsIn(metadata));
+  }
+
+  private Optional<Placement> placement() {
+    if (rows.isEmpty() || rows.size() > LiveSlice.MOST_ROWS) {
+      return Optional.empty();
+    }
+    rows.sort(Comparator.comparing(Row::version));
+    var generations = new LinkedHashMap<Integer, Generation>();
+    var liveRows = new ArrayList<LiveSlice.Row>(rows.size());
+    for (Row row : rows) {
+      Slice slice = generations.computeIfAbsent(row.bit(), this::generationOf).slice();
+      if (Integer.bitCount(row.bit()) != 1 || slice.isEmpty()) {
+        return Optional.empty();
+      }
+      liveRows.add(new LiveSlice.Row(row.version(), slice));
+    }
+    var live = new LiveSlice(List.copyOf(liveRows), rows.getLast().open(), stamp);
+    return Optional.of(new Placement(live, List.copyOf(generations.values())));
+  }
+
+  private Generation generationOf(int bit) {
+    var seen = new ArrayList<Entry>(entries.size());
+    for (Versioned versioned : entries) {
+      if ((versioned.lacking() & bit) == 0) {
+        seen.add(versioned.entry());
+      }
+    }
+    return new Generation(Slice.of(seen), bit);
+  }
+}

@@ -1,0 +1,151 @@
+package dev.hitless.agent.tables;
+
+import dev.hitless.agent.pipeline.AttachmentFlows;
+import dev.hitless.agent.pipeline.FlowDiff;
+import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.agent.pipeline.Placement;
+import dev.hitless.agent.pipeline.Placement.Generation;
+import dev.hitless.agent.pipeline.SliceFlows;
+import dev.hitless.agent.pipeline.SliceReader;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What a switch holds for one tenant. */
+public sealed interface Holding {
+  Holding NOTHING = new Layered(Placement.ABSENT);
+
+  /** 0 for nothing. */
+  long digest(TenantNumber tenant);
+
+  Usage usage();
+
+  /** The attachments whose places it takes; one may appear more than once. */
+  List<Attachment> claims();
+
+  /** The slices that a write may build on. */
+  List<Slice> slices();
+
+  /** Where the next slice goes. */
+  Placement place(LiveSlice desired);
+
+  FlowDiff changesFor(TenantNumber tenant, Placement next);
+
+  static Holding of(Placement placement) {
+    LiveSlice live = placement.live();
+    if (live.isAbsent() || !live.isTidy()) {
+      return new Layered(placement);
+    }
+    Generation only = placement.generations().getFirst();
+    int floor = live.rows().getFirst().version().value();
+    return new Tidy(only.slice(), only.bit(), floor, live.stamp().value());
+  }
+
+  static Holding read(TenantNumber tenant, List<Flow> flows) {
+    return SliceReader.read(tenant, flows).map(Holding::of).orElseGet(() -> new Damaged(flows));
+  }
+
+  /** Exactly the entries of a placement. */
+  sealed interface Intact extends Holding {
+    Placement placement();
+
+    @Override
+    default long digest(TenantNumber tenant) {
+      return placement().live().digest(tenant);
+    }
+
+    @Override
+    default Usage usage() {
+      LiveSlice live = placement().live();
+      LiveSlice.Size size = live.size();
+      return new Usage(size.rules(), size.attachments(), live.rows().size());
+    }
+
+    @Override
+    default List<Attachment> claims() {
+      var claims = new ArrayList<Attachment>();
+      slices().forEach(slice -> claims.addAll(slice.attachments()));
+      return claims;
+    }
+
+    @Override
+    default List<Slice> slices() {
+      return placement().live().generations();
+    }
+
+    @Override
+    default Placement place(LiveSlice desired) {
+      return placement().next(desired);
+    }
+
+    @Override
+    default FlowDiff changesFor(TenantNumber tenant, Placement next) {
+      return SliceFlows.between(tenant, placement(), next);
+    }
+  }
+
+  /** One open-ended row. Millions of slices are so at any time, hence the flat form. */
+  record Tidy(Slice slice, int bit, int floor, int stamp) implements Intact {
+    @Override
+    public Placement placement() {
+      var row = new LiveSlice.Row(new Version(floor), slice);
+      return new Placement(
+          new LiveSlice(List.of(row), true, new Version(stamp)),
+          List.of(new Generation(slice, bit)));
+    }
+  }
+
+  /** Any other number of rows. */
+  record Layered(Placement placement) implements Intact {}
+
+  /**
+   * Entries that make up no placement. They go on forwarding until a controller says what should be
+   * there, and then only the wrong ones are touched.
+   */
+  record Damaged(List<Flow> flows) implements Holding {
+    @Override
+    public long digest(TenantNumber tenant) {
+      return HashCommon.murmurHash3((long) tenant.value());
+    }
+
+    @Override
+    public Usage usage() {
+      return new Usage(count(Layout.RULES), count(Layout.DELIVERY), count(Layout.VERSIONS));
+    }
+
+    private int count(int table) {
+      return (int) in(table).count();
+    }
+
+    private Stream<Flow> in(int table) {
+      return flows.stream().filter(flow -> flow.table() == table);
+    }
+
+    @Override
+    public List<Attachment> claims() {
+      return in(Layout.ATTACHMENTS).map(AttachmentFlows::readIngress).toList();
+    }
+
+    @Override
+    public List<Slice> slices() {
+      return List.of();
+    }
+
+    @Override
+    public Placement place(LiveSlice desired) {
+      return Placement.ABSENT.next(desired);
+    }
+
+    @Override
+    public FlowDiff changesFor(TenantNumber tenant, Placement next) {
+      return FlowDiff.between(flows, SliceFlows.of(tenant, next));
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.hitless.agent.tables;
+
+import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.openflow.flow.FlowFilter;
+
+/**
+ * A share of a switch's entries that is read in one go, so that no write waits for a whole dump and
+ * no whole dump is ever in memory. Parts go by the low bits of the cookie: every entry, whoever
+ * wrote it, is in exactly one, and a tenant's entries are all in the same.
+ */
+public record Part(int index) {
+  private static final int TENANT_PARTS = 32;
+  public static final int COUNT = TENANT_PARTS + 1;
+
+  /** The entries that name no tenant. */
+  public static final Part FIXTURES = new Part(TENANT_PARTS);
+
+  public static Part of(long cookie) {
+    int tenant = Layout.tenantOf(cookie);
+    return tenant == 0 ? FIXTURES : new Part(tenant & (TENANT_PARTS - 1));
+  }
+
+  /** Selects all of this part. That of part 0 also selects the fixtures. */
+  public FlowFilter filter() {
+    return equals(FIXTURES)
+        ? FlowFilter.ALL.withCookie(0, Layout.TENANT_COOKIE_MASK)
+        : FlowFilter.ALL.withCookie(index, TENANT_PARTS - 1);
+  }
+
+  public boolean holds(int table, long cookie) {
+    return table < Layout.TABLE_COUNT && of(cookie).index == index;
+  }
+}

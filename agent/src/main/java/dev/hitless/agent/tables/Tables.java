@@ -1,0 +1,117 @@
+package dev.hitless.agent.tables;
+
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.TenantNumber;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** The tenants' entries on one switch, with the sums over them kept up to date. */
+public final class Tables {
+  private final Int2ObjectMap<Holding> holdings = new Int2ObjectOpenHashMap<>();
+  private final Int2IntMap tenantByPlace = new Int2IntOpenHashMap();
+  private final SortedMap<Integer, Integer> placesByPort = new TreeMap<>();
+  private Usage usage = Usage.NONE;
+  private long[] shardDigests = new long[1];
+
+  public Holding of(TenantNumber tenant) {
+    return holdings.getOrDefault(tenant.value(), Holding.NOTHING);
+  }
+
+  public Usage usage() {
+    return usage;
+  }
+
+  public boolean isEmpty() {
+    return holdings.isEmpty();
+  }
+
+  /** The ports that have attachments. */
+  public Set<Integer> edgePorts() {
+    return Collections.unmodifiableSet(placesByPort.keySet());
+  }
+
+  /** Why the tenant can't hold that instead, counting all of its live versions. */
+  public Optional<String> overflow(TenantNumber tenant, Holding next, int capacity) {
+    return usage.overflow(usage.replace(of(tenant).usage(), next.usage()), capacity);
+  }
+
+  /** An attachment of the holding whose place another tenant's slice still takes. */
+  public Optional<Attachment> contested(TenantNumber tenant, Holding next) {
+    return next.claims().stream()
+        .filter(
+            claim -> tenantByPlace.getOrDefault(claim.place(), tenant.value()) != tenant.value())
+        .findFirst();
+  }
+
+  public void put(TenantNumber tenant, Holding next) {
+    Holding old = of(tenant);
+    usage = usage.replace(old.usage(), next.usage());
+    shardDigests[tenant.shard(shardDigests.length)] += next.digest(tenant) - old.digest(tenant);
+    for (Attachment claim : old.claims()) {
+      if (tenantByPlace.remove(claim.place(), tenant.value())) {
+        placesByPort.computeIfPresent(claim.port(), (_, count) -> count == 1 ? null : count - 1);
+      }
+    }
+    for (Attachment claim : next.claims()) {
+      if (tenantByPlace.put(claim.place(), tenant.value()) == 0) {
+        placesByPort.merge(claim.port(), 1, Integer::sum);
+      }
+    }
+    if (next.equals(Holding.NOTHING)) {
+      holdings.remove(tenant.value());
+    } else {
+      holdings.put(tenant.value(), next);
+    }
+  }
+
+  /** Takes the switch's word for one part, and says whether that changed any digest. */
+  public boolean adopt(Reading reading) {
+    var found = new TreeMap<>(reading.holdings());
+    for (int tenant : holdings.keySet()) {
+      if (Part.of(tenant).equals(reading.part())) {
+        found.putIfAbsent(tenant, Holding.NOTHING);
+      }
+    }
+    boolean changed = false;
+    for (var entry : found.entrySet()) {
+      var tenant = new TenantNumber(entry.getKey());
+      Holding held = of(tenant);
+      if (!held.equals(entry.getValue())) {
+        changed |= held.digest(tenant) != entry.getValue().digest(tenant);
+        put(tenant, entry.getValue());
+      }
+    }
+    return changed;
+  }
+
+  /** For each shard, the sum of its slices' digests. */
+  public List<Long> shardDigests(int shardCount) {
+    if (shardDigests.length != shardCount) {
+      shardDigests = new long[shardCount];
+      digests(_ -> true)
+          .forEach((tenant, digest) -> shardDigests[tenant.shard(shardCount)] += digest);
+    }
+    return Arrays.stream(shardDigests).boxed().toList();
+  }
+
+  public SortedMap<TenantNumber, Long> digests(Predicate<TenantNumber> wanted) {
+    var digests = new TreeMap<TenantNumber, Long>();
+    for (var entry : holdings.int2ObjectEntrySet()) {
+      var tenant = new TenantNumber(entry.getIntKey());
+      if (wanted.test(tenant)) {
+        digests.put(tenant, entry.getValue().digest(tenant));
+      }
+    }
+    return digests;
+  }
+}
