@@ -1,0 +1,227 @@
+package dev.hitless.openflow.ovs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hitless.openflow.connection.Endpoint;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
+/**
+ * One Open vSwitch with one bridge, whose database, sockets and logs are all in one folder. It
+ * needs no kernel module. The bridge speaks OpenFlow 1.4 only and is in secure fail mode. Ports and
+ * limits are kept in the database, so they outlast a restart. Flows don't.
+ */
+public final class PrivateOvs implements AutoCloseable {
+  public static final String BRIDGE = "br0";
+
+  private static final String TIMEOUT = "--timeout=60";
+  private static final List<String> DAEMON_FOLDERS = List.of("/usr/sbin", "/usr/local/sbin");
+
+  private final Path folder;
+  private final Process database;
+  private Process forwarder;
+
+  private PrivateOvs(Path folder) throws IOException {
+    this.folder = Files.createDirectories(folder).toAbsolutePath();
+    if (!Files.exists(file("conf.db"))) {
+      run(List.of("ovsdb-tool", "create", file("conf.db").toString()));
+    }
+    database =
+        daemon("ovsdb-server", file("conf.db").toString(), "--remote=punix:" + file("db.sock"));
+    try {
+      awaitDatabase();
+      forwarder = startForwarder();
+    } catch (IOException e) {
+      database.destroyForcibly();
+      throw e;
+    }
+  }
+
+  /** Starts a bridge whose ports are sockets. Keep the folder's path short: it holds sockets. */
+  public static PrivateOvs start(Path folder) throws IOException {
+    return start(folder, "dummy");
+  }
+
+  /** As {@link #start(Path)}. With the datapath "netdev", ports can be real interfaces. */
+  public static PrivateOvs start(Path folder, String datapathType) throws IOException {
+    var ovs = new PrivateOvs(folder);
+    try {
+      // The revalidators and handlers would otherwise take a thread for each core.
+      ovs.vsctl(
+          words(
+              "--may-exist add-br %1$s -- set bridge %1$s datapath_type=%2$s fail_mode=secure"
+                      .formatted(BRIDGE, datapathType)
+                  + " protocols=OpenFlow14 -- set Open_vSwitch ."
+                  + " other_config:n-handler-threads=1 other_config:n-revalidator-threads=1"));
+      ovs.awaitForwarder();
+      return ovs;
+    } catch (IOException e) {
+      ovs.close();
+      throw e;
+    }
+  }
+
+  /** Where the port of the switch in a folder listens, for frames behind two bytes of length. */
+  public static Endpoint.Unix port(Path folder, int port) {
+    return new Endpoint.Unix(folder.toAbsolutePath().resolve("p" + port));
+  }
+
+  public Endpoint openflow() {
+    return new Endpoint.Unix(file(BRIDGE + ".mgmt"));
+  }
+
+  /** The socket that {@code ovs-appctl} talks to. */
+  public Path controlSocket() {
+    return file("ovs-vswitchd.ctl");
+  }
+
+  /** The process of {@code ovs-vswitchd}. */
+  public ProcessHandle process() {
+    return forwarder.toHandle();
+  }
+
+  /**
+   * Adds ports that listen at {@link #port}, and ports that dial another switch's to link to it.
+   */
+  public void addPorts(Collection<Integer> listening, Map<Integer, Endpoint.Unix> dialling)
+      throws IOException {
+    List<String> arguments = new ArrayList<>();
+    listening.forEach(port -> addPort(arguments, port, "pstream=\"p" + port(folder, port) + '"'));
+    dialling.forEach((port, peer) -> addPort(arguments, port, "stream=\"" + peer + '"'));
+    if (!arguments.isEmpty()) {
+      vsctl(arguments.toArray(String[]::new));
+    }
+  }
+
+  /** Makes each of these tables refuse entries beyond its limit. */
+  public void limitTables(Map<Integer, Integer> limits) throws IOException {
+    var arguments = new StringBuilder();
+    limits.forEach(
+        (table, limit) ->
+            arguments
+                .append("-- --id=@t%d create Flow_Table overflow_policy=refuse".formatted(table))
+                .append(" flow_limit=%d -- set bridge %s".formatted(limit, BRIDGE))
+                .append(" flow_tables:%1$d=@t%1$d ".formatted(table)));
+    vsctl(words(arguments.toString()));
+  }
+
+  /** Runs {@code ovs-vsctl}, which waits until the change is in effect, and returns its output. */
+  public String vsctl(String... arguments) throws IOException {
+    return run(command("ovs-vsctl", "--db=unix:" + file("db.sock"), arguments));
+  }
+
+  public String appctl(String... arguments) throws IOException {
+    return run(command("ovs-appctl", "--target=" + controlSocket(), arguments));
+  }
+
+  /** Kills {@code ovs-vswitchd}, and with it the flows. */
+  public void powerOff() {
+    forwarder.destroyForcibly().onExit().join();
+  }
+
+  public void powerOn() throws IOException {
+    if (!forwarder.isAlive()) {
+      forwarder = startForwarder();
+      awaitForwarder();
+    }
+  }
+
+  @Override
+  public void close() {
+    powerOff();
+    database.destroyForcibly().onExit().join();
+  }
+
+  /** Polls, because Open vSwitch's own programs wait a whole second before they try again. */
+  private void awaitDatabase() throws IOException {
+    long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    while (true) {
+      try {
+        vsctl("--no-wait", "init");
+        return;
+      } catch (IOException notYet) {
+        if (!database.isAlive() || System.nanoTime() - deadline > 0) {
+          throw notYet;
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+      }
+    }
+  }
+
+  private Process startForwarder() throws IOException {
+    return daemon("ovs-vswitchd", "unix:" + file("db.sock"), "--enable-dummy", "--disable-system");
+  }
+
+  /** Any change to the database is waited for, so one that means nothing shows that it is up. */
+  private void awaitForwarder() throws IOException {
+    vsctl("set", "Open_vSwitch", ".", "external_ids:pid=" + forwarder.pid());
+  }
+
+  private static void addPort(List<String> arguments, int port, String option) {
+    String add = "-- --may-exist add-port %s p%2$d -- set interface p%2$d type=dummy";
+    arguments.addAll(List.of(words(add.formatted(BRIDGE, port))));
+    arguments.addAll(List.of("ofport_request=" + port, "options:" + option));
+  }
+
+  private Process daemon(String name, String... arguments) throws IOException {
+    String program =
+        DAEMON_FOLDERS.stream()
+            .map(place -> place + "/" + name)
+            .filter(path -> Files.isExecutable(Path.of(path)))
+            .findFirst()
+            .orElse(name);
+    List<String> command = new ArrayList<>(List.of(program, "--unixctl=" + file(name + ".ctl")));
+    command.addAll(List.of(arguments));
+    return launch(builder(command).redirectOutput(file(name + ".log").toFile()));
+  }
+
+  private String run(List<String> command) throws IOException {
+    Process process = launch(builder(command));
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    try {
+      if (process.waitFor() != 0) {
+        throw new IOException(command.getFirst() + " failed in " + folder + ": " + output.strip());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for " + command.getFirst());
+    }
+    return output;
+  }
+
+  private ProcessBuilder builder(List<String> command) {
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    Stream.of("OVS_RUNDIR", "OVS_LOGDIR", "OVS_DBDIR", "OVS_SYSCONFDIR")
+        .forEach(variable -> builder.environment().put(variable, folder.toString()));
+    return builder;
+  }
+
+  private static Process launch(ProcessBuilder builder) throws IOException {
+    try {
+      return builder.start();
+    } catch (IOException e) {
+      throw new IOException(e.getMessage() + ". Install the package openvswitch-switch.", e);
+    }
+  }
+
+  private static List<String> command(String program, String target, String... arguments) {
+    return Stream.concat(Stream.of(program, target, TIMEOUT), Stream.of(arguments)).toList();
+  }
+
+  private static String[] words(String text) {
+    return text.strip().split(" ");
+  }
+
+  private Path file(String name) {
+    return folder.resolve(name);
+  }
+}
