@@ -1,0 +1,125 @@
+package dev.hitless.ledger.gate;
+
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Keeps a member that has just started from breaking promises that its disk may have forgotten.
+ *
+ * <p>A member can't tell an old or empty disk from a good one, so every start is gated. Having
+ * forgotten a term, it could follow a deposed leader; having forgotten entries, it could elect a
+ * leader that lacks them. The gate learns both from the others, by roll calls, which the caller
+ * repeats until the gate is open. This is safe while a majority of the disks is intact.
+ *
+ * @param termFloor no lower than any term in which this member followed or voted before it started
+ * @param bestLog in a cold start, the best log among the voters
+ * @param waitingFor a sentence for the operator; empty once open
+ */
+public record StartGate(
+    String self,
+    Phase phase,
+    long termFloor,
+    LogPosition bestLog,
+    boolean overridden,
+    String waitingFor) {
+
+  public static StartGate shut(String self) {
+    return new StartGate(self, Phase.SHUT, 0, LogPosition.EMPTY, false, "the first roll call");
+  }
+
+  /** What this member answers in a roll call, given what its disk says. */
+  public Answer answer(long storedTerm, boolean leads, LogPosition log, Voters voters) {
+    long term = Math.max(Math.max(storedTerm, log.term()), termFloor);
+    return new Answer(self, phase, term, leads, log, voters, overridden);
+  }
+
+  /** Takes the answers to one roll call, which must have begun after this member started. */
+  public StartGate onRollCall(Answer own, Collection<Answer> others) {
+    if (phase == Phase.OPEN) {
+      return this;
+    }
+    List<Answer> answers = new ArrayList<>(List.of(own));
+    answers.addAll(others);
+    // This member's own idea of who votes is as doubtful as the rest of its disk.
+    Voters voters = answers.stream().max(comparing(Answer::log)).orElseThrow().voters();
+
+    Set<String> present = names(answers, _ -> true);
+    var missing = voters.all();
+    missing.removeAll(present);
+    boolean excused = overridden || others.stream().anyMatch(Answer::overridden);
+    boolean allPresent = missing.isEmpty() || (excused && voters.isMajority(present));
+    boolean othersRun = voters.isMajority(names(others, other -> other.phase() == Phase.OPEN));
+    // Others that run but have no leader may be cut off from each other, and need this vote.
+    if (othersRun && (haveLeader(answers) || !allPresent)) {
+      return admit(Phase.CATCHING_UP, answers, bestLog, "the leader's log");
+    }
+    if (allPresent) {
+      Answer best =
+          answers.stream()
+              .filter(answer -> voters.all().contains(answer.member()))
+              .max(comparing(Answer::log))
+              .orElseThrow();
+      return admit(
+          Phase.COLD_START, answers, best.log(), "the election of the voter with the best log");
+    }
+    String absent = String.join(", ", missing);
+    return new StartGate(
+        self,
+        phase,
+        termFloor,
+        bestLog,
+        overridden,
+        absent + ": without a running majority of the other voters, all must be present");
+  }
+
+  /** An entry that this member proposed after it started is committed, and in its own log. */
+  public StartGate onCaughtUp() {
+    return new StartGate(self, Phase.OPEN, termFloor, bestLog, false, "");
+  }
+
+  /** Lets a cold start go ahead with a bare majority, here and at every member that hears of it. */
+  public StartGate override() {
+    return new StartGate(self, phase, termFloor, bestLog, phase != Phase.OPEN, waitingFor);
+  }
+
+  public boolean mayFollow(long leaderTerm) {
+    return phase != Phase.SHUT && leaderTerm >= termFloor;
+  }
+
+  /**
+   * Whether this member may vote for a candidate, which may be itself. Raft's own rules apply on
+   * top.
+   */
+  public boolean mayBack(long electionTerm, LogPosition candidateLog) {
+    return switch (phase) {
+      case SHUT, CATCHING_UP -> false;
+      case COLD_START -> electionTerm > termFloor && candidateLog.isAtLeast(bestLog);
+      case OPEN -> true;
+    };
+  }
+
+  private StartGate admit(Phase next, List<Answer> answers, LogPosition best, String awaited) {
+    // Fixed once: later terms were seen by this process, and Raft remembers those.
+    long floor = phase == Phase.SHUT ? highestTerm(answers) : termFloor;
+    return new StartGate(self, next, floor, best, overridden, awaited);
+  }
+
+  private static long highestTerm(List<Answer> answers) {
+    return answers.stream().mapToLong(Answer::term).max().orElseThrow();
+  }
+
+  private static boolean haveLeader(List<Answer> answers) {
+    long term = highestTerm(answers);
+    return answers.stream().anyMatch(answer -> answer.leads() && answer.term() == term);
+  }
+
+  private static Set<String> names(Collection<Answer> answers, Predicate<Answer> wanted) {
+    return answers.stream().filter(wanted).map(Answer::member).collect(toSet());
+  }
+}

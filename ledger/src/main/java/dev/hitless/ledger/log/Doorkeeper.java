@@ -1,0 +1,142 @@
+package dev.hitless.ledger.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.hitless.ledger.gate.Phase;
+import dev.hitless.ledger.gate.StartGate;
+import dev.hitless.ledger.log.transport.Transport;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+
+/** The way in for the other members' Raft traffic. Ratis sees only what the start gate admits. */
+final class Doorkeeper {
+  private final LocalRaft raft;
+  private final Standing standing;
+  private final Alarm alarm;
+
+  /**
+   * Held until an append is on the disk. Ratis would acknowledge at once a second copy of entries
+   * that it is still writing, and would vote without counting entries that it has just accepted.
+   */
+  private final Object writing = new Object();
+
+  Doorkeeper(LocalRaft raft, Standing standing, Alarm alarm) {
+    this.raft = raft;
+    this.standing = standing;
+    this.alarm = alarm;
+  }
+
+  void serveOn(Transport transport) {
+    transport.serve(Calls.APPEND, request -> completedFuture(append(request)));
+    transport.serve(Calls.VOTE, request -> completedFuture(vote(request)));
+    transport.serve(Calls.INSTALL, request -> completedFuture(install(request)));
+    transport.serve(Calls.TAKE_OVER, request -> completedFuture(takeOver(request)));
+  }
+
+  private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    StartGate gate = gateFor(request.getServerRequest());
+    if (!gate.mayFollow(request.getLeaderTerm())) {
+      return AppendEntriesReplyProto.newBuilder()
+          .setResult(AppendResult.NOT_LEADER)
+          .setTerm(gate.termFloor())
+          .build();
+    }
+    AppendEntriesReplyProto reply;
+    if (request.getEntriesCount() == 0) {
+      reply = onDisk(() -> raft.server().appendEntries(request));
+    } else {
+      synchronized (writing) {
+        reply = onDisk(() -> raft.server().appendEntries(request));
+      }
+    }
+    if (reply.getResult() == AppendResult.INCONSISTENCY && request.hasPreviousLog()) {
+      stopIfDiverged(TermIndex.valueOf(request.getPreviousLog()));
+    }
+    return reply;
+  }
+
+  private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    StartGate gate = gateFor(request.getServerRequest());
+    if (!Ballots.allowed(gate, request)) {
+      return Ballots.refusal(gate, request);
+    }
+    synchronized (writing) {
+      return onDisk(() -> raft.server().requestVote(request));
+    }
+  }
+
+  private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+      throws IOException {
+    if (!gateFor(request.getServerRequest()).mayFollow(request.getLeaderTerm())) {
+      throw new IOException(raft.name() + " knows of a later term");
+    }
+    synchronized (writing) {
+      return raft.server().installSnapshot(request);
+    }
+  }
+
+  private StartLeaderElectionReplyProto takeOver(StartLeaderElectionRequestProto request)
+      throws IOException {
+    if (gateFor(request.getServerRequest()).phase() != Phase.OPEN || !standing.isWillingToLead()) {
+      throw new IOException(raft.name() + " is not ready to lead");
+    }
+    return raft.server().startLeaderElection(request);
+  }
+
+  private StartGate gateFor(RaftRpcRequestProto header) throws IOException {
+    String addressee = header.getReplyId().toStringUtf8();
+    if (!addressee.equals(raft.name())) {
+      // Otherwise one member, reached at two addresses, would count twice.
+      throw new IOException("this is " + raft.name() + ", not " + addressee);
+    }
+    StartGate gate = standing.gate();
+    if (gate.phase() == Phase.SHUT || alarm.isStopped()) {
+      throw new IOException(raft.name() + " takes no Raft traffic at the moment");
+    }
+    return gate;
+  }
+
+  /** Possible only after an override, or after most disks were lost. */
+  private void stopIfDiverged(TermIndex leaders) {
+    SnapshotInfo snapshot = raft.division().getStateMachine().getLatestSnapshot();
+    TermIndex own =
+        snapshot != null && snapshot.getIndex() == leaders.getIndex()
+            ? snapshot.getTermIndex()
+            : raft.division().getRaftLog().getTermIndex(leaders.getIndex());
+    if (leaders.getIndex() <= raft.commitIndex() && own != null && !own.equals(leaders)) {
+      alarm.raise(
+          """
+          this controller holds commits that the cluster has lost: its entry %d is of term %d, the \
+          leader's of term %d. Keep a copy of its data folder, then empty that and start it again."""
+              .formatted(own.getIndex(), own.getTerm(), leaders.getTerm()),
+          null);
+    }
+  }
+
+  private interface Step<R> {
+    R take() throws IOException;
+  }
+
+  /** Ratis carries on when it can't store a term or a vote. */
+  private <R> R onDisk(Step<R> step) throws IOException {
+    try {
+      return step.take();
+    } catch (FileSystemException | FileNotFoundException e) {
+      alarm.diskFailed(e);
+      throw e;
+    }
+  }
+}

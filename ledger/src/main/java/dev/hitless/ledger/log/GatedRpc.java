@@ -1,0 +1,108 @@
+package dev.hitless.ledger.log;
+
+import dev.hitless.ledger.gate.StartGate;
+import dev.hitless.ledger.log.transport.Call;
+import dev.hitless.ledger.log.transport.Transport;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServerRpc;
+
+/** Ratis's way out to the other members. It asks the start gate before this member stands. */
+final class GatedRpc implements RaftServerRpc {
+  private final LogSettings settings;
+  private final Transport transport;
+  private final Standing standing;
+
+  GatedRpc(LogSettings settings, Transport transport, Standing standing) {
+    this.settings = settings;
+    this.transport = transport;
+    this.standing = standing;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    StartGate gate = standing.gate();
+    if (!standing.isWillingToLead() || !Ballots.allowed(gate, request)) {
+      return Ballots.refusal(gate, request);
+    }
+    // Until every voter has replied or timed out, Ratis holds up a rival's votes and appends too.
+    Duration deadline =
+        request.getPreVote()
+            ? settings.tuning().electionTimeout().dividedBy(2)
+            : settings.tuning().longestElectionTimeout();
+    var reply = call(request.getServerRequest(), Calls.VOTE, request, deadline);
+    // Ratis ignores the vote of an empty log, which would block a cold start. The gate is exact.
+    return reply.toBuilder().clearLastEntry().build();
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    Duration deadline = settings.tuning().longestElectionTimeout();
+    return call(request.getServerRequest(), Calls.TAKE_OVER, request, deadline);
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+    throw new UnsupportedOperationException("the Replicator sends entries");
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+    throw new UnsupportedOperationException("the Replicator sends snapshots");
+  }
+
+  private <Q, R> R call(RaftRpcRequestProto header, Call<Q, R> call, Q request, Duration deadline)
+      throws IOException {
+    try {
+      return transport.call(header.getReplyId().toStringUtf8(), call, request, deadline).get();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {
+    peers.forEach(peer -> transport.learn(peer.getId().toString(), peer.getAddress()));
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return settings.listen();
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new RatisPlugin();
+  }
+
+  // The transport outlives Ratis at both ends, and mends its own connections.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void handleException(RaftPeerId member, Exception failure, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,87 @@
+package dev.hitless.ledger.log;
+
+import dev.hitless.ledger.gate.Answer;
+import dev.hitless.ledger.gate.Phase;
+import dev.hitless.ledger.gate.StartGate;
+import dev.hitless.ledger.log.transport.Transport;
+import dev.hitless.wire.replication.MemberAddress;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Feeds the start gate with roll calls until it is open. */
+final class Gatekeeper implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(Gatekeeper.class);
+  private static final Duration GATED_PAUSE = Duration.ofMillis(40);
+  private static final Duration OPEN_PAUSE = Duration.ofSeconds(1);
+  private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(10);
+
+  private final RollCall rollCall;
+  private final Standing standing;
+  private final LocalRaft raft;
+  private final Transport transport;
+  private final Set<String> known = new HashSet<>();
+
+  Gatekeeper(
+      List<Member> members,
+      RollCall rollCall,
+      Standing standing,
+      LocalRaft raft,
+      Transport transport) {
+    this.rollCall = rollCall;
+    this.standing = standing;
+    this.raft = raft;
+    this.transport = transport;
+    known.addAll(Roster.names(members));
+  }
+
+  @Override
+  public void run() {
+    try {
+      long complainedNanos = System.nanoTime();
+      while (standing.gate().phase() != Phase.OPEN) {
+        callRoll();
+        StartGate gate = standing.gate();
+        if (System.nanoTime() - complainedNanos > COMPLAINT_INTERVAL.toNanos()) {
+          complainedNanos = System.nanoTime();
+          LOG.warn("{} is at the start gate, waiting for {}", gate.self(), gate.waitingFor());
+        }
+        Thread.sleep(GATED_PAUSE);
+      }
+      // Followers don't otherwise talk to each other, and an election shouldn't have to connect.
+      while (true) {
+        rollCall.askAll(Roster.names(raft.voters())).get();
+        Thread.sleep(OPEN_PAUSE);
+      }
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e);
+    } catch (InterruptedException _) {
+      // The log is closing.
+    }
+  }
+
+  private void callRoll() throws InterruptedException, ExecutionException {
+    known.addAll(Roster.names(raft.voters()));
+    known.addAll(Roster.names(raft.outgoingVoters()));
+    known.remove(raft.name());
+    var answers = rollCall.askAll(known).get().values();
+    for (var answer : answers) {
+      answer.getVotersList().forEach(this::meet);
+      answer.getOutgoingVotersList().forEach(this::meet);
+    }
+    Answer own = RollCall.forGate(rollCall.own());
+    List<Answer> others = answers.stream().map(RollCall::forGate).toList();
+    standing.updateGate(gate -> gate.onRollCall(own, others));
+  }
+
+  /** An old disk doesn't know the voters that were added since. */
+  private void meet(MemberAddress voter) {
+    if (known.add(voter.getName())) {
+      transport.learn(voter.getName(), voter.getAddress());
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package dev.hitless.ledger.log;
+
+import dev.hitless.ledger.gate.LogPosition;
+import dev.hitless.wire.replication.Parcel;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+
+/** This member's Ratis server, in the log's own terms. Any thread, once the server has started. */
+final class LocalRaft {
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong callIds = new AtomicLong();
+
+  LocalRaft(RaftServer server) throws IOException {
+    this.server = server;
+    division = server.getDivision(RatisSettings.GROUP);
+  }
+
+  static LogPosition position(TermIndex entry) {
+    return new LogPosition(entry.getTerm(), entry.getIndex());
+  }
+
+  RaftServer server() {
+    return server;
+  }
+
+  RaftServer.Division division() {
+    return division;
+  }
+
+  String name() {
+    return server.getId().toString();
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  boolean leads() {
+    return division.getInfo().isLeader();
+  }
+
+  Optional<String> leader() {
+    return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+  }
+
+  long commitIndex() {
+    return division.getRaftLog().getLastCommittedIndex();
+  }
+
+  LogPosition lastPosition() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
+      return position(snapshot.getTermIndex());
+    }
+    return last == null ? LogPosition.EMPTY : position(last);
+  }
+
+  List<Member> voters() {
+    return members(division.getRaftConf().getCurrentPeers(RaftPeerRole.FOLLOWER));
+  }
+
+  List<Member> outgoingVoters() {
+    return members(division.getRaftConf().getPreviousPeers(RaftPeerRole.FOLLOWER));
+  }
+
+  List<Member> listeners() {
+    return members(division.getRaftConf().getCurrentPeers(RaftPeerRole.LISTENER));
+  }
+
+  /** Completes once the parcel is committed. Fails if this member is not, or stops, leading. */
+  CompletableFuture<Void> append(Parcel parcel) {
+    var request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(RatisSettings.GROUP)
+            .setCallId(callIds.incrementAndGet())
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(parcel.toByteArray())))
+            .build();
+    // Asking the server instead of its division would cost two thread switches.
+    return succeed(
+        () -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request));
+  }
+
+  /** Appends are refused meanwhile, so the limit should be short. */
+  CompletableFuture<Void> transferTo(String successor, Duration limit) {
+    var request =
+        new TransferLeadershipRequest(
+            client,
+            server.getId(),
+            RatisSettings.GROUP,
+            callIds.incrementAndGet(),
+            RaftPeerId.valueOf(successor),
+            limit.toMillis());
+    return succeed(() -> server.transferLeadershipAsync(request));
+  }
+
+  /** Fails if the members are no longer those that the change was worked out from. */
+  CompletableFuture<Void> changeMembers(Roster from, Roster to) {
+    var arguments =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(peers(from.voters(), RaftPeerRole.FOLLOWER))
+            .setListenersInCurrentConf(peers(from.listeners(), RaftPeerRole.LISTENER))
+            .setServersInNewConf(peers(to.voters(), RaftPeerRole.FOLLOWER))
+            .setListenersInNewConf(peers(to.listeners(), RaftPeerRole.LISTENER))
+            .build();
+    var request =
+        new SetConfigurationRequest(
+            client, server.getId(), RatisSettings.GROUP, callIds.incrementAndGet(), arguments);
+    return succeed(() -> server.setConfigurationAsync(request));
+  }
+
+  Roster roster() {
+    return new Roster(voters(), listeners());
+  }
+
+  private interface Request {
+    CompletableFuture<RaftClientReply> submit() throws IOException;
+  }
+
+  private static CompletableFuture<Void> succeed(Request request) {
+    try {
+      return request
+          .submit()
+          .thenAccept(
+              reply -> {
+                if (!reply.isSuccess()) {
+                  throw new CompletionException(reply.getException());
+                }
+              });
+    } catch (IOException | RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static List<Member> members(Collection<RaftPeer> peers) {
+    return peers.stream().map(Member::of).sorted(Comparator.comparing(Member::name)).toList();
+  }
+
+  private static List<RaftPeer> peers(List<Member> members, RaftPeerRole role) {
+    return members.stream().map(member -> member.toPeer(role)).toList();
+  }
+}

@@ -1,0 +1,20 @@
+package dev.hitless.ledger.log;
+
+import dev.hitless.ledger.gate.Phase;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What one member believes, without asking any other.
+ *
+ * @param waitingFor what holds it at the start gate; empty once that is open
+ */
+public record LogStatus(
+    Phase phase,
+    String waitingFor,
+    Optional<String> leader,
+    long term,
+    long commitIndex,
+    long appliedIndex,
+    List<Member> voters,
+    List<Member> listeners) {}

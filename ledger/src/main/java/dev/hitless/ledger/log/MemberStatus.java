@@ -1,0 +1,19 @@
+package dev.hitless.ledger.log;
+
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * How a member answered a roll call.
+ *
+ * @param caughtUp it is through the start gate and has loaded its state
+ * @param lastIndex where its log ends; -1 if it is empty or unreachable
+ * @param sinceContact the time since it last answered the asking member, if it ever has
+ */
+public record MemberStatus(
+    Member member,
+    boolean voter,
+    boolean reachable,
+    boolean caughtUp,
+    long lastIndex,
+    Optional<Duration> sinceContact) {}

@@ -1,0 +1,144 @@
+package dev.hitless.ledger.log;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.hitless.ledger.log.transport.Transport;
+import dev.hitless.wire.replication.RoleChange;
+import dev.hitless.wire.replication.RoleChange.Role;
+import dev.hitless.wire.replication.RoleChangeResult;
+import dev.hitless.wire.replication.RollCallAnswer;
+import dev.hitless.wire.replication.RollCallAnswer.GatePhase;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/** Adds and removes members. Any member asks, and the leader judges and takes each step. */
+final class Membership {
+  /** A newcomer may have to receive and load a whole snapshot. */
+  private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(5);
+
+  private static final Duration LEADER_LIMIT = Duration.ofSeconds(15);
+  private static final Duration PAUSE = Duration.ofMillis(50);
+
+  private final LocalRaft raft;
+  private final RollCall rollCall;
+  private final Handover handover;
+  private final Transport transport;
+
+  Membership(LocalRaft raft, RollCall rollCall, Handover handover, Transport transport) {
+    this.raft = raft;
+    this.rollCall = rollCall;
+    this.handover = handover;
+    this.transport = transport;
+    transport.serve(Calls.CHANGE_ROLE, this::onRequest);
+  }
+
+  void add(Member member, boolean voter) throws InterruptedException {
+    transport.learn(member.name(), member.address());
+    awaitAnswer(member, LEADER_LIMIT, false);
+    ask(member, Role.LISTENER);
+    awaitAnswer(member, CATCH_UP_LIMIT, true);
+    if (voter) {
+      ask(member, Role.VOTER);
+    }
+  }
+
+  void remove(String name) throws InterruptedException {
+    if (raft.roster().roleOf(name) == Role.NONE) {
+      throw new MembershipRefused(name + " is not a member");
+    }
+    ask(new Member(name, "", ""), Role.NONE);
+  }
+
+  private void awaitAnswer(Member member, Duration limit, boolean caughtUp)
+      throws InterruptedException {
+    long start = System.nanoTime();
+    while (rollCall.ask(member.name()).join().filter(a -> !caughtUp || a.getServing()).isEmpty()) {
+      if (System.nanoTime() - start > limit.toNanos()) {
+        throw new MembershipRefused(
+            caughtUp
+                ? member.name() + " is a listener now, but has not caught up. Add it again later"
+                : "no controller named %s answers at %s. Start it first, as a joining member"
+                    .formatted(member.name(), member.address()));
+      }
+      Thread.sleep(PAUSE);
+    }
+  }
+
+  private void ask(Member member, Role role) throws InterruptedException {
+    var change = RoleChange.newBuilder().setMember(member.toWire()).setRole(role).build();
+    long start = System.nanoTime();
+    String obstacle = "there is no leader";
+    do {
+      try {
+        Optional<String> leader = raft.leader();
+        if (leader.isPresent()) {
+          String refusal =
+              transport
+                  .call(leader.get(), Calls.CHANGE_ROLE, change, CATCH_UP_LIMIT)
+                  .get()
+                  .getRefusal();
+          if (refusal.isEmpty()) {
+            return;
+          }
+          throw new MembershipRefused(refusal);
+        }
+      } catch (ExecutionException e) {
+        obstacle = String.valueOf(e.getCause());
+      }
+      Thread.sleep(PAUSE);
+    } while (System.nanoTime() - start < LEADER_LIMIT.toNanos());
+    throw new MembershipRefused(
+        "the change for %s was not confirmed, and may still be made: %s"
+            .formatted(member.name(), obstacle));
+  }
+
+  private CompletableFuture<RoleChangeResult> onRequest(RoleChange change) throws IOException {
+    if (!raft.leads()) {
+      throw new IOException(raft.name() + " is not the leader");
+    }
+    Member member = Member.of(change.getMember());
+    Roster current = raft.roster();
+    Role had = current.roleOf(member.name());
+    if (had == change.getRole() || (had == Role.VOTER && change.getRole() == Role.LISTENER)) {
+      // Asked again after a lost reply. The step may be in the log and not committed yet.
+      return raft.changeMembers(current, current).thenApply(_ -> result(""));
+    }
+    Roster next = current.with(member, change.getRole());
+    Optional<String> objection = current.objectionTo(next, healthy(next));
+    if (objection.isPresent()) {
+      String verb = change.getRole() == Role.NONE ? "remove" : "add";
+      return CompletableFuture.completedFuture(
+          result("refused to %s %s: %s".formatted(verb, member.name(), objection.get())));
+    }
+    if (member.name().equals(raft.name())) {
+      stepDown();
+      throw new IOException(raft.name() + " has handed over, so that it can be removed");
+    }
+    return raft.changeMembers(current, next).thenApply(_ -> result(""));
+  }
+
+  private Set<String> healthy(Roster roster) {
+    return rollCall.askAll(Roster.names(roster.voters())).join().values().stream()
+        .filter(answer -> answer.getPhase() == GatePhase.OPEN)
+        .map(RollCallAnswer::getName)
+        .collect(toSet());
+  }
+
+  private void stepDown() throws InterruptedIOException {
+    try {
+      handover.run();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private static RoleChangeResult result(String refusal) {
+    return RoleChangeResult.newBuilder().setRefusal(refusal).build();
+  }
+}

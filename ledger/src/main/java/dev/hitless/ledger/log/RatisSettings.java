@@ -1,0 +1,88 @@
+package dev.hitless.ledger.log;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Every way in which Ratis is set up differently from how it comes, and why. */
+final class RatisSettings {
+  static final RaftGroupId GROUP = RaftGroupId.valueOf(new UUID(0, 1));
+
+  private static final long LARGEST_SEGMENT_BYTES = 8 << 20;
+  private static final long PREALLOCATED_BYTES = 1 << 20;
+
+  private RatisSettings() {}
+
+  /** A newcomer that started as a voter would shut itself down at its first election time-out. */
+  static RaftGroup group(LogSettings settings) {
+    List<RaftPeer> peers =
+        settings.members().stream()
+            .map(
+                member ->
+                    member.toPeer(
+                        settings.joining() && member.name().equals(settings.name())
+                            ? RaftPeerRole.LISTENER
+                            : RaftPeerRole.FOLLOWER))
+            .toList();
+    return RaftGroup.valueOf(GROUP, peers);
+  }
+
+  static RaftProperties properties(LogSettings settings) {
+    var properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new RatisPlugin());
+    RaftServerConfigKeys.setStorageDir(
+        properties, List.of(settings.directory().resolve("log").toFile()));
+    setTimeouts(properties, settings.tuning());
+    setLog(properties, settings.tuning());
+    // Roster has the stricter rule: it counts only voters that are well.
+    LeaderElection.setMemberMajorityAdd(properties, true);
+    // Parcels are numbered, so a reply is never needed twice.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, time(Duration.ofSeconds(2)));
+    return properties;
+  }
+
+  private static void setTimeouts(RaftProperties properties, Tuning tuning) {
+    Rpc.setTimeoutMin(properties, time(tuning.electionTimeout()));
+    Rpc.setTimeoutMax(properties, time(tuning.longestElectionTimeout()));
+    // A follower that overslept was held up itself, so it listens again before blaming the leader.
+    RaftServerConfigKeys.setSleepDeviationThreshold(
+        properties, time(tuning.electionTimeout().dividedBy(4)));
+    // By default a leader that lost its majority won't stand for 10 s, even if only it can win.
+    LeaderElection.setLeaderStepDownWaitTime(
+        properties, time(tuning.longestElectionTimeout().multipliedBy(2)));
+    // By default a pause of a minute closes the server and leaves the process running.
+    RaftServerConfigKeys.setCloseThreshold(properties, time(Duration.ofDays(3650)));
+    RaftServerConfigKeys.setStagingTimeout(properties, time(Duration.ofSeconds(30)));
+  }
+
+  private static void setLog(RaftProperties properties, Tuning tuning) {
+    long segmentBytes = Math.min(LARGEST_SEGMENT_BYTES, tuning.retainedBytes() / 4);
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
+    Log.setPreallocatedSize(
+        properties, SizeInBytes.valueOf(Math.min(PREALLOCATED_BYTES, segmentBytes)));
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(6 * LARGEST_SEGMENT_BYTES));
+    Log.setPurgeGap(properties, 1);
+    // These entries record the commit index, at an fsync each. The Replicator sends it instead.
+    Log.setLogMetadataEnabled(properties, false);
+    // The Doorkeeper lets one append in at a time, so there is nothing to put in order.
+    Log.setAppendEntriesComposeEnabled(properties, false);
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(2 << 20));
+  }
+
+  private static TimeDuration time(Duration duration) {
+    return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,28 @@
+package dev.hitless.ledger.log;
+
+import dev.hitless.ledger.store.Store;
+import java.util.Optional;
+
+/**
+ * The state that the log's records produce. Every call comes on the deciding thread, and an
+ * exception from any of them stops the member.
+ */
+public interface Replica {
+  /**
+   * Forgets everything and loads the state from this store. It is the first call, and comes again,
+   * with a new store, after a snapshot was installed. Keys that start with 0xFF are the log's.
+   */
+  void restore(Store store);
+
+  /** Applies a committed record, writing to the store what a later restore needs. */
+  void apply(byte[] record);
+
+  /**
+   * Comes once, when the state holds all that was committed before this process started. Until then
+   * it may be arbitrarily old, and nobody should be answered from it.
+   */
+  void caughtUp();
+
+  /** A hint and never a fence: a deposed leader may not know yet. Comes only once caught up. */
+  void leaderChanged(Optional<String> leader);
+}

@@ -1,0 +1,155 @@
+package dev.hitless.ledger.log;
+
+import dev.hitless.ledger.gate.StartGate;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** One member of the replicated log. Any thread may call, and only {@link #close} blocks. */
+public final class ReplicatedLog implements AutoCloseable {
+  /** What the operator must be told before {@link #overrideGate}. */
+  public static final String OVERRIDE_RISK =
+      """
+      The voters that are present will go on from the best log among them. If one of them has an \
+      old or empty disk, commits that were acknowledged, and that only the missing voters still \
+      hold, are lost for good. Make sure that the missing voters are not running, and empty their \
+      data folders before they start again.""";
+
+  final Replication parts;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  private ReplicatedLog(Replication parts) {
+    this.parts = parts;
+  }
+
+  /**
+   * Opens the disk and begins to listen. The start gate is still shut when this returns.
+   *
+   * @param decider runs tasks one at a time, in order, and accepts them until the log is closed
+   * @param onFatal told, once and on any thread, why the member has stopped taking part. It should
+   *     end the process
+   */
+  public static ReplicatedLog start(
+      LogSettings settings, Replica replica, Executor decider, Consumer<LogFailure> onFatal)
+      throws LogFailure {
+    try {
+      var parts = new Replication(settings, replica, decider, onFatal);
+      parts.start();
+      return new ReplicatedLog(parts);
+    } catch (IOException e) {
+      throw new LogFailure("the ledger can't start: " + e.getMessage(), e);
+    }
+  }
+
+  /** Fills an empty data folder from a backup, so that a new cluster starts with that state. */
+  public static void seed(Path backup, Path directory) throws IOException {
+    Backups.seed(backup, directory.toAbsolutePath());
+  }
+
+  /**
+   * Proposes a record of up to 64 MiB, which the caller must not change afterwards. While this
+   * process lives, its records are applied in order and once, whatever happens to leaders. The
+   * caller learns of it only through {@link Replica#apply}.
+   *
+   * @return false if too much is waiting already, and the record was dropped
+   */
+  public boolean append(byte[] record) {
+    return parts.outbox.offer(record);
+  }
+
+  /**
+   * Runs the callback on the deciding thread once the replica holds everything that was committed
+   * before this call. That takes for ever without a majority, so callers bound their own reads.
+   */
+  public void read(Runnable callback) {
+    parts.outbox.offerRead(callback);
+  }
+
+  /** The port that it listens on, which the settings may have left to the system. */
+  public int port() {
+    return parts.port;
+  }
+
+  public LogStatus status() {
+    StartGate gate = parts.standing.gate();
+    LocalRaft raft = parts.raft;
+    return new LogStatus(
+        gate.phase(),
+        gate.waitingFor(),
+        raft.leader(),
+        raft.term(),
+        raft.commitIndex(),
+        parts.decider.appliedIndex(),
+        raft.voters(),
+        raft.listeners());
+  }
+
+  /** Asks every member how it stands. Takes half a second if one doesn't answer. */
+  public CompletableFuture<List<MemberStatus>> members() {
+    return parts.rollCall.statuses().thenApplyAsync(List::copyOf);
+  }
+
+  /**
+   * Completes once this member doesn't lead, and keeps it from standing for a little while. Fails
+   * with {@link MembershipRefused} if nobody can take over.
+   */
+  public CompletableFuture<Void> handOverLeadership() {
+    return inBackground(parts.handover::run);
+  }
+
+  /**
+   * Adds a running member that was started as joining: first as a listener, and once it has caught
+   * up, as a voter if so asked. Fails with {@link MembershipRefused}.
+   */
+  public CompletableFuture<Void> add(Member member, boolean voter) {
+    return inBackground(() -> parts.membership.add(member, voter));
+  }
+
+  /** Fails with {@link MembershipRefused} if the remaining voters would have no majority. */
+  public CompletableFuture<Void> remove(String name) {
+    return inBackground(() -> parts.membership.remove(name));
+  }
+
+  /** Copies the state to an empty folder. It includes all that was committed before this call. */
+  public CompletableFuture<Void> backUp(Path emptyDirectory) {
+    var current = new CompletableFuture<Void>();
+    read(() -> current.complete(null));
+    return current.thenCompose(_ -> parts.snapshotter.backUp(emptyDirectory));
+  }
+
+  /** Lets a cold start go ahead with a bare majority of the voters: see {@link #OVERRIDE_RISK}. */
+  public void overrideGate() {
+    parts.standing.updateGate(StartGate::override);
+  }
+
+  /** No call reaches the replica after this returns. Not to be called on the deciding thread. */
+  @Override
+  public void close() {
+    if (!closed.getAndSet(true)) {
+      parts.stop();
+    }
+  }
+
+  private interface Chore {
+    void run() throws InterruptedException;
+  }
+
+  private CompletableFuture<Void> inBackground(Chore chore) {
+    var done = new CompletableFuture<Void>();
+    Thread.ofVirtual()
+        .start(
+            () -> {
+              try {
+                chore.run();
+                done.complete(null);
+              } catch (InterruptedException | RuntimeException e) {
+                done.completeExceptionally(e);
+              }
+            });
+    return done;
+  }
+}

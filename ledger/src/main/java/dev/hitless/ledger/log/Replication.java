@@ -1,0 +1,132 @@
+package dev.hitless.ledger.log;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.hitless.ledger.log.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member's parts, wired together, started and stopped in order. */
+final class Replication {
+  private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
+
+  final Alarm alarm;
+  final Outbox outbox;
+  final Standing standing;
+  final Snapshotter snapshotter;
+  final Decider decider;
+  final LocalRaft raft;
+  final RollCall rollCall;
+  final Handover handover;
+  final Membership membership;
+  int port;
+
+  private final LogSettings settings;
+
+  private final Shelf shelf;
+  private final Applier applier;
+  private final Transport transport;
+  private final List<Thread> threads = new ArrayList<>();
+
+  Replication(
+      LogSettings settings, Replica replica, Executor decidingThread, Consumer<LogFailure> onFatal)
+      throws IOException {
+    this.settings = settings;
+    String name = settings.name();
+    alarm = new Alarm(settings.directory(), onFatal);
+    outbox = new Outbox(name, ThreadLocalRandom.current().nextLong());
+    standing = new Standing(name);
+    shelf = new Shelf(settings.directory());
+    snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
+    decider = new Decider(decidingThread, replica, outbox, standing, snapshotter, alarm);
+    applier = new Applier(shelf, decider, outbox, standing, snapshotter, alarm);
+    var addresses = settings.members().stream().collect(toMap(Member::name, Member::address));
+    transport = new Transport(name, addresses, tls(settings));
+    var plugin = new RatisPlugin.Factory(settings, transport, standing, snapshotter, alarm);
+    raft =
+        new LocalRaft(
+            RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(name))
+                .setGroup(RatisSettings.group(settings))
+                .setProperties(RatisSettings.properties(settings))
+                .setParameters(plugin.asParameters())
+                .setStateMachine(applier)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build());
+    rollCall = new RollCall(raft, standing, transport);
+    handover = new Handover(raft, rollCall, standing, settings.tuning());
+    membership = new Membership(raft, rollCall, handover, transport);
+  }
+
+  private static Optional<Transport.Tls> tls(LogSettings settings) throws SSLException {
+    if (settings.tls().isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(Transport.Tls.of(settings.tls().get()));
+  }
+
+  void start() throws LogFailure {
+    try {
+      openDisk();
+    } catch (IOException | RuntimeException e) {
+      throw abandon(alarm.describeDisk(e), e);
+    }
+    var proposer = new Proposer(outbox, standing, raft, transport);
+    new Doorkeeper(raft, standing, alarm).serveOn(transport);
+    try {
+      port = transport.listen(settings.listen());
+    } catch (IOException e) {
+      throw abandon("the ledger can't listen on " + settings.listen() + ": " + e.getCause(), e);
+    }
+    spawn("proposer", proposer);
+    spawn("gate", new Gatekeeper(settings.members(), rollCall, standing, raft, transport));
+    spawn("watchdog", new Watchdog(settings, raft, decider, snapshotter, alarm));
+  }
+
+  private void openDisk() throws IOException {
+    Files.createDirectories(settings.directory());
+    Watchdog.requireRoom(settings);
+    raft.server().start();
+    long firstEntry = raft.division().getRaftLog().getStartIndex();
+    if (firstEntry > shelf.latestIndex() + 1) {
+      throw new IOException("no snapshot reaches entry " + firstEntry + ", where the log begins");
+    }
+  }
+
+  private LogFailure abandon(String message, Exception cause) {
+    alarm.silence();
+    stop();
+    return new LogFailure(message, cause);
+  }
+
+  private void spawn(String job, Runnable body) {
+    threads.add(
+        Thread.ofPlatform()
+            .daemon()
+            .name(settings.name() + "-log-" + job)
+            .start(() -> alarm.guard("running its " + job, body::run)));
+  }
+
+  void stop() {
+    boolean healthy = alarm.silence();
+    threads.forEach(Thread::interrupt);
+    transport.close();
+    IOUtils.cleanup(LOG, raft.server());
+    decider.awaitQuiet();
+    snapshotter.close(healthy);
+    applier.closeStores();
+  }
+}

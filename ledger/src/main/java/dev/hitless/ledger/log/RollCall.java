@@ -1,0 +1,116 @@
+package dev.hitless.ledger.log;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.protobuf.Empty;
+import dev.hitless.ledger.gate.Answer;
+import dev.hitless.ledger.gate.LogPosition;
+import dev.hitless.ledger.gate.Phase;
+import dev.hitless.ledger.gate.Voters;
+import dev.hitless.ledger.log.transport.Transport;
+import dev.hitless.wire.replication.MemberAddress;
+import dev.hitless.wire.replication.RollCallAnswer;
+import dev.hitless.wire.replication.RollCallAnswer.GatePhase;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Asks members how they stand, and answers when they ask. It works while the gate is shut. */
+final class RollCall {
+  private static final Duration DEADLINE = Duration.ofMillis(500);
+
+  private final LocalRaft raft;
+  private final Standing standing;
+  private final Transport transport;
+
+  RollCall(LocalRaft raft, Standing standing, Transport transport) {
+    this.raft = raft;
+    this.standing = standing;
+    this.transport = transport;
+    transport.serve(Calls.ROLL_CALL, _ -> CompletableFuture.completedFuture(own()));
+  }
+
+  RollCallAnswer own() {
+    List<MemberAddress> voters = raft.voters().stream().map(Member::toWire).toList();
+    List<MemberAddress> outgoing = raft.outgoingVoters().stream().map(Member::toWire).toList();
+    Answer answer =
+        standing
+            .gate()
+            .answer(
+                raft.term(),
+                raft.leads(),
+                raft.lastPosition(),
+                new Voters(names(voters), names(outgoing)));
+    return RollCallAnswer.newBuilder()
+        .setName(answer.member())
+        .setPhase(GatePhase.valueOf(answer.phase().name()))
+        .setTerm(answer.term())
+        .setLeads(answer.leads())
+        .setLastTerm(answer.log().term())
+        .setLastIndex(answer.log().index())
+        .addAllVoters(voters)
+        .addAllOutgoingVoters(outgoing)
+        .setOverridden(answer.overridden())
+        .setServing(standing.isServing())
+        .build();
+  }
+
+  static Answer forGate(RollCallAnswer wire) {
+    return new Answer(
+        wire.getName(),
+        Phase.valueOf(wire.getPhase().name()),
+        wire.getTerm(),
+        wire.getLeads(),
+        new LogPosition(wire.getLastTerm(), wire.getLastIndex()),
+        new Voters(names(wire.getVotersList()), names(wire.getOutgoingVotersList())),
+        wire.getOverridden());
+  }
+
+  /** Empty if the member doesn't answer in time, or another answers at its address. */
+  CompletableFuture<Optional<RollCallAnswer>> ask(String member) {
+    if (member.equals(raft.name())) {
+      return CompletableFuture.completedFuture(Optional.of(own()));
+    }
+    return transport
+        .call(member, Calls.ROLL_CALL, Empty.getDefaultInstance(), DEADLINE)
+        .handle((answer, _) -> Optional.ofNullable(answer).filter(a -> a.getName().equals(member)));
+  }
+
+  /** The answers by name. */
+  CompletableFuture<Map<String, RollCallAnswer>> askAll(Collection<String> members) {
+    Map<String, RollCallAnswer> answers = new ConcurrentHashMap<>();
+    var calls =
+        members.stream()
+            .map(name -> ask(name).thenAccept(got -> got.ifPresent(a -> answers.put(name, a))))
+            .toArray(CompletableFuture[]::new);
+    return CompletableFuture.allOf(calls).thenApply(_ -> answers);
+  }
+
+  CompletableFuture<List<MemberStatus>> statuses() {
+    Roster roster = raft.roster();
+    return askAll(Roster.names(roster.all()))
+        .thenApply(
+            answers ->
+                roster.all().stream().map(member -> status(member, roster, answers)).toList());
+  }
+
+  private MemberStatus status(Member member, Roster roster, Map<String, RollCallAnswer> answers) {
+    var answer = Optional.ofNullable(answers.get(member.name()));
+    return new MemberStatus(
+        member,
+        roster.voters().contains(member),
+        answer.isPresent(),
+        answer.map(RollCallAnswer::getServing).orElse(false),
+        answer.map(RollCallAnswer::getLastIndex).orElse(-1L),
+        answer.map(_ -> Duration.ZERO).or(() -> transport.sinceReply(member.name())));
+  }
+
+  private static Set<String> names(List<MemberAddress> members) {
+    return members.stream().map(MemberAddress::getName).collect(toSet());
+  }
+}

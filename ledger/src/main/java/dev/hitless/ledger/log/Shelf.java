@@ -1,0 +1,170 @@
+package dev.hitless.ledger.log;
+
+import dev.hitless.ledger.gate.LogPosition;
+import dev.hitless.ledger.store.RocksStore;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stores in a member's data folder.
+ *
+ * <p>Only {@code snapshots/INDEX-TERM} and Ratis's {@code log} outlive the process. The live store
+ * is made afresh from the latest snapshot at every start, so a crash can't leave it torn.
+ */
+final class Shelf implements StateMachineStorage {
+  private static final Pattern SNAPSHOT_NAME = Pattern.compile("(\\d{19})-(\\d+)");
+  private static final String LIVE_PREFIX = "live-";
+
+  private record Snapshot(Path folder, SnapshotInfo info) {}
+
+  private final Path directory;
+  private final Path snapshots;
+  private final Path incoming;
+  private final Path draft;
+  private volatile @Nullable Snapshot latest;
+  private boolean receiving;
+  private int liveStores;
+
+  Shelf(Path directory) {
+    this.directory = directory;
+    snapshots = directory.resolve("snapshots");
+    incoming = directory.resolve("incoming");
+    draft = directory.resolve("draft");
+  }
+
+  /** Clears away what an earlier process left half done, and finds the latest snapshot. */
+  synchronized void open() throws IOException {
+    Files.createDirectories(snapshots);
+    for (Path entry : Folders.list(directory)) {
+      String name = entry.getFileName().toString();
+      if (name.startsWith(LIVE_PREFIX) || name.startsWith("snapshots.tmp")) {
+        Folders.delete(entry);
+      }
+    }
+    findLatest();
+  }
+
+  /** Ratis is about to put a received snapshot in place of all others, without syncing it. */
+  synchronized void beginReceipt() throws IOException {
+    receiving = true;
+    Folders.syncAll(incoming);
+  }
+
+  synchronized void endReceipt() throws IOException {
+    Folders.sync(directory);
+    findLatest();
+    receiving = false;
+  }
+
+  private void findLatest() throws IOException {
+    Folders.delete(incoming);
+    for (Path folder : Folders.list(snapshots)) {
+      Matcher name = SNAPSHOT_NAME.matcher(folder.getFileName().toString());
+      if (name.matches()) {
+        latest = describe(folder, Long.parseLong(name.group(2)), Long.parseLong(name.group(1)));
+      }
+    }
+  }
+
+  /** A new live store that holds the latest snapshot, or nothing if there is none. */
+  synchronized RocksStore openLive() throws IOException {
+    Path live = directory.resolve(LIVE_PREFIX + liveStores++);
+    Snapshot source = latest;
+    if (source != null) {
+      if (!Files.exists(source.folder().resolve("CURRENT"))) {
+        // RocksDB would take it for a new, empty store.
+        throw new IOException("the snapshot " + source.folder() + " is incomplete");
+      }
+      Folders.linkStore(source.folder(), live);
+    }
+    return RocksStore.open(live);
+  }
+
+  /** An unused place for a checkpoint. For one thread only. */
+  Path freshDraft() throws IOException {
+    Folders.delete(draft);
+    Folders.delete(directory.resolve("draft.tmp"));
+    return draft;
+  }
+
+  /** Makes a checkpoint the latest snapshot, unless there is a later one. */
+  void publish(Path checkpoint, LogPosition position) throws IOException {
+    List<Path> outdated;
+    synchronized (this) {
+      if (receiving || position.index() <= latestIndex()) {
+        return;
+      }
+      Files.createDirectories(snapshots);
+      outdated = Folders.list(snapshots);
+      Path folder = snapshots.resolve("%019d-%d".formatted(position.index(), position.term()));
+      Files.move(checkpoint, folder);
+      Folders.sync(snapshots);
+      latest = describe(folder, position.term(), position.index());
+      for (Path old : outdated) {
+        Folders.delete(old);
+      }
+    }
+  }
+
+  /** Checks every byte of the latest snapshot, so that damage isn't passed on to others. */
+  synchronized Optional<SnapshotInfo> verifiedLatest() {
+    Snapshot snapshot = latest;
+    if (snapshot == null || receiving) {
+      return Optional.empty();
+    }
+    try (var store = RocksStore.inspect(snapshot.folder())) {
+      store.verify();
+    }
+    return Optional.of(snapshot.info());
+  }
+
+  long latestIndex() {
+    Snapshot snapshot = latest;
+    return snapshot == null ? -1 : snapshot.info().getIndex();
+  }
+
+  private static Snapshot describe(Path folder, long term, long index) throws IOException {
+    var files = Folders.storeFiles(folder).stream().map(file -> new FileInfo(file, null)).toList();
+    return new Snapshot(folder, new FileListSnapshotInfo(files, term, index));
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    Snapshot snapshot = latest;
+    return snapshot == null ? null : snapshot.info();
+  }
+
+  @Override
+  public File getSnapshotDir() {
+    return snapshots.toFile();
+  }
+
+  @Override
+  public File getTmpDir() {
+    return incoming.toFile();
+  }
+
+  // Ratis calls these only for snapshots that it takes itself.
+
+  @Override
+  public void init(RaftStorage storage) {}
+
+  @Override
+  public void format() {}
+
+  @Override
+  public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) {}
+}

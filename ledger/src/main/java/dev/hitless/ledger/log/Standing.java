@@ -1,0 +1,89 @@
+package dev.hitless.ledger.log;
+
+import dev.hitless.ledger.gate.Phase;
+import dev.hitless.ledger.gate.StartGate;
+import java.time.Duration;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What this member may do at the moment, and how far its own parcels have come. Any thread. */
+final class Standing {
+  private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
+
+  private volatile StartGate gate;
+  private volatile boolean restored;
+  private volatile boolean serving;
+  private volatile long asideUntilNanos = System.nanoTime();
+  private long committedSequence;
+  private long changes;
+
+  Standing(String self) {
+    gate = StartGate.shut(self);
+  }
+
+  StartGate gate() {
+    return gate;
+  }
+
+  synchronized void updateGate(UnaryOperator<StartGate> step) {
+    StartGate before = gate;
+    gate = step.apply(before);
+    if (gate.phase() != before.phase()) {
+      LOG.info("start gate of {}: {}, from term {}", gate.self(), gate.phase(), gate.termFloor());
+      signal();
+    }
+  }
+
+  void setRestored(boolean stateIsLoaded) {
+    restored = stateIsLoaded;
+  }
+
+  void startServing() {
+    serving = true;
+  }
+
+  boolean isServing() {
+    return serving && restored;
+  }
+
+  /** Keeps a member that is about to stop from becoming the leader. */
+  void standAside(Duration time) {
+    asideUntilNanos = System.nanoTime() + time.toNanos();
+  }
+
+  /** A leader that is still loading its state could commit, but decide nothing. */
+  boolean isWillingToLead() {
+    return restored && System.nanoTime() - asideUntilNanos >= 0;
+  }
+
+  /** A parcel of this process is committed, and in this member's own log or snapshot. */
+  synchronized void onOwnParcelCommitted(long sequence) {
+    if (gate.phase() != Phase.OPEN) {
+      updateGate(StartGate::onCaughtUp);
+    }
+    committedSequence = Math.max(committedSequence, sequence);
+    signal();
+  }
+
+  synchronized long committedSequence() {
+    return committedSequence;
+  }
+
+  /** Wakes whoever is in {@link #awaitChange}. */
+  synchronized void signal() {
+    changes++;
+    notifyAll();
+  }
+
+  /** Read this before looking at the state, and pass it to {@link #awaitChange} afterwards. */
+  synchronized long changes() {
+    return changes;
+  }
+
+  synchronized void awaitChange(long seen, Duration limit) throws InterruptedException {
+    if (changes == seen) {
+      wait(Math.max(1, limit.toMillis()));
+    }
+  }
+}

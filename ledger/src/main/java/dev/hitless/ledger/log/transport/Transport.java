@@ -1,0 +1,193 @@
+package dev.hitless.ledger.log.transport;
+
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.apache.ratis.thirdparty.io.grpc.Server;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
+import org.apache.ratis.thirdparty.io.netty.channel.nio.NioEventLoopGroup;
+import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
+import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioSocketChannel;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.ClientAuth;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls other members by name, and serves their calls. It has threads of its own, so that no other
+ * traffic of the process can delay a heartbeat.
+ */
+public final class Transport implements AutoCloseable {
+  private static final int LARGEST_MESSAGE_BYTES = 16 << 20;
+  private static final int MOST_CALLS_PER_CONNECTION = 256;
+  private static final int NETWORK_THREADS = 3;
+
+  /** May block: it runs on a thread of its own. */
+  public interface Handler<Q, R> {
+    CompletableFuture<R> handle(Q request) throws IOException;
+  }
+
+  /** The two ends of mutual TLS, each of which accepts only a controller at the other. */
+  public record Tls(SslContext server, SslContext client) {
+    public static Tls of(Credentials credentials) throws SSLException {
+      var keys = credentials.keys();
+      var trust = credentials.trusting(Identity.Kind.CONTROLLER);
+      var server = SslContextBuilder.forServer(keys).clientAuth(ClientAuth.REQUIRE);
+      var client = SslContextBuilder.forClient().keyManager(keys);
+      return new Tls(
+          GrpcSslContexts.configure(server.trustManager(trust)).build(),
+          GrpcSslContexts.configure(client.trustManager(trust)).build());
+    }
+  }
+
+  private final Optional<Tls> tls;
+  private final Map<String, String> fixedAddresses;
+  private final EventLoopGroup network;
+  private final ExecutorService handlers;
+  private final ServerServiceDefinition.Builder service =
+      ServerServiceDefinition.builder(Call.SERVICE);
+  private final Map<String, String> addresses = new HashMap<>();
+  private final Map<String, Link> links = new HashMap<>();
+  private @Nullable Server server;
+  private boolean closed;
+
+  /** Members named in {@code fixedAddresses} are dialled there, whatever is learnt later. */
+  public Transport(String name, Map<String, String> fixedAddresses, Optional<Tls> tls) {
+    this.tls = tls;
+    this.fixedAddresses = Map.copyOf(fixedAddresses);
+    addresses.putAll(fixedAddresses);
+    network =
+        new NioEventLoopGroup(
+            NETWORK_THREADS,
+            Thread.ofPlatform().daemon().name(name + "-log-network-", 0).factory());
+    handlers =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name(name + "-log-handler-", 0).factory());
+  }
+
+  /** Must come before {@link #listen}. */
+  public <Q, R> void serve(Call<Q, R> call, Handler<Q, R> handler) {
+    service.addMethod(
+        call.method,
+        ServerCalls.asyncUnaryCall((request, observer) -> answer(handler, request, observer)));
+  }
+
+  private static <Q, R> void answer(Handler<Q, R> handler, Q request, StreamObserver<R> observer) {
+    CompletableFuture<R> reply;
+    try {
+      reply = handler.handle(request);
+    } catch (IOException | RuntimeException e) {
+      reply = CompletableFuture.failedFuture(e);
+    }
+    reply.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            observer.onNext(value);
+            observer.onCompleted();
+          } else {
+            observer.onError(Status.ABORTED.withDescription(failure.getMessage()).asException());
+          }
+        });
+  }
+
+  /** Returns the port. */
+  public synchronized int listen(InetSocketAddress address) throws IOException {
+    var builder =
+        NettyServerBuilder.forAddress(address)
+            .channelType(NioServerSocketChannel.class)
+            .bossEventLoopGroup(network)
+            .workerEventLoopGroup(network)
+            .executor(handlers)
+            .maxInboundMessageSize(LARGEST_MESSAGE_BYTES)
+            .flowControlWindow(LARGEST_MESSAGE_BYTES)
+            .maxConcurrentCallsPerConnection(MOST_CALLS_PER_CONNECTION)
+            .addService(service.build());
+    tls.ifPresent(contexts -> builder.sslContext(contexts.server()));
+    server = builder.build().start();
+    return server.getPort();
+  }
+
+  public synchronized void learn(String member, String address) {
+    addresses.put(member, fixedAddresses.getOrDefault(member, address));
+  }
+
+  /** The reply completes on a network thread, which must not be blocked. */
+  public <Q, R> CompletableFuture<R> call(
+      String member, Call<Q, R> call, Q request, Duration deadline) {
+    try {
+      return linkTo(member).call(call, request, deadline);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  public synchronized Optional<Duration> sinceReply(String member) {
+    return Optional.ofNullable(links.get(member)).flatMap(Link::sinceReply);
+  }
+
+  private synchronized Link linkTo(String member) throws IOException {
+    String address = addresses.get(member);
+    if (closed || address == null) {
+      throw new IOException(closed ? "the log is closed" : "no address is known for " + member);
+    }
+    Link link = links.get(member);
+    if (link == null || !link.address().equals(address)) {
+      if (link != null) {
+        link.close();
+      }
+      link = dial(address);
+      links.put(member, link);
+    }
+    return link;
+  }
+
+  private Link dial(String address) throws IOException {
+    try {
+      var builder =
+          NettyChannelBuilder.forTarget("dns:///" + address)
+              .channelType(NioSocketChannel.class)
+              .eventLoopGroup(network)
+              .directExecutor()
+              .disableRetry()
+              .disableServiceConfigLookUp()
+              .proxyDetector(_ -> null)
+              .maxInboundMessageSize(LARGEST_MESSAGE_BYTES);
+      tls.ifPresentOrElse(contexts -> builder.sslContext(contexts.client()), builder::usePlaintext);
+      return new Link(address, builder.build());
+    } catch (IllegalArgumentException e) {
+      throw new IOException(address + " is not an address of the form host:port", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    Server listening;
+    synchronized (this) {
+      closed = true;
+      links.values().forEach(Link::close);
+      listening = server;
+    }
+    if (listening != null) {
+      listening.shutdownNow();
+    }
+    network.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    handlers.shutdown();
+  }
+}

@@ -1,0 +1,230 @@
+package dev.hitless.ledger.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A store in RocksDB, without a write-ahead log. Only a {@link #checkpoint} is durable.
+ *
+ * <p>Writes gather in memory, where readers see them, until {@link #endBatch} hands them to RocksDB
+ * at once. So a checkpoint, taken by another thread at any moment, holds whole batches only.
+ */
+public final class RocksStore implements Store, AutoCloseable {
+  /** Compared by identity. */
+  private static final byte[] DELETED = new byte[0];
+
+  private static final int MOST_UNFLUSHED_TABLES = 3;
+  private static final int MOST_UNCOMPACTED_FILES = 40;
+
+  private final Path directory;
+  private final RocksDB database;
+
+  /** Using RocksDB after it was closed would crash the process without a word. */
+  private final ReadWriteLock closing = new ReentrantReadWriteLock();
+
+  private boolean closed;
+  private volatile NavigableMap<byte[], byte[]> batch = emptyBatch();
+
+  private RocksStore(Path directory, RocksDB database) {
+    this.directory = directory;
+    this.database = database;
+  }
+
+  /** Opens the store in this folder, or makes an empty one. The parent folder must exist. */
+  public static RocksStore open(Path directory) {
+    try {
+      RocksLibrary.load(directory.toAbsolutePath().resolveSibling(""));
+      return new RocksStore(directory, RocksDB.open(RocksLibrary.options(), directory.toString()));
+    } catch (RocksDBException | IOException e) {
+      throw new StoreFailure("open", directory, e);
+    }
+  }
+
+  /** Opens a checkpoint without changing any of its files. */
+  public static RocksStore inspect(Path checkpoint) {
+    try {
+      RocksDB.loadLibrary();
+      return new RocksStore(
+          checkpoint, RocksDB.openReadOnly(RocksLibrary.options(), checkpoint.toString()));
+    } catch (RocksDBException e) {
+      throw new StoreFailure("open", checkpoint, e);
+    }
+  }
+
+  public Path directory() {
+    return directory;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    byte[] recent = batch.get(key);
+    if (recent != null) {
+      return recent == DELETED ? null : recent;
+    }
+    byte[][] stored = new byte[1][];
+    use("read", () -> stored[0] = database.get(key));
+    return stored[0];
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    batch.put(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    batch.put(key, DELETED);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) {
+    if (Arrays.compareUnsigned(from, until) >= 0) {
+      return;
+    }
+    // The batch is taken first: if it ends meanwhile, its writes are seen twice rather than never.
+    var recent = batch.subMap(from, until).entrySet().iterator();
+    use(
+        "read",
+        () -> {
+          try (var bound = new Slice(until);
+              var options = new ReadOptions().setIterateUpperBound(bound);
+              var stored = database.newIterator(options)) {
+            stored.seek(from);
+            merge(recent, stored, visitor);
+          }
+        });
+  }
+
+  private static void merge(
+      Iterator<Map.Entry<byte[], byte[]>> recent,
+      RocksIterator stored,
+      BiPredicate<byte[], byte[]> visitor)
+      throws RocksDBException {
+    var write = recent.hasNext() ? recent.next() : null;
+    byte[] key = keyAt(stored);
+    while (write != null || key != null) {
+      if (write != null && (key == null || Arrays.compareUnsigned(write.getKey(), key) <= 0)) {
+        if (write.getValue() != DELETED && !visitor.test(write.getKey(), write.getValue())) {
+          return;
+        }
+        boolean hidesStored = Arrays.equals(write.getKey(), key);
+        write = recent.hasNext() ? recent.next() : null;
+        if (!hidesStored) {
+          continue;
+        }
+      } else if (!visitor.test(key, stored.value())) {
+        return;
+      }
+      stored.next();
+      key = keyAt(stored);
+    }
+  }
+
+  private static byte @Nullable [] keyAt(RocksIterator stored) throws RocksDBException {
+    if (stored.isValid()) {
+      return stored.key();
+    }
+    // A damaged file ends the iteration just as the last key does.
+    stored.status();
+    return null;
+  }
+
+  /** Hands the writes since the last call to RocksDB, atomically. Never waits for the disk. */
+  public void endBatch() {
+    use(
+        "write to",
+        () -> {
+          try (var writes = new WriteBatch();
+              var options = new WriteOptions().setDisableWAL(true)) {
+            for (var write : batch.entrySet()) {
+              if (write.getValue() == DELETED) {
+                writes.delete(write.getKey());
+              } else {
+                writes.put(write.getKey(), write.getValue());
+              }
+            }
+            database.write(options, writes);
+          }
+        });
+    batch = emptyBatch();
+  }
+
+  /** Whether the disk has fallen behind, so that more writes should wait. */
+  public boolean isCongested() {
+    boolean[] congested = new boolean[1];
+    use(
+        "inspect",
+        () -> {
+          long unflushed = database.getLongProperty("rocksdb.num-immutable-mem-table");
+          long uncompacted = Long.parseLong(database.getProperty("rocksdb.num-files-at-level0"));
+          congested[0] = unflushed > MOST_UNFLUSHED_TABLES || uncompacted > MOST_UNCOMPACTED_FILES;
+        });
+    return congested[0];
+  }
+
+  /** Writes every ended batch, durably, to a new folder that opens as a store. Any thread. */
+  public void checkpoint(Path target) {
+    use(
+        "take a checkpoint of",
+        () -> {
+          try (var checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(target.toString());
+          }
+        });
+  }
+
+  /** Reads every file, and fails if a checksum is wrong. */
+  public void verify() {
+    use("verify", database::verifyChecksum);
+  }
+
+  @Override
+  public void close() {
+    closing.writeLock().lock();
+    try {
+      closed = true;
+      database.close();
+    } finally {
+      closing.writeLock().unlock();
+    }
+  }
+
+  private interface Operation {
+    void run() throws RocksDBException;
+  }
+
+  private void use(String doing, Operation operation) {
+    closing.readLock().lock();
+    try {
+      if (closed) {
+        throw new IllegalStateException("the store in " + directory + " is closed");
+      }
+      operation.run();
+    } catch (RocksDBException e) {
+      throw new StoreFailure(doing, directory, e);
+    } finally {
+      closing.readLock().unlock();
+    }
+  }
+
+  private static NavigableMap<byte[], byte[]> emptyBatch() {
+    return new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+  }
+}

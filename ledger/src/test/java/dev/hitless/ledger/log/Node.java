@@ -1,0 +1,70 @@
+package dev.hitless.ledger.log;
+
+import static dev.hitless.ledger.log.Cluster.eventually;
+
+import dev.hitless.ledger.gate.Phase;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** One run of one member, in this process. */
+final class Node {
+  final String name;
+  final Notebook notebook = new Notebook();
+  final CompletableFuture<LogFailure> failure = new CompletableFuture<>();
+  final ExecutorService decider =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+  final ReplicatedLog log;
+
+  Node(LogSettings settings) throws LogFailure {
+    name = settings.name();
+    log = ReplicatedLog.start(settings, notebook, decider, failure::complete);
+  }
+
+  Phase phase() {
+    return log.status().phase();
+  }
+
+  Node awaitCaughtUp() {
+    eventually(name + " catches up", () -> notebook.caughtUp);
+    return this;
+  }
+
+  void append(String label) {
+    log.append(Notebook.record(label, 0));
+  }
+
+  /** Returns once the record is committed, which is when an operator would be told so. */
+  void commit(String label) {
+    append(label);
+    eventually(name + " applies " + label, () -> notebook.labels().contains(label));
+  }
+
+  CompletableFuture<List<String>> startRead() {
+    var seen = new CompletableFuture<List<String>>();
+    log.read(() -> seen.complete(notebook.labels()));
+    return seen.orTimeout(Cluster.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  List<String> read() {
+    return startRead().join();
+  }
+
+  String awaitFailure() {
+    eventually(name + " fails", failure::isDone);
+    return String.valueOf(failure.join().getMessage());
+  }
+
+  /** Stops without a last snapshot. */
+  void crash() {
+    log.parts.alarm.silence();
+    stop();
+  }
+
+  void stop() {
+    log.close();
+    decider.shutdown();
+  }
+}
