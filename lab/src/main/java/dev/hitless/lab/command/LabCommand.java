@@ -1,5 +1,6 @@
 package dev.hitless.lab.command;
 
+import dev.hitless.lab.check.CheckCommand;
 import dev.hitless.lab.generate.GenerateCommand;
 import picocli.CommandLine.Command;
 
@@ -8,5 +9,5 @@ import picocli.CommandLine.Command;
     name = "lab",
     description = "Run a whole network on this machine, break it, and check the promises.",
     mixinStandardHelpOptions = true,
-    subcommands = {GenerateCommand.class})
+    subcommands = {GenerateCommand.class, CheckCommand.class})
 public final class LabCommand {}

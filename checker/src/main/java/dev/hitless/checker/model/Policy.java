@@ -1,0 +1,82 @@
+package dev.hitless.checker.model;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Every version of one tenant's policy. Version 0 is the empty one before its first commit. */
+public final class Policy {
+  private record Level(String switchId, int priority) {}
+
+  private final Map<Entry, Timeline> timelines = new LinkedHashMap<>();
+  private final Map<String, List<Timeline>> rulesBySwitch = new HashMap<>();
+  private final Map<Level, List<Timeline>> rulesByLevel = new HashMap<>();
+  private int version;
+
+  public int version() {
+    return version;
+  }
+
+  /** Makes the next version, valid or not, and returns the rules gained or lost by switch. */
+  public Map<String, Integer> apply(Change change) {
+    version++;
+    var growth = new HashMap<String, Integer>();
+    for (Entry entry : change.replace() ? latest().toList() : change.delete()) {
+      Timeline timeline = timelines.get(entry.identity());
+      if (timeline != null) {
+        set(timeline, null, growth);
+      }
+    }
+    for (Entry entry : change.put()) {
+      set(timelines.computeIfAbsent(entry.identity(), this::newTimeline), entry, growth);
+    }
+    return growth;
+  }
+
+  public boolean has(Entry entry, int inVersion) {
+    Timeline timeline = timelines.get(entry.identity());
+    return timeline != null && entry.equals(timeline.at(inVersion));
+  }
+
+  public boolean everHad(Entry entry) {
+    Timeline timeline = timelines.get(entry.identity());
+    return timeline != null && timeline.everWas(entry);
+  }
+
+  public Stream<Entry> latest() {
+    return timelines.values().stream().map(Timeline::latest).filter(Objects::nonNull);
+  }
+
+  /** Every rule that was ever on the switch. */
+  List<Timeline> rulesOn(String switchId) {
+    return rulesBySwitch.getOrDefault(switchId, List.of());
+  }
+
+  /** Every rule that ever had this one's switch and priority. */
+  List<Timeline> peersOf(Rule rule) {
+    return rulesByLevel.getOrDefault(new Level(rule.switchId(), rule.priority()), List.of());
+  }
+
+  private void set(Timeline timeline, @Nullable Entry entry, Map<String, Integer> growth) {
+    int gained = (entry == null ? 0 : 1) - (timeline.latest() == null ? 0 : 1);
+    if (timeline.identity() instanceof Rule rule) {
+      growth.merge(rule.switchId(), gained, Integer::sum);
+    }
+    timeline.set(version, entry);
+  }
+
+  private Timeline newTimeline(Entry identity) {
+    var timeline = new Timeline(identity);
+    if (identity instanceof Rule rule) {
+      rulesBySwitch.computeIfAbsent(rule.switchId(), _ -> new ArrayList<>()).add(timeline);
+      var level = new Level(rule.switchId(), rule.priority());
+      rulesByLevel.computeIfAbsent(level, _ -> new ArrayList<>()).add(timeline);
+    }
+    return timeline;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.hitless.checker.model;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+
+/**
+ * What one version of a policy does with one packet.
+ *
+ * @param steps for each hop the rules that may win: several only if they have the same action
+ * @param lastSwitch where it ends
+ * @param dscp what it carries at the end
+ */
+public record Walk(List<List<Rule>> steps, Fate fate, String lastSwitch, int dscp) {
+  public enum Fate {
+    NOT_ADMITTED,
+    /** It reaches a switch where this version has no rules at all. */
+    NO_RULES,
+    NO_MATCH,
+    DENIED,
+    DELIVERED,
+    /** It is still going after more hops than any hop limit. */
+    LOOPS
+  }
+
+  /** The ports that it leaves by, in order. */
+  public List<Fabric.Port> exits() {
+    return steps.stream()
+        .map(List::getFirst)
+        .map(rule -> new Fabric.Port(rule.switchId(), rule.action().output()))
+        .toList();
+  }
+
+  public boolean crosses(String switchId) {
+    return lastSwitch.equals(switchId)
+        || steps.stream().anyMatch(step -> step.getFirst().switchId().equals(switchId));
+  }
+
+  public boolean deliversTo(Attachment attachment) {
+    return fate == Fate.DELIVERED
+        && lastSwitch.equals(attachment.switchId())
+        && steps.getLast().getFirst().action().output() == attachment.port()
+        && steps.getLast().getFirst().action().vlan() == attachment.vlan();
+  }
+
+  /** A line for each of its first hops, and one for its end. */
+  public String describe(String indent) {
+    return steps.stream().limit(8).map(step -> indent + step.getFirst() + "\n").collect(joining())
+        + "%s%s at %s with DSCP %d".formatted(indent, fate, lastSwitch, dscp);
+  }
+}

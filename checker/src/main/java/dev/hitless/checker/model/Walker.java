@@ -1,0 +1,90 @@
+package dev.hitless.checker.model;
+
+import dev.hitless.checker.model.Walk.Fate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Follows packets through a finished policy by the plainest reading of the formats: look at every
+ * rule, take the highest priority. It remembers its answers, since probes repeat.
+ */
+public final class Walker {
+  private static final int MOST_HOPS = 256;
+
+  private record Question(Attachment entry, Packet packet, int version) {}
+
+  private record Arrival(Fabric.Port at, Packet packet, int dscp) {}
+
+  private final Fabric fabric;
+  private final Policy policy;
+  private final Map<Question, Walk> walks = new HashMap<>();
+  private final Map<Arrival, List<Timeline>> everMatching = new HashMap<>();
+
+  public Walker(Fabric fabric, Policy policy) {
+    this.fabric = fabric;
+    this.policy = policy;
+  }
+
+  public Walk walk(Attachment entry, Packet packet, int version) {
+    return walks.computeIfAbsent(new Question(entry, packet, version), this::follow);
+  }
+
+  private Walk follow(Question question) {
+    Attachment entry = question.entry();
+    int version = question.version();
+    if (!policy.has(entry, version)) {
+      return new Walk(List.of(), Fate.NOT_ADMITTED, entry.switchId(), 0);
+    }
+    var steps = new ArrayList<List<Rule>>();
+    var at = new Fabric.Port(entry.switchId(), entry.port());
+    int dscp = 0;
+    while (steps.size() < MOST_HOPS) {
+      String here = at.switchId();
+      List<Rule> winners = winners(new Arrival(at, question.packet(), dscp), version);
+      if (winners.isEmpty()) {
+        boolean hasRules = policy.rulesOn(here).stream().anyMatch(rule -> rule.at(version) != null);
+        return new Walk(steps, hasRules ? Fate.NO_MATCH : Fate.NO_RULES, here, dscp);
+      }
+      steps.add(winners);
+      Action action = winners.getFirst().action();
+      dscp = action.setDscp() == Action.NONE ? dscp : action.setDscp();
+      if (action.delivers()) {
+        return new Walk(steps, Fate.DELIVERED, here, dscp);
+      }
+      Fabric.Port next = fabric.peer(here, action.output());
+      if (next == null) {
+        return new Walk(steps, Fate.DENIED, here, dscp);
+      }
+      at = next;
+    }
+    return new Walk(steps, Fate.LOOPS, at.switchId(), dscp);
+  }
+
+  private List<Rule> winners(Arrival arrival, int version) {
+    var winners = new ArrayList<Rule>(1);
+    for (Timeline timeline : everMatching.computeIfAbsent(arrival, this::findMatching)) {
+      if (timeline.at(version) instanceof Rule rule) {
+        int best = winners.isEmpty() ? 0 : winners.getFirst().priority();
+        if (rule.priority() > best) {
+          winners.clear();
+        }
+        if (rule.priority() >= best) {
+          winners.add(rule);
+        }
+      }
+    }
+    return winners;
+  }
+
+  private List<Timeline> findMatching(Arrival arrival) {
+    return policy.rulesOn(arrival.at().switchId()).stream()
+        .filter(
+            timeline ->
+                timeline.identity() instanceof Rule rule
+                    && rule.match()
+                        .matches(arrival.packet(), arrival.at().number(), arrival.dscp()))
+        .toList();
+  }
+}

@@ -1,0 +1,80 @@
+package dev.hitless.checker.promise;
+
+import dev.hitless.checker.history.Event;
+import dev.hitless.checker.model.Attachment;
+import dev.hitless.checker.model.Fabric;
+import dev.hitless.checker.verdict.Verdict;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Applies every check to one history: {@link #survey} each part, then {@link #judge} each part,
+ * then {@link #finish}. Within each of the two passes, parts may be given side by side.
+ */
+public final class Audit {
+  private final Verdict verdict = new Verdict();
+  private final Decisions decisions = new Decisions(verdict);
+  private final TableBounds bounds = new TableBounds();
+  private final List<Dossier> entangled = Collections.synchronizedList(new ArrayList<>());
+  private final Survey survey;
+  private final Excuses excuses;
+  private final Replay replay;
+
+  public Audit(Fabric fabric) {
+    survey = new Survey(fabric);
+    excuses = new Excuses(survey);
+    replay = new Replay(fabric, decisions, bounds, verdict);
+  }
+
+  public void survey(List<Event> part) {
+    survey.add(part);
+  }
+
+  public void judge(List<Event> part) {
+    Fencing.check(part, verdict);
+    for (Dossier dossier : Dossier.byTenant(part)) {
+      if (survey.isEntangled(dossier.tenant())) {
+        entangled.add(dossier);
+      } else {
+        judge(List.of(replay.of(dossier)), Map.of());
+      }
+    }
+  }
+
+  public Verdict finish() {
+    var tenants = new TreeMap<String, Tenant>();
+    entangled.forEach(dossier -> tenants.put(dossier.tenant(), replay.of(dossier)));
+    var holders = new HashMap<Attachment, List<Tenant>>();
+    survey
+        .sharers()
+        .forEach(
+            (attachment, names) -> {
+              var sharers =
+                  names.stream().map(name -> Objects.requireNonNull(tenants.get(name))).toList();
+              holders.put(attachment, sharers);
+              ExclusiveAttachments.check(attachment, sharers, decisions);
+            });
+    judge(tenants.values(), holders);
+    bounds.check(survey.fabric(), decisions);
+    return verdict;
+  }
+
+  private void judge(Collection<Tenant> tenants, Map<Attachment, List<Tenant>> holders) {
+    var packets = new OneVersionPerPacket(excuses, verdict);
+    for (Tenant tenant : tenants) {
+      List<Tenant> alone = List.of(tenant);
+      for (Event.Probe probe : tenant.dossier().all(Event.Probe.class)) {
+        packets.check(probe, holders.getOrDefault(probe.entry(), alone));
+      }
+      new CommittedRulesStay(tenant, excuses, verdict).check();
+      SettledTables.check(tenant, survey, verdict);
+    }
+    packets.finish();
+  }
+}

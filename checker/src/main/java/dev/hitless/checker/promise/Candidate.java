@@ -1,0 +1,24 @@
+package dev.hitless.checker.promise;
+
+import dev.hitless.checker.history.Event.Probe;
+import dev.hitless.checker.model.Walk;
+
+/** A version that a probe may have been stamped with, and what that version does with it. */
+record Candidate(Probe probe, Tenant tenant, int version, Walk walk) {
+  static Candidate of(Probe probe, Tenant tenant, int version) {
+    Walk walk = tenant.walker().walk(probe.entry(), probe.packet(), version);
+    return new Candidate(probe, tenant, version, walk);
+  }
+
+  boolean admits() {
+    return walk.fate() != Walk.Fate.NOT_ADMITTED;
+  }
+
+  boolean explains() {
+    return Traces.equal(probe, tenant.name(), walk);
+  }
+
+  boolean wasCutShort() {
+    return Traces.cutShort(probe, tenant.name(), walk);
+  }
+}

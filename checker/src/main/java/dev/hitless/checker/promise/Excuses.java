@@ -1,0 +1,74 @@
+package dev.hitless.checker.promise;
+
+import dev.hitless.checker.history.Ending;
+import dev.hitless.checker.history.Event.Outage;
+import dev.hitless.checker.history.Event.Outage.Kind;
+import dev.hitless.checker.history.Event.Probe;
+import dev.hitless.checker.model.Fabric.Port;
+import dev.hitless.checker.model.Walk;
+import java.util.function.Predicate;
+
+/** The faults that were on a probe's own path while it was under way. Nothing else excuses it. */
+record Excuses(Survey survey) {
+  /**
+   * A lost probe is given up on long after it was lost. A fault that began later than this after
+   * its sending isn't taken for the cause.
+   */
+  private static final long LONGEST_FLIGHT_NANOS = 1_000_000_000;
+
+  boolean forLoss(Probe probe, Walk walk) {
+    Predicate<Outage> isDown =
+        outage -> outage.kind() == Kind.PAUSED || outage.kind() == Kind.REBOOTED;
+    if (during(probe, probe.entry().switchId(), outage -> outage.kind() == Kind.EVICTED)
+        || during(probe, walk.lastSwitch(), isDown)) {
+      return true;
+    }
+    for (Port exit : walk.exits()) {
+      Port peer = survey.fabric().peer(exit.switchId(), exit.number());
+      if (during(probe, exit.switchId(), isDown)
+          || (peer != null && (isCut(probe, exit) || isCut(probe, peer)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean forAnything(Probe probe, Tenant tenant, Walk walk) {
+    return tenant.wasCorrupted(walk::crosses, probe.sentNanos(), lastInFlight(probe));
+  }
+
+  /** The oldest version that the edge may stamp. An evicted one is left behind by "in force". */
+  int oldestStamp(Tenant tenant, String edge, long nanos) {
+    long asOf = nanos;
+    for (Outage outage : survey.outagesOf(edge)) {
+      if (outage.kind() == Kind.EVICTED && nanos <= outage.untilNanos()) {
+        asOf = Math.min(asOf, outage.fromNanos());
+      }
+    }
+    return tenant.lineage().inForceBefore(asOf);
+  }
+
+  private boolean isCut(Probe probe, Port end) {
+    return during(
+        probe,
+        end.switchId(),
+        outage -> outage.kind() == Kind.LINK_CUT && outage.port() == end.number());
+  }
+
+  private boolean during(Probe probe, String switchId, Predicate<Outage> wanted) {
+    for (Outage outage : survey.outagesOf(switchId)) {
+      if (outage.fromNanos() <= lastInFlight(probe)
+          && probe.sentNanos() <= outage.untilNanos()
+          && wanted.test(outage)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long lastInFlight(Probe probe) {
+    return probe.ending() instanceof Ending.Lost
+        ? Math.min(probe.endedNanos(), probe.sentNanos() + LONGEST_FLIGHT_NANOS)
+        : probe.endedNanos();
+  }
+}

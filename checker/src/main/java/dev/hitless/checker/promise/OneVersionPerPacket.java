@@ -1,0 +1,77 @@
+package dev.hitless.checker.promise;
+
+import dev.hitless.checker.history.Event.Probe;
+import dev.hitless.checker.verdict.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Promise 1, and the probes of promise 4: all that happens to a packet is what one committed
+ * version gives, and that version was possible at the time. Tags play no part in it.
+ */
+final class OneVersionPerPacket {
+  private final Excuses excuses;
+  private final Verdict verdict;
+  private final EdgeOrder edgeOrder = new EdgeOrder();
+  private long probes;
+  private long excused;
+
+  OneVersionPerPacket(Excuses excuses, Verdict verdict) {
+    this.excuses = excuses;
+    this.verdict = verdict;
+  }
+
+  /** A packet belongs to whoever holds its attachment, which may be any one of the holders. */
+  void check(Probe probe, List<Tenant> holders) {
+    probes++;
+    List<Candidate> possible = candidates(probe, holders);
+    List<Candidate> explaining = possible.stream().filter(Candidate::explains).toList();
+    if (explaining.isEmpty()) {
+      if (isExcused(possible)) {
+        excused++;
+      } else {
+        new Diagnosis(probe, holders, possible).report(verdict);
+      }
+    } else if (explaining.getFirst().tenant() == explaining.getLast().tenant()
+        && !isExcused(possible)) {
+      // Left out otherwise: a fault's doing can look like a later version's by chance.
+      edgeOrder.add(explaining);
+    }
+  }
+
+  /** Call after the last probe. */
+  void finish() {
+    edgeOrder.check(verdict);
+    verdict.countProbes(probes, excused);
+  }
+
+  private List<Candidate> candidates(Probe probe, List<Tenant> holders) {
+    var candidates = new ArrayList<Candidate>();
+    boolean mayBeVacant = true;
+    for (Tenant tenant : holders) {
+      int oldest = excuses.oldestStamp(tenant, probe.entry().switchId(), probe.sentNanos());
+      int newest = tenant.lineage().newestPossibleAt(probe.endedNanos());
+      boolean mayLackIt = false;
+      for (int version = oldest; version <= newest; version++) {
+        candidates.add(Candidate.of(probe, tenant, version));
+        mayLackIt |= !candidates.getLast().admits();
+      }
+      mayBeVacant &= mayLackIt;
+    }
+    if (!mayBeVacant) {
+      candidates.removeIf(candidate -> !candidate.admits());
+    }
+    return candidates;
+  }
+
+  private boolean isExcused(List<Candidate> possible) {
+    for (Candidate candidate : possible) {
+      Probe probe = candidate.probe();
+      if (excuses.forAnything(probe, candidate.tenant(), candidate.walk())
+          || (candidate.wasCutShort() && excuses.forLoss(probe, candidate.walk()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,2 @@
+/** Checks a kept history again. */
+package dev.hitless.lab.check;
