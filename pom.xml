@@ -16,8 +16,8 @@
     <module>openflow</module>
     <module>ledger</module>
     <module>controller</module>
-    <module>agent</module>
     <module>softswitch</module>
+    <module>agent</module>
     <module>client</module>
     <module>checker</module>
     <module>lab</module>

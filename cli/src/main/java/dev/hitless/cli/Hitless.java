@@ -1,5 +1,6 @@
 package dev.hitless.cli;
 
+import dev.hitless.agent.process.AgentCommand;
 import dev.hitless.lab.command.LabCommand;
 import dev.hitless.trust.CertsCommand;
 import picocli.CommandLine;
@@ -9,7 +10,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "hitless",
     mixinStandardHelpOptions = true,
-    subcommands = {CertsCommand.class, LabCommand.class, SwitchCommand.class})
+    subcommands = {AgentCommand.class, CertsCommand.class, LabCommand.class, SwitchCommand.class})
 public final class Hitless {
   private Hitless() {}
 

@@ -2,7 +2,6 @@ package dev.hitless.agent.pipeline;
 
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Match;
-import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
 import java.util.List;
@@ -64,11 +63,14 @@ public final class Layout {
   static final long PORT_MASK = 0xffffL << 32;
   private static final long TAG_PREFIX = 0x0200L << 32;
 
+  /** However small a switch's capacity, it needs the floor and an entry for each port. */
+  private static final int FIXTURE_ROOM = 4_096;
+
   private Layout() {}
 
   /** The most entries that a table may hold on a switch of that capacity. */
   public static int limit(int table, int capacity) {
-    return TENANT_TABLES.contains(table) ? capacity : Math.max(capacity, Port.HIGHEST + 1);
+    return TENANT_TABLES.contains(table) ? capacity : Math.max(capacity, FIXTURE_ROOM);
   }
 
   /** The tenant that a cookie names; not positive if it names none. */

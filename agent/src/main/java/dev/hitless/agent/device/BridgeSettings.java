@@ -1,0 +1,96 @@
+package dev.hitless.agent.device;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import dev.hitless.agent.pipeline.Layout;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * What Open vSwitch's database says about a bridge.
+ *
+ * @param evictingTables those of the agent's tables that make room by dropping entries
+ * @param caches whether the datapath keeps a flow cache
+ */
+record BridgeSettings(String name, boolean secure, List<Integer> evictingTables, boolean caches) {
+
+  /** Reads the named bridge, or the only one if none has that name. */
+  static BridgeSettings read(Path socket, String name) throws IOException {
+    try (var database = new JsonRpc(socket)) {
+      JsonObject bridge = choose(rows(database, "Bridge"), name);
+      var evicting = new HashSet<JsonElement>();
+      for (JsonObject table : rows(database, "Flow_Table")) {
+        if (is(table.get("overflow_policy"), "evict")) {
+          evicting.add(table.get("_uuid"));
+        }
+      }
+      List<Integer> evictingTables =
+          pairs(bridge.get("flow_tables"))
+              .filter(pair -> evicting.contains(pair.get(1)))
+              .map(pair -> pair.get(0).getAsInt())
+              .filter(table -> table < Layout.TABLE_COUNT)
+              .toList();
+      boolean caches =
+          rows(database, "Open_vSwitch").stream()
+              .flatMap(root -> pairs(root.get("other_config")))
+              .noneMatch(pair -> is(pair.get(0), "flow-limit") && is(pair.get(1), "0"));
+      return new BridgeSettings(
+          bridge.get("name").getAsString(),
+          is(bridge.get("fail_mode"), "secure"),
+          evictingTables,
+          caches);
+    }
+  }
+
+  /** Each says what is wrong, and gives the command that puts it right. */
+  List<String> flaws() {
+    var flaws = new ArrayList<String>();
+    if (!secure) {
+      flaws.add(
+          ("bridge %s would flood between tenants whenever it has no flows. Run: ovs-vsctl"
+                  + " set-fail-mode %s secure (this clears its flows)")
+              .formatted(name, name));
+    }
+    for (int table : evictingTables) {
+      flaws.add(
+          ("table %d of bridge %s would evict live entries when full. Run: ovs-vsctl remove bridge"
+                  + " %s flow_tables %d")
+              .formatted(table, name, name, table));
+    }
+    return flaws;
+  }
+
+  private static JsonObject choose(List<JsonObject> bridges, String name) {
+    return bridges.stream()
+        .filter(bridge -> bridges.size() == 1 || is(bridge.get("name"), name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new UnfitSwitchException(
+                    "can't tell which bridge is meant. Connect to it as unix:RUN_DIR/BRIDGE.mgmt"));
+  }
+
+  private static List<JsonObject> rows(JsonRpc database, String table) throws IOException {
+    var select = Map.of("op", "select", "table", table, "where", List.of());
+    JsonArray results = database.call("transact", "Open_vSwitch", select).getAsJsonArray();
+    return results.get(0).getAsJsonObject().getAsJsonArray("rows").asList().stream()
+        .map(JsonElement::getAsJsonObject)
+        .toList();
+  }
+
+  /** The database writes a map as {@code ["map", [[key, value], ...]]}. */
+  private static Stream<JsonArray> pairs(JsonElement map) {
+    return map.getAsJsonArray().get(1).getAsJsonArray().asList().stream()
+        .map(JsonElement::getAsJsonArray);
+  }
+
+  private static boolean is(JsonElement value, String text) {
+    return value.isJsonPrimitive() && value.getAsString().equals(text);
+  }
+}

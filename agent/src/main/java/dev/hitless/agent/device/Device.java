@@ -1,0 +1,155 @@
+package dev.hitless.agent.device;
+
+import dev.hitless.agent.core.Effect;
+import dev.hitless.agent.core.Event;
+import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.FlowSink;
+import dev.hitless.openflow.flow.ForeignFlow;
+import dev.hitless.openflow.flow.OpenFlowError;
+import dev.hitless.openflow.flow.OpenFlowException;
+import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.flow.RoleState;
+import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to a switch, which carries out the core's requests one at a time. Futures may
+ * complete on any thread. One that fails means that the outcome is unknown.
+ */
+public final class Device implements AutoCloseable {
+  private final SwitchClient client;
+  private final Vendor vendor;
+
+  /** Read beforehand, because Open vSwitch is slow to describe its tables. */
+  private final Map<Integer, Integer> limits;
+
+  private Device(SwitchClient client, Vendor vendor, Map<Integer, Integer> limits) {
+    this.client = client;
+    this.vendor = vendor;
+    this.limits = new ConcurrentHashMap<>(limits);
+  }
+
+  /** Fails with {@link UnfitSwitchException} if the switch answers but has to be set up first. */
+  public static CompletableFuture<Device> connect(EventLoopGroup loop, SwitchAddress address) {
+    return SwitchClient.connect(loop, address.openflow())
+        .exceptionally(Device::explain)
+        .thenCompose(
+            client -> inspect(client, address).whenComplete((_, e) -> closeIfFailed(client, e)));
+  }
+
+  private static SwitchClient explain(Throwable failure) {
+    if (String.valueOf(failure.getMessage()).contains(OpenFlowError.INCOMPATIBLE.toString())) {
+      throw new UnfitSwitchException(
+          "it doesn't offer OpenFlow 1.4. Run: ovs-vsctl add bridge BRIDGE protocols OpenFlow14");
+    }
+    throw failure instanceof CompletionException known ? known : new CompletionException(failure);
+  }
+
+  private static CompletableFuture<Device> inspect(SwitchClient client, SwitchAddress address) {
+    return client
+        .tableLimits()
+        .thenCompose(
+            limits ->
+                client
+                    .describe()
+                    .thenCompose(maker -> vendorOf(maker, client, address))
+                    .thenApply(vendor -> new Device(client, vendor, limits)));
+  }
+
+  private static CompletableFuture<Vendor> vendorOf(
+      String manufacturer, SwitchClient client, SwitchAddress address) {
+    return manufacturer.equals(BuiltIn.MANUFACTURER)
+        ? CompletableFuture.completedFuture(new BuiltIn(address.id(), client))
+        : OpenVswitch.inspect(address);
+  }
+
+  private static void closeIfFailed(SwitchClient client, @Nullable Throwable failure) {
+    if (failure != null) {
+      client.close();
+    }
+  }
+
+  public CompletableFuture<RoleState> demoted() {
+    return client.demoted();
+  }
+
+  public CompletableFuture<Void> closed() {
+    return client.closed();
+  }
+
+  public CompletableFuture<Event.Reply> read(List<FlowFilter> filters) {
+    var read = new Event.FlowsRead(new ArrayList<>(), new ArrayList<>());
+    FlowSink sink =
+        new FlowSink() {
+          @Override
+          public void accept(Flow flow, long packets) {
+            read.flows().add(flow);
+          }
+
+          @Override
+          public void foreign(ForeignFlow flow) {
+            read.foreign().add(flow);
+          }
+        };
+    return all(filters, filter -> client.dump(filter, sink)).thenApply(_ -> read);
+  }
+
+  /** A new master settles too: its predecessor may have died between a bundle and its purge. */
+  public CompletableFuture<Event.Reply> requestRole(Role role, long generation) {
+    CompletableFuture<RoleState> state = client.requestRole(role, generation);
+    return orRefused(
+        (role == Role.MASTER ? state.thenCompose(_ -> vendor.settle()) : state)
+            .thenApply(_ -> new Event.RoleKnown(state.join())));
+  }
+
+  public CompletableFuture<Event.Reply> apply(Effect.Apply apply) {
+    return orRefused(
+        all(apply.foreign(), client::deleteForeign)
+            .thenCompose(_ -> client.commit(apply.bundle()))
+            .thenCompose(_ -> vendor.settle())
+            .thenApply(_ -> new Event.Applied()));
+  }
+
+  public CompletableFuture<Event.Reply> setLimits(int capacity) {
+    List<Integer> tables = IntStream.range(0, Layout.TABLE_COUNT).boxed().toList();
+    return all(tables, table -> setLimit(table, Layout.limit(table, capacity)))
+        .thenApply(_ -> new Event.LimitsSet(limits.getOrDefault(Layout.RULES, 0)));
+  }
+
+  private CompletableFuture<Void> setLimit(int table, int wanted) {
+    int current = limits.getOrDefault(table, 0);
+    return current == wanted
+        ? CompletableFuture.completedFuture(null)
+        : vendor.limit(table, current, wanted).thenAccept(limit -> limits.put(table, limit));
+  }
+
+  private static <T> CompletableFuture<Void> all(
+      List<T> items, Function<T, CompletableFuture<Void>> action) {
+    return CompletableFuture.allOf(items.stream().map(action).toArray(CompletableFuture[]::new));
+  }
+
+  private static CompletableFuture<Event.Reply> orRefused(CompletableFuture<Event.Reply> reply) {
+    return reply.exceptionallyCompose(
+        failure ->
+            failure.getCause() instanceof OpenFlowException refusal
+                ? CompletableFuture.completedFuture(new Event.Refused(refusal.error()))
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    vendor.close();
+  }
+}

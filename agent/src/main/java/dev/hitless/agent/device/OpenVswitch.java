@@ -1,0 +1,99 @@
+package dev.hitless.agent.device;
+
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.policy.SwitchId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A bridge of Open vSwitch. Its flow cache goes on using the old entries for a while after a bundle
+ * is confirmed, so unless the cache is off it is purged each time. See journal/flow-cache-lag.md.
+ */
+final class OpenVswitch implements Vendor {
+  private static final Logger log = LoggerFactory.getLogger(OpenVswitch.class);
+
+  private final SwitchId id;
+  private final BridgeSettings bridge;
+  private final JsonRpc control;
+
+  private OpenVswitch(SwitchId id, BridgeSettings bridge, JsonRpc control) {
+    this.id = id;
+    this.bridge = bridge;
+    this.control = control;
+  }
+
+  /** Checks all that the agent depends on. Fails with {@link UnfitSwitchException} if need be. */
+  static CompletableFuture<Vendor> inspect(SwitchAddress address) {
+    return CompletableFuture.supplyAsync(() -> inspectNow(address), Thread::startVirtualThread);
+  }
+
+  private static Vendor inspectNow(SwitchAddress address) {
+    try {
+      Path socket =
+          address.openflow() instanceof Endpoint.Unix(Path path) ? path.toRealPath() : Path.of("?");
+      Path folder = address.ovsRunDir().orElseGet(() -> socket.resolveSibling(""));
+      String name = socket.getFileName().toString().replaceFirst("\\.mgmt$", "");
+      BridgeSettings bridge = BridgeSettings.read(folder.resolve("db.sock"), name);
+      if (!bridge.flaws().isEmpty()) {
+        throw new UnfitSwitchException(String.join("; ", bridge.flaws()));
+      }
+      String pid = Files.readString(folder.resolve("ovs-vswitchd.pid")).strip();
+      var control = new JsonRpc(folder.resolve("ovs-vswitchd." + pid + ".ctl"));
+      return new OpenVswitch(address.id(), bridge, control);
+    } catch (IOException e) {
+      throw new UnfitSwitchException(
+          ("can't reach Open vSwitch's db.sock and control socket (%s), which the agent needs to"
+                  + " check the bridge and purge its flow cache. Start ovs-vswitchd with --pidfile,"
+                  + " and name their folder with --ovs-run-dir %s=DIR")
+              .formatted(e, address.id()));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> settle() {
+    return bridge.caches()
+        ? CompletableFuture.runAsync(this::purge, Thread::startVirtualThread)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private void purge() {
+    try {
+      control.call("revalidator/purge");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A higher limit does no harm, since admission keeps within the capacity. */
+  @Override
+  public CompletableFuture<Integer> limit(int table, int current, int wanted) {
+    if (current < wanted) {
+      log.warn(
+          "Table {} of {} takes {} entries, and may need {}. Run: ovs-vsctl -- --id=@t create"
+              + " Flow_Table flow_limit={} overflow_policy=refuse -- set bridge {}"
+              + " flow_tables:{}=@t",
+          table,
+          id,
+          current,
+          wanted,
+          wanted,
+          bridge.name(),
+          table);
+    }
+    return CompletableFuture.completedFuture(current);
+  }
+
+  @Override
+  public void close() {
+    try {
+      control.close();
+    } catch (IOException e) {
+      log.debug("Closing the control socket of {} failed", id, e);
+    }
+  }
+}

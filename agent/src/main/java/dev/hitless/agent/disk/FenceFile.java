@@ -1,0 +1,107 @@
+package dev.hitless.agent.disk;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+
+import dev.hitless.agent.core.Event;
+import dev.hitless.policy.Epoch;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The highest epoch and generation that any agent of one switch has stored. Every call blocks until
+ * the disk has confirmed.
+ *
+ * <p>An old and a new agent use the file at the same time, and either may be paused at any point.
+ * So there is no lock, and nothing is overwritten: each value is appended as a line, and the
+ * highest counts. A year of weekly upgrades adds a few kilobytes.
+ */
+public final class FenceFile {
+  private static final Logger log = LoggerFactory.getLogger(FenceFile.class);
+  private static final Pattern LINE = Pattern.compile("((epoch|generation) (\\d{1,19})) (\\w+)");
+
+  private final Path file;
+
+  public FenceFile(Path folder) {
+    file = folder.toAbsolutePath().resolve("fence");
+  }
+
+  public Event.Stored storeEpoch(Epoch epoch) throws IOException {
+    append("epoch " + epoch.value());
+    return new Event.Stored();
+  }
+
+  /** Also makes the file's name durable, since a generation is always stored first. */
+  public Event.Stored storeGeneration(long generation) throws IOException {
+    Path folder = Files.createDirectories(Objects.requireNonNull(file.getParent()));
+    append("generation " + generation);
+    force(folder);
+    force(folder.resolve(".."));
+    return new Event.Stored();
+  }
+
+  /**
+   * Skips a damaged line. Either power was lost before it was acknowledged, or the disk has lost
+   * it, which controllers allow for by reading the ledger after each hello.
+   */
+  public Event.DiskRead read() throws IOException {
+    long epoch = 0;
+    long generation = 0;
+    for (String line : durableLines()) {
+      Matcher parts = LINE.matcher(line);
+      if (!parts.matches() || !parts.group(4).equals(checksum(parts.group(1)))) {
+        log.warn("{} has a damaged line, which is ignored", file);
+      } else if (parts.group(2).equals("epoch")) {
+        epoch = Math.max(epoch, Long.parseUnsignedLong(parts.group(3)));
+      } else {
+        generation = Math.max(generation, Long.parseUnsignedLong(parts.group(3)));
+      }
+    }
+    return new Event.DiskRead(new Epoch(epoch), generation);
+  }
+
+  private List<String> durableLines() throws IOException {
+    if (Files.notExists(file)) {
+      return List.of();
+    }
+    String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+    // A predecessor may have appended a line and not yet synced it.
+    force(file);
+    return text.lines().filter(line -> !line.isEmpty()).toList();
+  }
+
+  /** The leading line break keeps this line apart from a torn one before it. */
+  private void append(String value) throws IOException {
+    byte[] line = ("\n" + value + " " + checksum(value)).getBytes(StandardCharsets.US_ASCII);
+    try (FileChannel channel = FileChannel.open(file, CREATE, APPEND)) {
+      if (channel.write(ByteBuffer.wrap(line)) < line.length) {
+        throw new IOException(file + ": the disk is full");
+      }
+      channel.force(false);
+    }
+  }
+
+  private static void force(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(false);
+    }
+  }
+
+  private static String checksum(String value) {
+    var crc = new CRC32();
+    crc.update(value.getBytes(StandardCharsets.US_ASCII));
+    return Long.toHexString(crc.getValue());
+  }
+}

@@ -1,0 +1,32 @@
+package dev.hitless.agent.link;
+
+import dev.hitless.policy.SwitchId;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+
+/** What one agent's links have in common: its certificate, its thread and the process's pacing. */
+public record Dialer(SwitchId id, SslContext tls, EventLoop loop, Redialer redialer) {
+  private static final int MOST_MESSAGE_BYTES = 64 << 20;
+  private static final int WINDOW_BYTES = 4 << 20;
+  private static final int CONNECT_TIMEOUT_MS = 1_000;
+
+  /** A fresh channel for each attempt, because gRPC's own back-off starts at a second. */
+  ManagedChannel open(ControllerAddress address) {
+    return NettyChannelBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
+        .eventLoopGroup(loop)
+        .channelType(NioSocketChannel.class)
+        .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .sslContext(tls)
+        .executor(loop)
+        .offloadExecutor(loop)
+        .disableRetry()
+        .flowControlWindow(WINDOW_BYTES)
+        .maxInboundMessageSize(MOST_MESSAGE_BYTES)
+        .build();
+  }
+}

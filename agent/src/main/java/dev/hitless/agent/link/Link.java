@@ -1,0 +1,183 @@
+package dev.hitless.agent.link;
+
+import dev.hitless.agent.core.Event;
+import dev.hitless.wire.agent.Orders;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a stream to one controller. Confined to its agent's loop.
+ *
+ * <p>A silent stream may lead into a black hole, or to a controller that is only paused. So it is
+ * kept until a new connection works: a pause costs no handshakes, and a dead path is replaced.
+ */
+final class Link implements Call.Listener {
+  private static final Logger log = LoggerFactory.getLogger(Link.class);
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+  private static final Duration HANDSHAKE_LIMIT = Duration.ofSeconds(15);
+  private static final AtomicLong STREAM_NUMBERS = new AtomicLong();
+
+  private final ControllerAddress address;
+  private final Dialer dialer;
+  private final Links owner;
+  private @Nullable Call current;
+  private @Nullable Call dialing;
+  private @Nullable ManagedChannel spare;
+  private long stream;
+  private boolean heard;
+  private boolean tried;
+  private boolean queued;
+  private boolean closed;
+  private String complaint = "";
+
+  Link(ControllerAddress address, Dialer dialer, Links owner) {
+    this.address = address;
+    this.dialer = dialer;
+    this.owner = owner;
+  }
+
+  /** Whether the first dial has had an outcome. */
+  boolean isTried() {
+    return tried;
+  }
+
+  Optional<Call> carrying(long wanted) {
+    return stream == wanted ? Optional.ofNullable(current) : Optional.empty();
+  }
+
+  void dial() {
+    queued = false;
+    if (closed || dialing != null || isHealthy()) {
+      dialer.redialer().missed(address);
+      return;
+    }
+    ManagedChannel channel = spare;
+    if (channel == null || channel.getState(false) != ConnectivityState.READY) {
+      dropSpare();
+      channel = dialer.open(address);
+    }
+    spare = null;
+    dialing = new Call(channel, dialer.loop(), this);
+  }
+
+  private boolean isHealthy() {
+    return current != null && current.silence().compareTo(SILENCE) < 0;
+  }
+
+  void beat() {
+    if (current != null) {
+      current.sendSignOfLife();
+    }
+    if (dialing != null && dialing.silence().compareTo(HANDSHAKE_LIMIT) > 0) {
+      dialing.hangUp();
+    }
+    redialIfNeeded();
+  }
+
+  private void redialIfNeeded() {
+    if (!closed && !queued && dialing == null && !isHealthy()) {
+      queued = true;
+      dialer.redialer().enqueue(address, () -> dialer.loop().execute(this::dial));
+    }
+  }
+
+  @Override
+  public void onReady(Call call) {
+    dialing = null;
+    if (isHealthy()) {
+      call.hangUp();
+      return;
+    }
+    if (current != null) {
+      current.hangUp();
+    }
+    current = call;
+    stream = STREAM_NUMBERS.incrementAndGet();
+    heard = false;
+    call.sendSignOfLife();
+    owner.emit(new Event.StreamOpened(stream, address.toString()));
+    markTried();
+  }
+
+  @Override
+  public void onOrders(Call call, Orders orders) {
+    if (!heard) {
+      heard = true;
+      complaint = "";
+      dialer.redialer().reached(address);
+    }
+    if (orders.getOrdersCount() > 0) {
+      owner.emit(new Event.Received(stream, orders.getOrdersList()));
+    }
+    if (orders.getControllersCount() > 0) {
+      owner.follow(orders.getControllersList());
+    }
+  }
+
+  @Override
+  public void onEnded(Call call, Status status) {
+    if (call == current) {
+      current = null;
+      owner.emit(new Event.StreamEnded(stream));
+    } else if (call == dialing) {
+      dialing = null;
+    } else {
+      return;
+    }
+    dropSpare();
+    spare = call.channel();
+    complain(status);
+    dialer.redialer().missed(address);
+    redialIfNeeded();
+    markTried();
+  }
+
+  /** A controller that is away is routine, and says so itself. One that objects is not. */
+  private void complain(Status status) {
+    Throwable cause = status.getCause();
+    String why = status.getDescription() + (cause == null ? "" : ": " + cause.getMessage());
+    boolean routine =
+        status.isOk()
+            || status.getCode() == Status.Code.CANCELLED
+            || (status.getCode() == Status.Code.UNAVAILABLE && !why.contains("ssl"));
+    if (!routine && !why.equals(complaint)) {
+      complaint = why;
+      log.warn("{} has no stream to controller {}: {}", dialer.id(), address, why);
+    }
+  }
+
+  private void markTried() {
+    if (!tried) {
+      tried = true;
+      owner.linkTried();
+    }
+  }
+
+  private void dropSpare() {
+    if (spare != null) {
+      spare.shutdownNow();
+      spare = null;
+    }
+  }
+
+  void close() {
+    closed = true;
+    dropSpare();
+    if (dialing != null) {
+      dialing.hangUp();
+      dialing = null;
+    }
+    if (current != null) {
+      current.hangUp();
+      current = null;
+      owner.emit(new Event.StreamEnded(stream));
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.hitless.agent.link;
+
+import dev.hitless.agent.core.Event;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.Reports;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One agent's streams to all controllers. Confined to its loop. */
+public final class Links implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Links.class);
+  private static final long BEAT_MS = 500;
+  private static final int MOST_CONTROLLERS = 64;
+
+  private final Dialer dialer;
+  private final Consumer<Event> events;
+  private final Map<ControllerAddress, Link> links = new LinkedHashMap<>();
+  private final CompletableFuture<Void> tried = new CompletableFuture<>();
+  private final ScheduledFuture<?> beat;
+  private Controllers controllers;
+
+  public Links(Dialer dialer, Controllers controllers, Consumer<Event> events) {
+    this.dialer = dialer;
+    this.controllers = controllers;
+    this.events = events;
+    long phase = ThreadLocalRandom.current().nextLong(BEAT_MS);
+    beat =
+        dialer
+            .loop()
+            .scheduleWithFixedDelay(
+                () -> links.values().forEach(Link::beat), phase, BEAT_MS, TimeUnit.MILLISECONDS);
+    dialMissing();
+  }
+
+  /**
+   * Completes once each controller has answered, or proved to be away. A paused one does neither.
+   */
+  public CompletableFuture<Void> tried() {
+    return tried.copy();
+  }
+
+  /** Those given at the start, or the last that a controller named. */
+  public Controllers controllers() {
+    return controllers;
+  }
+
+  public void send(long stream, List<Report> reports) {
+    Reports batch = Reports.newBuilder().addAllReports(reports).build();
+    links.values().forEach(link -> link.carrying(stream).ifPresent(call -> call.send(batch)));
+  }
+
+  /** The link then dials again. */
+  public void end(long stream) {
+    links.values().forEach(link -> link.carrying(stream).ifPresent(Call::hangUp));
+  }
+
+  void emit(Event event) {
+    events.accept(event);
+  }
+
+  void linkTried() {
+    if (links.values().stream().allMatch(Link::isTried)) {
+      tried.complete(null);
+    }
+  }
+
+  void follow(List<String> named) {
+    if (controllers.pinned() || beat.isCancelled()) {
+      return;
+    }
+    try {
+      var addresses = named.stream().limit(MOST_CONTROLLERS).map(ControllerAddress::parse).toList();
+      controllers = new Controllers(addresses, false);
+    } catch (IllegalArgumentException e) {
+      log.warn("{} ignores a list of controllers: {}", dialer.id(), e.getMessage());
+    }
+    for (ControllerAddress address : List.copyOf(links.keySet())) {
+      if (!controllers.addresses().contains(address)) {
+        Optional.ofNullable(links.remove(address)).ifPresent(Link::close);
+      }
+    }
+    dialMissing();
+  }
+
+  private void dialMissing() {
+    for (ControllerAddress address : controllers.addresses()) {
+      if (!links.containsKey(address)) {
+        var link = new Link(address, dialer, this);
+        links.put(address, link);
+        link.dial();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    beat.cancel(false);
+    links.values().forEach(Link::close);
+  }
+}

@@ -1,0 +1,169 @@
+package dev.hitless.agent.process;
+
+import dev.hitless.agent.device.SwitchAddress;
+import dev.hitless.agent.disk.FenceFile;
+import dev.hitless.agent.disk.Witness;
+import dev.hitless.agent.link.ControllerAddress;
+import dev.hitless.agent.link.Controllers;
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import dev.hitless.trust.TrustException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code hitless agent}. */
+@Command(
+    name = "agent",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    description = {
+      "Runs the agent of one switch, or of many.",
+      "To upgrade, start the new agent beside the old one, with the same --data-dir. The old one"
+          + " exits by itself."
+    },
+    footer = {
+      "%nExample:",
+      "  hitless agent --switch leaf-1=unix:/run/openvswitch/br0.mgmt \\",
+      "    --controller c1:7101 --controller c2:7101 --controller c3:7101 \\",
+      "    --certificates /etc/hitless --data-dir /var/lib/hitless"
+    })
+public final class AgentCommand implements Callable<Integer> {
+  private static final long SHORTEST_REREAD_PERIOD_MS = 100;
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--switch",
+      required = true,
+      paramLabel = "ID=ADDRESS",
+      description = "A switch, and where it speaks OpenFlow: unix:PATH or tcp:HOST:PORT.")
+  private Map<String, String> switches;
+
+  @Option(
+      names = "--controller",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Where a controller listens for agents. Name them all.")
+  private List<String> controllers = List.of();
+
+  @Option(
+      names = "--controller-of",
+      paramLabel = "ID=HOST:PORT,...",
+      description = "The only addresses that this switch's agent dials.")
+  private Map<String, String> controllersOf = Map.of();
+
+  @Option(
+      names = "--certificates",
+      required = true,
+      paramLabel = "DIR",
+      description = "Holds ca.pem and each agent's certificate, as hitless certs makes them.")
+  private Path certificates;
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Keeps each switch's epoch, in a folder named after it.")
+  private Path dataDir;
+
+  @Option(
+      names = "--ovs-run-dir",
+      paramLabel = "ID=DIR",
+      description = "Holds Open vSwitch's db.sock and pid file, if not beside the OpenFlow socket.")
+  private Map<String, Path> ovsRunDirs = Map.of();
+
+  @Option(
+      names = "--reread-period-ms",
+      defaultValue = "300000",
+      paramLabel = "MS",
+      description = "How often all tables are checked for drift. Default: ${DEFAULT-VALUE}.")
+  private long rereadPeriodMs;
+
+  @Option(
+      names = "--witness",
+      paramLabel = "FILE",
+      description = "Appends a line for each epoch, bundle and rejected write.")
+  private @Nullable Path witnessFile;
+
+  @Option(
+      names = "--control-socket",
+      paramLabel = "PATH",
+      description = "Takes the commands status, stop ID... and start ID...")
+  private @Nullable Path controlSocket;
+
+  /** Starts without loading the other commands. */
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new AgentCommand()).execute(args));
+  }
+
+  @Override
+  public Integer call() {
+    List<Assignment> assignments = assignments();
+    try (Witness witness =
+            witnessFile == null ? Witness.silent() : Witness.appendingTo(witnessFile);
+        var host = new Host(assignments, witness, Duration.ofMillis(rereadPeriodMs));
+        var control = new ControlSocket(host)) {
+      if (controlSocket != null) {
+        control.listen(controlSocket);
+      }
+      host.switches().forEach(host::start);
+      return host.awaitFinished() ? 0 : 1;
+    } catch (IOException | CompletionException e) {
+      spec.commandLine().getErr().println("Can't start: " + e.getMessage());
+      return 1;
+    }
+  }
+
+  private List<Assignment> assignments() {
+    try {
+      if (rereadPeriodMs < SHORTEST_REREAD_PERIOD_MS) {
+        throw new IllegalArgumentException(
+            "--reread-period-ms must be at least " + SHORTEST_REREAD_PERIOD_MS);
+      }
+      requireKnown("--controller-of", controllersOf.keySet());
+      requireKnown("--ovs-run-dir", ovsRunDirs.keySet());
+      return switches.entrySet().stream().map(e -> assign(e.getKey(), e.getValue())).toList();
+    } catch (IllegalArgumentException | InvalidPolicyException | TrustException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage());
+    }
+  }
+
+  private void requireKnown(String option, Set<String> ids) {
+    for (String id : ids) {
+      if (!switches.containsKey(id)) {
+        throw new IllegalArgumentException(option + " names " + id + ", which no --switch does");
+      }
+    }
+  }
+
+  private Assignment assign(String name, String openflow) {
+    var id = new SwitchId(name);
+    String own = controllersOf.get(name);
+    List<String> addresses = own == null ? controllers : List.of(own.split(","));
+    if (addresses.isEmpty()) {
+      throw new IllegalArgumentException("switch " + id + " needs at least one --controller");
+    }
+    return new Assignment(
+        new SwitchAddress(id, Endpoint.parse(openflow), Optional.ofNullable(ovsRunDirs.get(name))),
+        new Controllers(addresses.stream().map(ControllerAddress::parse).toList(), own != null),
+        Credentials.load(certificates, Identity.agent(name)).forDialingControllers(),
+        new FenceFile(dataDir.resolve(name)));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.hitless.agent.process;
+
+import dev.hitless.agent.disk.Witness;
+import dev.hitless.agent.link.Redialer;
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.policy.SwitchId;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** The agents of one process, each pinned to one of a few threads. Thread-safe. */
+final class Host implements AutoCloseable {
+  private static final int AGENTS_PER_THREAD = 12;
+  private static final int MOST_THREADS = 4;
+
+  /** A new epoch reaches all agents at once, and a file system syncs many files in one go. */
+  private static final int MOST_DISK_THREADS = 16;
+
+  private record Seat(Assignment assignment, Turnstile turnstile) {}
+
+  private final EventLoopGroup loops;
+  private final ExecutorService disk;
+  private final Facilities facilities;
+  private final Map<SwitchId, Seat> seats = new LinkedHashMap<>();
+  private final Map<SwitchId, Station> stations = new ConcurrentHashMap<>();
+  private final CompletableFuture<Void> finished = new CompletableFuture<>();
+
+  Host(List<Assignment> assignments, Witness witness, Duration rereadPeriod) {
+    int threads = Math.min(MOST_THREADS, Math.ceilDiv(assignments.size(), AGENTS_PER_THREAD));
+    loops = Endpoint.newLoops(threads, "agent");
+    disk =
+        Executors.newFixedThreadPool(
+            Math.min(MOST_DISK_THREADS, assignments.size()),
+            new DefaultThreadFactory("disk", true));
+    facilities = new Facilities(disk, new Redialer(loops), witness, rereadPeriod);
+    List<Turnstile> turnstiles =
+        Stream.generate(() -> new Turnstile(loops.next())).limit(threads).toList();
+    for (Assignment assignment : assignments) {
+      seats.put(assignment.id(), new Seat(assignment, turnstiles.get(seats.size() % threads)));
+    }
+  }
+
+  Set<SwitchId> switches() {
+    return Collections.unmodifiableSet(seats.keySet());
+  }
+
+  Station.State stateOf(SwitchId id) {
+    Station station = stations.get(id);
+    return station == null ? Station.State.STARTING : station.state();
+  }
+
+  /** Starts a fresh agent, unless one is running. */
+  synchronized void start(SwitchId id) {
+    Seat seat = seatOf(id);
+    if (!stations.containsKey(id) || !stateOf(id).isRunning()) {
+      var station =
+          new Station(seat.assignment(), facilities, seat.turnstile(), this::checkFinished);
+      stations.put(id, station);
+      seat.turnstile().loop().execute(station::connect);
+    }
+  }
+
+  /** Returns once the agent is dead. */
+  synchronized void stop(SwitchId id) {
+    EventLoop loop = seatOf(id).turnstile().loop();
+    Station station = stations.get(id);
+    if (station != null) {
+      CompletableFuture.runAsync(station::stop, loop).join();
+    }
+  }
+
+  private Seat seatOf(SwitchId id) {
+    Seat seat = seats.get(id);
+    if (seat == null) {
+      throw new IllegalArgumentException("switch " + id + " is not in this process");
+    }
+    return seat;
+  }
+
+  private void checkFinished() {
+    var over = List.of(Station.State.DEMOTED, Station.State.FAILED);
+    if (switches().stream().map(this::stateOf).allMatch(over::contains)) {
+      finished.complete(null);
+    }
+  }
+
+  /** Waits until every agent is demoted or has failed, and says whether none has failed. */
+  boolean awaitFinished() {
+    finished.join();
+    return switches().stream().map(this::stateOf).noneMatch(Station.State.FAILED::equals);
+  }
+
+  @Override
+  public void close() {
+    switches().forEach(this::stop);
+    disk.close();
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+}

@@ -1,0 +1,190 @@
+package dev.hitless.agent.process;
+
+import dev.hitless.agent.core.Agent;
+import dev.hitless.agent.core.Effect;
+import dev.hitless.agent.core.Event;
+import dev.hitless.agent.device.Device;
+import dev.hitless.agent.disk.FenceFile;
+import dev.hitless.agent.link.Dialer;
+import dev.hitless.agent.link.Links;
+import dev.hitless.agent.tables.Part;
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.frame.WallClock;
+import dev.hitless.policy.Epoch;
+import dev.hitless.wire.agent.Report;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a core for as long as one connection to the switch lasts. Confined to the agent's loop. */
+final class Session {
+  private static final Logger log = LoggerFactory.getLogger(Session.class);
+  private static final int BROKEN_INVARIANT_EXIT_CODE = 70;
+
+  /** How a session ends, unless it is closed from outside. */
+  sealed interface End {
+    record SwitchLost() implements End {}
+
+    record Replaced() implements End {}
+
+    record Failed(String whatToFix) implements End {}
+  }
+
+  private interface DiskCall {
+    Event.Reply run() throws IOException;
+  }
+
+  private final Assignment assignment;
+  private final Facilities facilities;
+  private final EventLoop loop;
+  private final Agent agent;
+  private final Device device;
+  private final Links links;
+  private final ScheduledFuture<?> rereads;
+  private final CompletableFuture<Void> serving = new CompletableFuture<>();
+  private final CompletableFuture<End> ended = new CompletableFuture<>();
+  private long lastRequestNanos;
+  private boolean closed;
+
+  Session(
+      Assignment assignment, Facilities facilities, EventLoop loop, Agent agent, Device device) {
+    this.assignment = assignment;
+    this.facilities = facilities;
+    this.loop = loop;
+    this.agent = agent;
+    this.device = device;
+    var dialer = new Dialer(assignment.id(), assignment.tls(), loop, facilities.redialer());
+    links = new Links(dialer, assignment.controllers(), this::handle);
+    long step = facilities.rereadPeriod().toNanos() / Part.COUNT;
+    long phase = ThreadLocalRandom.current().nextLong(step);
+    rereads =
+        loop.scheduleAtFixedRate(
+            () -> handle(new Event.RereadDue()), phase, step, TimeUnit.NANOSECONDS);
+    device.demoted().thenRunAsync(() -> handle(new Event.Demoted()), loop);
+    device.closed().thenRunAsync(() -> end(new End.SwitchLost()), loop);
+  }
+
+  Links links() {
+    return links;
+  }
+
+  boolean isServing() {
+    return serving.isDone() && !closed;
+  }
+
+  CompletableFuture<End> ended() {
+    return ended;
+  }
+
+  /** Completes when the agent serves, or never will. */
+  CompletableFuture<Void> takeOver() {
+    decide(agent::start);
+    return serving;
+  }
+
+  private void handle(Event event) {
+    decide(() -> agent.on(event));
+  }
+
+  private void decide(Supplier<List<Effect>> decision) {
+    try {
+      if (!closed) {
+        decision.get().forEach(this::carryOut);
+      }
+    } catch (RuntimeException | Error broken) {
+      log.error("The agent of {} met what can't happen, and stops", assignment.id(), broken);
+      Runtime.getRuntime().halt(BROKEN_INVARIANT_EXIT_CODE);
+    }
+  }
+
+  private void carryOut(Effect effect) {
+    switch (effect) {
+      case Effect.Request request -> {
+        lastRequestNanos = WallClock.nanos();
+        start(request).whenCompleteAsync(this::finish, loop);
+      }
+      case Effect.Send(long stream, List<Report> reports) -> links.send(stream, reports);
+      case Effect.EndStream(long stream, String why) -> {
+        log.debug("{} ends a stream: {}", assignment.id(), why);
+        links.end(stream);
+      }
+      case Effect.Unfit(String whatToFix) -> end(new End.Failed(whatToFix));
+      case Effect.Fact fact -> note(fact);
+    }
+  }
+
+  private CompletableFuture<Event.Reply> start(Effect.Request request) {
+    FenceFile fence = assignment.fence();
+    return switch (request) {
+      case Effect.ReadFlows(List<FlowFilter> filters) -> device.read(filters);
+      case Effect.RequestRole(Role role, long generation) -> device.requestRole(role, generation);
+      case Effect.Apply apply -> device.apply(apply);
+      case Effect.SetLimits(int capacity) -> device.setLimits(capacity);
+      case Effect.ReadDisk _ -> onDisk(fence::read);
+      case Effect.StoreGeneration(long generation) ->
+          onDisk(() -> fence.storeGeneration(generation));
+      case Effect.StoreEpoch(Epoch epoch) -> onDisk(() -> fence.storeEpoch(epoch));
+    };
+  }
+
+  /** An agent that can't keep its fence must not go on, so a failure here is never answered. */
+  private CompletableFuture<Event.Reply> onDisk(DiskCall call) {
+    var reply = new CompletableFuture<Event.Reply>();
+    facilities
+        .disk()
+        .execute(
+            () -> {
+              try {
+                reply.complete(call.run());
+              } catch (IOException e) {
+                loop.execute(() -> end(new End.Failed("its agent's disk failed: " + e)));
+              }
+            });
+    return reply;
+  }
+
+  private void finish(Event.Reply reply, @Nullable Throwable failure) {
+    if (failure == null) {
+      handle(reply);
+    } else if (!closed) {
+      log.warn("{} left a request undecided: {}", assignment.id(), failure.getMessage());
+      end(new End.SwitchLost());
+    }
+  }
+
+  private void note(Effect.Fact fact) {
+    long nanos = fact instanceof Effect.Accepted ? lastRequestNanos : WallClock.nanos();
+    facilities.witness().record(nanos, assignment.id(), fact);
+    switch (fact) {
+      case Effect.Serving _ -> serving.complete(null);
+      case Effect.Replaced _ -> end(new End.Replaced());
+      case Effect.Repaired(int entries) ->
+          log.warn("{} had drifted: {} flow entries were put right", assignment.id(), entries);
+      case Effect.EpochAccepted _, Effect.Accepted _, Effect.Rejected _ -> {}
+    }
+  }
+
+  private void end(End end) {
+    if (!closed) {
+      close();
+      ended.complete(end);
+    }
+  }
+
+  void close() {
+    closed = true;
+    rereads.cancel(false);
+    links.close();
+    device.close();
+    serving.complete(null);
+  }
+}

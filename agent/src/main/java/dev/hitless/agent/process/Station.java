@@ -1,0 +1,153 @@
+package dev.hitless.agent.process;
+
+import dev.hitless.agent.core.Agent;
+import dev.hitless.agent.device.Device;
+import dev.hitless.agent.device.UnfitSwitchException;
+import io.netty.channel.EventLoop;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life of one switch's agent, across connections to the switch. Confined to its loop, but for
+ * {@link #state}.
+ */
+final class Station {
+  private static final Logger log = LoggerFactory.getLogger(Station.class);
+  private static final long RECONNECT_MS = 100;
+
+  /** How long a takeover waits for a controller that neither answers nor refuses. */
+  private static final long LINK_WAIT_MS = 2_000;
+
+  enum State {
+    STARTING,
+    SERVING,
+    STOPPED,
+    DEMOTED,
+    FAILED;
+
+    boolean isRunning() {
+      return this == STARTING || this == SERVING;
+    }
+  }
+
+  private final Facilities facilities;
+  private final EventLoop loop;
+  private final Turnstile turnstile;
+  private final Runnable onFinished;
+  private Assignment assignment;
+  private Agent agent;
+  private @Nullable Session session;
+  private boolean hasServed;
+  private String complaint = "";
+  private volatile State state = State.STARTING;
+
+  Station(Assignment assignment, Facilities facilities, Turnstile turnstile, Runnable onFinished) {
+    this.assignment = assignment;
+    this.facilities = facilities;
+    this.loop = turnstile.loop();
+    this.turnstile = turnstile;
+    this.onFinished = onFinished;
+    agent = new Agent(assignment.id());
+  }
+
+  State state() {
+    return state;
+  }
+
+  void connect() {
+    if (state.isRunning()) {
+      Device.connect(loop, assignment.address()).whenCompleteAsync(this::connected, loop);
+    }
+  }
+
+  /** As if killed: nothing is finished, and nobody is told. */
+  void stop() {
+    if (state.isRunning()) {
+      state = State.STOPPED;
+    }
+    if (session != null) {
+      session.close();
+      session = null;
+    }
+  }
+
+  private void connected(Device device, @Nullable Throwable failure) {
+    if (failure != null) {
+      missed(Objects.requireNonNullElse(failure.getCause(), failure));
+    } else if (!state.isRunning()) {
+      device.close();
+    } else {
+      complaint = "";
+      var fresh = new Session(assignment, facilities, loop, agent, device);
+      session = fresh;
+      fresh.ended().thenAccept(end -> ended(fresh, end));
+      fresh
+          .links()
+          .tried()
+          .orTimeout(LINK_WAIT_MS, TimeUnit.MILLISECONDS)
+          .whenCompleteAsync((_, _) -> turnstile.enter(() -> takeOver(fresh)), loop);
+    }
+  }
+
+  private CompletableFuture<Void> takeOver(Session fresh) {
+    return fresh
+        .takeOver()
+        .thenRun(
+            () -> {
+              if (fresh.isServing()) {
+                hasServed = true;
+                state = State.SERVING;
+              }
+            });
+  }
+
+  /** A bad set-up stops an agent that is starting. One that has served waits for it to be fixed. */
+  private void missed(Throwable cause) {
+    String why = String.valueOf(cause.getMessage());
+    if (cause instanceof UnfitSwitchException && !hasServed) {
+      fail(why);
+      return;
+    }
+    if (!why.equals(complaint)) {
+      complaint = why;
+      log.warn("Waiting for switch {}: {}", assignment.id(), why);
+    }
+    reconnectSoon();
+  }
+
+  private void ended(Session old, Session.End end) {
+    session = null;
+    switch (end) {
+      case Session.End.SwitchLost _ -> {
+        state = State.STARTING;
+        assignment = assignment.with(old.links().controllers());
+        agent = agent.afterReconnect();
+        reconnectSoon();
+      }
+      case Session.End.Replaced _ -> finish(State.DEMOTED);
+      case Session.End.Failed(String whatToFix) -> fail(whatToFix);
+    }
+  }
+
+  private void reconnectSoon() {
+    loop.schedule(this::connect, RECONNECT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private void fail(String whatToFix) {
+    log.error("Can't run switch {}: {}", assignment.id(), whatToFix);
+    finish(State.FAILED);
+  }
+
+  private void finish(State last) {
+    if (state.isRunning()) {
+      state = last;
+      agent =
+          new Agent(assignment.id()); // Frees the tables while the process's other agents go on.
+      onFinished.run();
+    }
+  }
+}
