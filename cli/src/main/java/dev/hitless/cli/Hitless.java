@@ -1,6 +1,7 @@
 package dev.hitless.cli;
 
 import dev.hitless.agent.process.AgentCommand;
+import dev.hitless.lab.command.DemoCommand;
 import dev.hitless.lab.command.LabCommand;
 import dev.hitless.trust.CertsCommand;
 import picocli.CommandLine;
@@ -10,7 +11,13 @@ import picocli.CommandLine.Command;
 @Command(
     name = "hitless",
     mixinStandardHelpOptions = true,
-    subcommands = {AgentCommand.class, CertsCommand.class, LabCommand.class, SwitchCommand.class})
+    subcommands = {
+      AgentCommand.class,
+      CertsCommand.class,
+      DemoCommand.class,
+      LabCommand.class,
+      SwitchCommand.class
+    })
 public final class Hitless {
   private Hitless() {}
 

@@ -9,6 +9,9 @@ import me.tongfei.progressbar.ProgressBarStyle;
 
 /** One long step, shown on standard error: a bar on a terminal, an occasional line in a log. */
 public final class Progress implements AutoCloseable {
+  /** A total that isn't known in advance. */
+  public static final long UNKNOWN = -1;
+
   private static final int LOG_INTERVAL_MS = 10_000;
   private static final int WIDTH = 100;
 

@@ -9,5 +9,14 @@ import picocli.CommandLine.Command;
     name = "lab",
     description = "Run a whole network on this machine, break it, and check the promises.",
     mixinStandardHelpOptions = true,
-    subcommands = {GenerateCommand.class, CheckCommand.class})
+    subcommands = {
+      GenerateCommand.class,
+      UpCommand.class,
+      RestartCommand.class,
+      DownCommand.class,
+      RunCommand.class,
+      CheckCommand.class,
+      PrepareCommand.class,
+      StartCommand.class
+    })
 public final class LabCommand {}

@@ -1,0 +1,70 @@
+package dev.hitless.lab.command;
+
+import dev.hitless.lab.LabException;
+import dev.hitless.lab.generate.Generator;
+import dev.hitless.lab.generate.Recipe;
+import dev.hitless.lab.generate.Scenario;
+import dev.hitless.lab.process.Scratch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code hitless demo}: a short lab run on a workload of its own. */
+@Command(
+    name = "demo",
+    description = "Commit changes to a small network under probes, while its controllers fail.",
+    mixinStandardHelpOptions = true)
+public final class DemoCommand extends LabStep {
+  private static final double SCALE = 0.001;
+  private static final int SECONDS = 20;
+  private static final int COMMITS_PER_SECOND = 20;
+
+  private static final String INTRODUCTION =
+      """
+      Three controllers and ten switches, each switch and each agent in a process of its own.
+      For 20 seconds, operators commit 20 changes a second. Probes flow all the while, and each
+      records the rule that it hits at every hop. Meanwhile every agent is replaced, one leader is
+      killed, and the next is frozen and wakes up as a zombie. In the end a checker demands that
+      every probe was handled by exactly one committed version, and that none was lost.
+      """;
+
+  private static final List<String> FAULTS =
+      List.of(
+          "{\"atMs\": 1000, \"do\": \"upgradeAgents\", \"batch\": 5}",
+          "{\"atMs\": 6000, \"do\": \"killController\", \"target\": \"leader\", \"forMs\": 1000}",
+          "{\"atMs\": 16000, \"do\": \"pauseController\", \"target\": \"leader\", \"forMs\": 3000}");
+
+  @Option(names = "--dir", paramLabel = "DIR", description = "Default: a folder under /tmp.")
+  private @Nullable Path root;
+
+  @Override
+  boolean perform() {
+    System.out.println(INTRODUCTION);
+    Path dir = root == null ? Scratch.folder("demo") : root;
+    Path workload = dir.resolve("workload");
+    try {
+      Recipe recipe = Recipe.of(Scenario.STEADY, SCALE, 1);
+      Generator.write(recipe.lasting(SECONDS).atRate(COMMITS_PER_SECOND), workload);
+      Files.write(workload.resolve("faults.jsonl"), FAULTS);
+    } catch (IOException e) {
+      throw new LabException("can't write " + workload, e);
+    }
+    int exitCode =
+        new CommandLine(new RunCommand())
+            .execute(
+                "--workload=" + workload,
+                "--report=" + dir.resolve("report.json"),
+                "--switches-per-process=1",
+                "--probe-rate=5000",
+                "--warm-up-s=3");
+    if (exitCode != CommandLine.ExitCode.USAGE) {
+      System.out.println("The plots are in " + dir.resolve("report.html"));
+    }
+    return exitCode == CommandLine.ExitCode.OK;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.hitless.lab.command;
+
+import dev.hitless.lab.deploy.Lab;
+import dev.hitless.lab.deploy.Preparation;
+import dev.hitless.lab.deploy.Routes;
+import dev.hitless.lab.deploy.Teardown;
+import dev.hitless.lab.drive.Cluster;
+import dev.hitless.lab.drive.Loader;
+import dev.hitless.lab.layout.LabDir;
+import dev.hitless.lab.layout.LabFile;
+import dev.hitless.lab.layout.Layout;
+import dev.hitless.lab.layout.Site;
+import dev.hitless.lab.process.Supervisor.Lifetime;
+import dev.hitless.lab.workload.Workload;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = "Start controllers, agents and switches, load the tenants, and write lab.json.",
+    mixinStandardHelpOptions = true)
+final class UpCommand extends LabStep {
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The lab's folder.")
+  private Path root;
+
+  @Option(names = "--workload", required = true, paramLabel = "W", description = "Its folder.")
+  private Path workloadDir;
+
+  @Mixin private ShapeOptions shape;
+  @Mixin private JvmOptions jvm;
+
+  @Override
+  boolean perform() {
+    Workload workload = Workload.in(workloadDir);
+    var dir = new LabDir(root);
+    Layout layout = shape.shape().onThisMachine(dir, workload.fabric());
+    Preparation.prepare(dir, layout, workload);
+    Site site = jvm.site(dir, layout, workload.fabric(), Lifetime.DETACHED);
+    try (var teardown = new Teardown(site)) {
+      Lab lab = Lab.at(site, Routes.DIRECT);
+      LabFile file = lab.start();
+      try (var cluster = new Cluster(file)) {
+        new Loader(cluster, (_, _) -> {}).load(workload);
+      }
+      file.write(dir.labFile());
+      teardown.cancel();
+    }
+    System.out.println("The lab is up: " + dir.labFile());
+    System.out.println("Stop it with: hitless lab down --dir " + root);
+    return true;
+  }
+}

@@ -1,0 +1,2 @@
+/** The lab's commands, and the demo. */
+package dev.hitless.lab.command;

@@ -1,0 +1,23 @@
+package dev.hitless.lab.dataplane;
+
+import dev.hitless.openflow.plane.PlaneListener;
+import java.util.Collection;
+
+/**
+ * The lab's connection to the switches' edge ports. It sends probes, and tells a {@link
+ * PlaneListener} of each one's trace and of each change to a table. It reconnects by itself to a
+ * switch that comes back.
+ */
+public interface Tap extends AutoCloseable {
+  /** If not, a trace has no hops and comes only for a probe that left the fabric. */
+  boolean tracesHops();
+
+  /** Returns false if the switch can't be reached, so that the frame is lost. Any thread. */
+  boolean send(String switchId, int port, byte[] frame);
+
+  /** Returns once nothing that these switches do can go unheard. */
+  void awaitListening(Collection<String> switchIds);
+
+  @Override
+  void close();
+}

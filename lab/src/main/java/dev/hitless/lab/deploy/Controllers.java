@@ -1,0 +1,96 @@
+package dev.hitless.lab.deploy;
+
+import dev.hitless.lab.Waiting;
+import dev.hitless.lab.layout.Layout;
+import dev.hitless.lab.layout.Layout.ControllerSite;
+import dev.hitless.lab.layout.Site;
+import dev.hitless.lab.process.Jvm;
+import dev.hitless.lab.process.Pid;
+import dev.hitless.lab.process.Role;
+import dev.hitless.lab.process.Scratch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The lab's controllers and their disks. */
+public final class Controllers {
+  private static final Duration READY_LIMIT = Duration.ofMinutes(5);
+
+  private final Site site;
+  private final Routes routes;
+  private final Health health;
+
+  Controllers(Site site, Routes routes) {
+    this.site = site;
+    this.routes = routes;
+    health = new Health(site.dir().ca());
+  }
+
+  public List<String> names() {
+    return site.layout().controllers().stream().map(ControllerSite::name).toList();
+  }
+
+  public void start(String name, Jvm jvm) {
+    ControllerSite own = siteOf(name);
+    String bind = own.host().equals(Layout.LOOPBACK) ? own.host() + ":" : "0.0.0.0:";
+    List<String> arguments = new ArrayList<>();
+    arguments.add("controller");
+    arguments.add("--name=" + name);
+    arguments.add("--data-dir=" + site.dir().controllerDisk(name));
+    arguments.add("--certificates=" + site.dir().certificates());
+    arguments.add("--api-listen=" + bind + own.apiPort());
+    arguments.add("--agent-listen=" + bind + own.agentPort());
+    arguments.add("--peer-listen=" + bind + own.peerPort());
+    arguments.add("--ledger-listen=" + bind + own.ledgerPort());
+    for (ControllerSite member : site.layout().controllers()) {
+      arguments.add(
+          "--member=%s=%s,%s"
+              .formatted(
+                  member.name(),
+                  routes.amongControllers(member.host(), member.ledgerPort()),
+                  routes.amongControllers(member.host(), member.peerPort())));
+    }
+    Jvm.Load load = site.load(site.layout().switchIds());
+    site.supervisor().start(name, jvm.command(Role.CONTROLLER, load, arguments));
+  }
+
+  public boolean isReady(String name) {
+    return health.isReady(siteOf(name).url());
+  }
+
+  /** Outlasts other faults that kill it meanwhile, but not a crash. */
+  public void awaitReady(String name) {
+    Waiting.require(
+        READY_LIMIT,
+        () -> {
+          site.supervisor().requireNotCrashed(name);
+          return isReady(name);
+        },
+        () -> name + " isn't ready: see " + site.supervisor().log(name));
+  }
+
+  /** Copies each disk as a crash would leave it now, freezing its controller meanwhile. */
+  public void keepOldDisks() {
+    for (String name : names()) {
+      Pid pid = site.supervisor().get(name);
+      pid.pause();
+      Waiting.require(READY_LIMIT, pid::isPaused, () -> name + " hasn't stopped");
+      Scratch.copy(site.dir().controllerDisk(name), site.dir().oldControllerDisk(name));
+      pid.resume();
+      awaitReady(name);
+    }
+  }
+
+  public void emptyDisk(String name) {
+    Scratch.delete(site.dir().controllerDisk(name));
+  }
+
+  public void restoreOldDisk(String name) {
+    emptyDisk(name);
+    Scratch.copy(site.dir().oldControllerDisk(name), site.dir().controllerDisk(name));
+  }
+
+  private ControllerSite siteOf(String name) {
+    return site.layout().controllers().get(names().indexOf(name));
+  }
+}

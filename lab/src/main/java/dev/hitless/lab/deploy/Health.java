@@ -1,0 +1,65 @@
+package dev.hitless.lab.deploy;
+
+import dev.hitless.lab.LabException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** Asks single controllers how they are, as a load balancer would. */
+public final class Health {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final int OK = 200;
+
+  private final HttpClient http;
+
+  public Health(Path ca) {
+    http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(trusting(ca))
+            .connectTimeout(PATIENCE)
+            .build();
+  }
+
+  public boolean isLive(String url) {
+    return answersOk(url + "/livez");
+  }
+
+  public boolean isReady(String url) {
+    return answersOk(url + "/readyz");
+  }
+
+  private boolean answersOk(String url) {
+    var request = HttpRequest.newBuilder(URI.create(url)).timeout(PATIENCE).build();
+    return http.sendAsync(request, BodyHandlers.discarding())
+        .handle((response, failure) -> failure == null && response.statusCode() == OK)
+        .join();
+  }
+
+  private static SSLContext trusting(Path ca) {
+    try (InputStream pem = Files.newInputStream(ca)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      store.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new LabException("can't trust " + ca, e);
+    }
+  }
+}

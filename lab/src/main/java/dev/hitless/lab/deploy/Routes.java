@@ -1,0 +1,19 @@
+package dev.hitless.lab.deploy;
+
+import java.util.List;
+import java.util.Optional;
+
+/** The addresses that processes are told to dial, which a run may bend through its relays. */
+public interface Routes {
+  Routes DIRECT = new Routes() {};
+
+  /** The controllers' addresses for this switch's agent, if not their own. */
+  default Optional<List<String>> detourFrom(String switchId) {
+    return Optional.empty();
+  }
+
+  /** Where other controllers dial one that listens here. */
+  default String amongControllers(String host, int port) {
+    return host + ":" + port;
+  }
+}

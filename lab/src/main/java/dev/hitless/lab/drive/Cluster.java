@@ -1,0 +1,109 @@
+package dev.hitless.lab.drive;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.util.JsonFormat;
+import dev.hitless.client.ClientSettings;
+import dev.hitless.client.HitlessClient;
+import dev.hitless.lab.LabException;
+import dev.hitless.lab.Waiting;
+import dev.hitless.lab.layout.LabFile;
+import dev.hitless.wire.api.GetClusterRequest;
+import dev.hitless.wire.api.ListSwitchesRequest;
+import dev.hitless.wire.api.ListTenantsRequest;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.PutFabricRequest;
+import dev.hitless.wire.api.SwitchStatus;
+import dev.hitless.wire.api.TenantList;
+import dev.hitless.wire.api.TenantSummary;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A lab's controllers, as the public API shows them to any operator. */
+public final class Cluster implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration LEADER_PATIENCE = Duration.ofMillis(150);
+  private static final int TENANTS_PER_PAGE = 10_000;
+
+  private final HitlessClient client;
+  private volatile String lastLeader;
+
+  public Cluster(LabFile lab) {
+    client =
+        HitlessClient.connect(
+            new ClientSettings(
+                lab.controllers().stream().map(one -> URI.create(one.url())).toList(),
+                Optional.of(Path.of(lab.ca())),
+                Optional.of(lab.token())));
+    lastLeader = lab.controllers().getFirst().name();
+  }
+
+  HitlessClient client() {
+    return client;
+  }
+
+  /** Returns once every switch of the fabric is reachable. */
+  void putFabric(String json) {
+    var request = PutFabricRequest.newBuilder();
+    try {
+      JsonFormat.parser().ignoringUnknownFields().merge(json, request);
+    } catch (InvalidProtocolBufferException e) {
+      throw new LabException("can't read fabric.json", e);
+    }
+    Waiting.result(
+        "put the fabric",
+        client.call(OperatorGrpc.getPutFabricMethod(), request.build(), PATIENCE));
+    Waiting.require(
+        PATIENCE, () -> unreachable().isEmpty(), () -> "no agent reports for " + unreachable());
+  }
+
+  /** The ledger's leader, or during an election the last one that this method saw. */
+  String leader() {
+    return client
+        .call(
+            OperatorGrpc.getGetClusterMethod(),
+            GetClusterRequest.getDefaultInstance(),
+            LEADER_PATIENCE)
+        .handle(
+            (status, failure) -> {
+              if (failure == null && !status.getLeader().isEmpty()) {
+                lastLeader = status.getLeader();
+              }
+              return lastLeader;
+            })
+        .join();
+  }
+
+  List<TenantSummary> tenants() {
+    List<TenantSummary> tenants = new ArrayList<>();
+    var request = ListTenantsRequest.newBuilder().setPageSize(TENANTS_PER_PAGE);
+    do {
+      TenantList page =
+          Waiting.result(
+              "list the tenants",
+              client.call(OperatorGrpc.getListTenantsMethod(), request.build(), PATIENCE));
+      tenants.addAll(page.getTenantsList());
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+    return tenants;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private List<String> unreachable() {
+    var all = ListSwitchesRequest.getDefaultInstance();
+    return Waiting.result(
+            "list the switches", client.call(OperatorGrpc.getListSwitchesMethod(), all, PATIENCE))
+        .getSwitchesList()
+        .stream()
+        .filter(status -> !status.getReachable())
+        .map(SwitchStatus::getId)
+        .toList();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.hitless.lab.drive;
+
+import dev.hitless.lab.Parallel;
+import dev.hitless.lab.Progress;
+import dev.hitless.lab.Waiting;
+import dev.hitless.lab.workload.CommitLine;
+import dev.hitless.wire.api.CommitRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Submits commits on schedule, whether or not earlier ones have been answered. */
+final class CommitDriver {
+  /** A larger request takes milliseconds to build, so it gets a thread and a head start. */
+  private static final int LARGE_BYTES = 8 << 10;
+
+  private static final long HEAD_START_NANOS = 200_000_000;
+
+  private final List<Submission> submissions = new ArrayList<>();
+  private final long startNanos;
+
+  CommitDriver(List<CommitLine> lines, Submission.Context context) {
+    startNanos = context.startNanos();
+    lines.forEach(
+        line -> submissions.add(new Submission(line, "r-" + (submissions.size() + 1), context)));
+  }
+
+  /** In the order of the workload's lines. */
+  List<Submission> submissions() {
+    return submissions;
+  }
+
+  /** Returns once the last one is sent. */
+  void submitAll() {
+    try (var progress = new Progress("Committing", submissions.size());
+        ExecutorService senders =
+            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory())) {
+      Runnable large =
+          () -> {
+            for (Submission next : ofSize(true)) {
+              Waiting.untilNanos(dueNanos(next) - HEAD_START_NANOS);
+              senders.execute(() -> sendWhenDue(next, progress));
+            }
+          };
+      Parallel.run(large, () -> ofSize(false).forEach(next -> sendWhenDue(next, progress)));
+    }
+  }
+
+  /** Waits until all are refused or collected, and gives up on those that aren't by the limit. */
+  void finish(Duration limit) {
+    Waiting.within(limit, () -> submissions.reversed().stream().allMatch(Submission::isOver));
+    submissions.forEach(Submission::abandon);
+  }
+
+  private List<Submission> ofSize(boolean large) {
+    return submissions.stream()
+        .filter(one -> (one.line.packed().size() > LARGE_BYTES) == large)
+        .toList();
+  }
+
+  private void sendWhenDue(Submission submission, Progress progress) {
+    CommitRequest request = submission.line.request(submission.requestId);
+    Waiting.untilNanos(dueNanos(submission));
+    submission.send(request);
+    progress.advance(1);
+  }
+
+  private long dueNanos(Submission submission) {
+    return startNanos + (long) (submission.line.atMs() * 1e6);
+  }
+}

@@ -1,0 +1,205 @@
+package dev.hitless.lab.drive;
+
+import dev.hitless.checker.history.Event;
+import dev.hitless.checker.model.Json;
+import dev.hitless.lab.LabException;
+import dev.hitless.lab.Parallel;
+import dev.hitless.lab.Progress;
+import dev.hitless.lab.Waiting;
+import dev.hitless.lab.deploy.Health;
+import dev.hitless.lab.fault.Excuses;
+import dev.hitless.lab.fault.Faults;
+import dev.hitless.lab.fault.Span;
+import dev.hitless.lab.layout.LabDir;
+import dev.hitless.lab.layout.LabFile;
+import dev.hitless.lab.observe.Activity;
+import dev.hitless.lab.observe.FinalTables;
+import dev.hitless.lab.observe.Gauges;
+import dev.hitless.lab.observe.Observer;
+import dev.hitless.lab.observe.Prober;
+import dev.hitless.lab.observe.Recorder;
+import dev.hitless.lab.observe.TableWatch;
+import dev.hitless.lab.observe.Witnesses;
+import dev.hitless.lab.process.Supervisor;
+import dev.hitless.lab.report.Measurements;
+import dev.hitless.lab.report.Report;
+import dev.hitless.lab.report.Spread;
+import dev.hitless.lab.workload.Fault;
+import dev.hitless.lab.workload.Traffic;
+import dev.hitless.openflow.frame.WallClock;
+import dev.hitless.wire.api.CommitStatus;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** Drives one workload through a lab that is up, and writes down all that happens. */
+public final class Run {
+  /**
+   * @param supervisor of the processes that this command started, if any
+   */
+  public record Setup(
+      LabFile lab,
+      LabDir dir,
+      Supervisor supervisor,
+      Traffic traffic,
+      Faults faults,
+      int probeRate,
+      Duration warmUp) {}
+
+  private static final Duration LEAD_IN = Duration.ofMillis(500);
+  private static final Duration ANSWER_LIMIT = Duration.ofMinutes(2);
+  private static final Duration SETTLE_LIMIT = Duration.ofMinutes(1);
+
+  /** Longer than an old version's grace period. */
+  private static final Duration QUIET = Duration.ofMillis(1500);
+
+  private static final Duration PROBE_PATIENCE = Duration.ofSeconds(10);
+
+  private final Setup setup;
+  private final Cluster cluster;
+  private final Recorder recorder;
+  private final Activity activity = new Activity();
+  private final TableWatch tables;
+  private final Prober prober;
+  private final Map<String, Spread> floors = new TreeMap<>();
+  private final List<String> troubles = new ArrayList<>();
+
+  private Run(Setup setup, Cluster cluster, Recorder recorder) {
+    this.setup = setup;
+    this.cluster = cluster;
+    this.recorder = recorder;
+    tables = new TableWatch(recorder, activity, setup.traffic().workload().fabric());
+    Duration patience = PROBE_PATIENCE.plus(timePaused(setup.faults()));
+    prober = new Prober(setup.traffic().probes(), activity, recorder, setup.probeRate(), patience);
+  }
+
+  /** Afterwards the history is complete in the lab's folder. */
+  public static Measurements drive(Setup setup) {
+    try (var cluster = new Cluster(setup.lab());
+        var recorder = new Recorder(setup.dir().history(), setup.traffic().workload().fabric())) {
+      return new Run(setup, cluster, recorder).drive();
+    }
+  }
+
+  private Measurements drive() {
+    try (var gauges = new Gauges(setup.supervisor()::children, tables);
+        var observer = new Observer(setup.lab(), recorder, prober, tables)) {
+      Report.Load load = new Loader(cluster, this::onLoaded).load(setup.traffic().workload());
+      prepare(observer);
+      long startNanos = System.nanoTime() + LEAD_IN.toNanos();
+      long startWallNanos = WallClock.nanos() + LEAD_IN.toNanos();
+      var commits =
+          new CommitDriver(
+              setup.traffic().commits(),
+              new Submission.Context(cluster.client(), recorder, activity, startNanos));
+      Parallel.run(() -> prober.run(observer.tap()), () -> play(commits, startNanos, observer));
+      var span = new Span(startWallNanos, WallClock.nanos());
+      Witnesses witnesses = completeHistory(commits.submissions());
+      troubles.addAll(setup.supervisor().crashes());
+      return new Measurements(
+          span,
+          load,
+          commits.submissions().stream().map(Submission::timing).toList(),
+          floors,
+          setup.faults().log().occurrences(),
+          witnesses,
+          tables,
+          gauges,
+          cluster.client().counters(),
+          troubles);
+    }
+  }
+
+  private void onLoaded(String line, CommitStatus status) {
+    recorder.learn(status.getTenantNumber(), status.getTenant());
+    recorder.record(new Event.Loaded(Json.change(line)));
+  }
+
+  private void prepare(Observer observer) {
+    if (cluster.tenants().stream().anyMatch(tenant -> tenant.getVersion() > 1)) {
+      throw new LabException("this lab's tenants have been changed, and a run needs a fresh one");
+    }
+    Progress.say("Warming up for " + setup.warmUp().toSeconds() + " s");
+    List<String> ids = setup.lab().switches().stream().map(LabFile.Switch::id).toList();
+    Parallel.run(
+        () -> new WarmUp(cluster.client(), ids).run(setup.warmUp()),
+        () -> prober.warmUp(observer.tap(), setup.warmUp()));
+    // The garbage of loading is the lab's own, and shouldn't be collected on the system's time.
+    System.gc();
+    setup.faults().beforeClockStarts();
+    Waiting.require(SETTLE_LIMIT, () -> tables.quietFor(QUIET), () -> "the tables still change");
+    observer.watchTables();
+  }
+
+  private void play(CommitDriver commits, long startNanos, Observer observer) {
+    try (var timer = Executors.newSingleThreadScheduledExecutor()) {
+      if (!setup.faults().schedule().isEmpty()) {
+        // So that a fault that begins during an election knows who led last.
+        timer.scheduleWithFixedDelay(cluster::leader, 0, 500, TimeUnit.MILLISECONDS);
+      }
+      Parallel.run(
+          commits::submitAll,
+          () -> noting(() -> setup.faults().run(startNanos, observer, cluster::leader)));
+    }
+    Progress.say("Waiting for the fabric to settle");
+    commits.finish(ANSWER_LIMIT);
+    noting(this::requireControllersReady);
+    noting(() -> floors.putAll(Floors.measure(cluster.client(), commits.submissions())));
+    // Probes go on past the last excuse, to show that what was rebuilt or mended works.
+    Waiting.pause(Duration.ofNanos(Math.max(0, excuses().lastNanos() - WallClock.nanos())));
+    Waiting.pause(LEAD_IN);
+    Waiting.within(SETTLE_LIMIT, () -> tables.quietFor(QUIET));
+    prober.stop();
+  }
+
+  private void requireControllersReady() {
+    var health = new Health(Path.of(setup.lab().ca()));
+    for (LabFile.Controller one : setup.lab().controllers()) {
+      if (one.pid() != null) {
+        Waiting.require(
+            SETTLE_LIMIT, () -> health.isReady(one.url()), () -> one.name() + " isn't ready");
+      }
+    }
+  }
+
+  private Witnesses completeHistory(List<Submission> submissions) {
+    var answers = new FinalAnswers(cluster, recorder, submissions);
+    noting(answers::recordVersions);
+    Parallel.run(
+        () -> answers.recordChanges(setup.traffic().workload().commitFile()),
+        answers::recordOutcomes,
+        () -> noting(() -> FinalTables.record(setup.lab().switches(), recorder)));
+    excuses().events(recorder::name).forEach(recorder::record);
+    return Witnesses.read(setup.dir().witnesses(), recorder::record);
+  }
+
+  private Excuses excuses() {
+    LabFile lab = setup.lab();
+    return new Excuses(
+        setup.faults().log(), lab.controllers().size(), Duration.ofMillis(lab.rereadPeriodMs()));
+  }
+
+  /** The run fails if this step does, but goes on, because its history will say why. */
+  private void noting(Runnable step) {
+    try {
+      step.run();
+    } catch (LabException trouble) {
+      Progress.say("Trouble: " + trouble.getMessage());
+      troubles.add(trouble.getMessage());
+    }
+  }
+
+  private static Duration timePaused(Faults faults) {
+    return faults.schedule().stream()
+        .map(
+            one ->
+                one.fault() instanceof Fault.PauseSwitches pause ? pause.length() : Duration.ZERO)
+        .max(Duration::compareTo)
+        .orElse(Duration.ZERO);
+  }
+}

@@ -1,0 +1,151 @@
+package dev.hitless.lab.drive;
+
+import dev.hitless.checker.history.Event;
+import dev.hitless.client.HitlessClient;
+import dev.hitless.client.Outcome;
+import dev.hitless.lab.observe.Activity;
+import dev.hitless.lab.observe.Recorder;
+import dev.hitless.lab.report.CommitTiming;
+import dev.hitless.lab.workload.CommitLine;
+import dev.hitless.openflow.frame.WallClock;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitState;
+import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.Problem;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** One commit of a run, which is asked about until it is refused or collected. */
+final class Submission {
+  /** What all the submissions of a run share. */
+  record Context(HitlessClient client, Recorder recorder, Activity activity, long startNanos) {}
+
+  /** A refusal is answered before its prepared rules are undone. */
+  private static final Executor AFTER_UNDOING =
+      CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Runnable::run);
+
+  private static final Executor AFTER_A_BREATH =
+      CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Runnable::run);
+
+  final CommitLine line;
+  final String requestId;
+
+  private final Context context;
+  private volatile long sentWallNanos;
+  private volatile double answeredMs = CommitTiming.NEVER;
+  private volatile double inForceMs = CommitTiming.NEVER;
+  private volatile double collectedMs = CommitTiming.NEVER;
+  private volatile int edges;
+  private volatile boolean over;
+
+  Submission(CommitLine line, String requestId, Context context) {
+    this.line = line;
+    this.requestId = requestId;
+    this.context = context;
+  }
+
+  void send(CommitRequest request) {
+    context.activity().landing().enter(line.tenant());
+    context.activity().settling().enter(line.tenant());
+    sentWallNanos = WallClock.nanos();
+    if (line.flaw() == null) {
+      ask(request);
+    } else {
+      var problem = Problem.newBuilder().setReason(Problem.Reason.INVALID).setMessage(line.flaw());
+      onAnswer(request, new Outcome.Refused(problem.build()));
+    }
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  /** Answers that come after this are ignored. */
+  synchronized void abandon() {
+    over = true;
+  }
+
+  long sentWallNanos() {
+    return sentWallNanos;
+  }
+
+  /** How many switches had to be written to: those that it names, or all that flip. */
+  int switchesTouched() {
+    return Math.max(line.switches(), edges);
+  }
+
+  CommitTiming timing() {
+    return new CommitTiming(
+        requestId,
+        line.label(),
+        line.expectation(),
+        line.atMs(),
+        answeredMs,
+        inForceMs,
+        collectedMs);
+  }
+
+  private void ask(CommitRequest request) {
+    if (!over) {
+      context.client().commit(request).thenAccept(outcome -> onAnswer(request, outcome));
+    }
+  }
+
+  private synchronized void onAnswer(CommitRequest request, Outcome outcome) {
+    double nowMs = (System.nanoTime() - context.startNanos()) / 1e6;
+    if (over) {
+      return;
+    }
+    Event.Outcome kind = Answers.kind(outcome);
+    record(outcome, kind);
+    if ((kind.inForce() || kind == Event.Outcome.REFUSED) && answeredMs == CommitTiming.NEVER) {
+      answeredMs = nowMs;
+      inForceMs = kind.inForce() ? nowMs : CommitTiming.NEVER;
+      context.activity().landing().leave(line.tenant());
+    }
+    switch (kind) {
+      case COLLECTED -> {
+        collectedMs = nowMs;
+        end();
+      }
+      case REFUSED -> end();
+      case IN_FORCE -> ask(again(CommitState.COLLECTED));
+      case COMMITTED -> AFTER_A_BREATH.execute(() -> ask(again(CommitState.IN_FORCE)));
+      case UNKNOWN, NOT_FOUND -> AFTER_A_BREATH.execute(() -> ask(request));
+    }
+  }
+
+  private void record(Outcome outcome, Event.Outcome kind) {
+    long nanos = WallClock.nanos();
+    if (outcome instanceof Outcome.Committed(CommitStatus status)) {
+      context.recorder().learn(status.getTenantNumber(), line.tenant());
+      edges = Math.max(edges, status.getEdgeCount());
+    }
+    context
+        .recorder()
+        .recordSoon(
+            () ->
+                new Event.Answered(
+                    line.tenant(),
+                    requestId,
+                    nanos,
+                    kind,
+                    Answers.version(outcome),
+                    Answers.describe(outcome)));
+  }
+
+  /** Once it is committed the request id says it all, and a large change needn't travel again. */
+  private CommitRequest again(CommitState wait) {
+    return CommitRequest.newBuilder()
+        .setTenant(line.tenant())
+        .setRequestId(requestId)
+        .setWait(wait)
+        .build();
+  }
+
+  private void end() {
+    over = true;
+    AFTER_UNDOING.execute(() -> context.activity().settling().leave(line.tenant()));
+  }
+}

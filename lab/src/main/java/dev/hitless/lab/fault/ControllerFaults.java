@@ -1,0 +1,178 @@
+package dev.hitless.lab.fault;
+
+import dev.hitless.lab.Progress;
+import dev.hitless.lab.Waiting;
+import dev.hitless.lab.deploy.Controllers;
+import dev.hitless.lab.deploy.Lab;
+import dev.hitless.lab.fault.FaultLog.Absence;
+import dev.hitless.lab.fault.FaultLog.Occurrence;
+import dev.hitless.lab.process.Jvm;
+import dev.hitless.lab.process.Pid;
+import dev.hitless.lab.process.Supervisor;
+import dev.hitless.lab.workload.Fault;
+import dev.hitless.openflow.frame.WallClock;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Kills, pauses, isolates and upgrades controllers. Each fault runs on a thread of its own. */
+final class ControllerFaults {
+  private static final Duration UPGRADE_PATIENCE = Duration.ofMinutes(5);
+
+  private final Controllers controllers;
+  private final Supervisor supervisor;
+  private final Network network;
+  private final FaultLog log;
+  private final Supplier<String> leader;
+  private final Holds<String> absent = new Holds<>();
+  private final Holds<String> dead = new Holds<>();
+  private final Holds<String> diskLost = new Holds<>();
+  private final Holds<Pid> paused = new Holds<>();
+  private final Map<String, Jvm> builds = new HashMap<>();
+  private final Jvm firstBuild;
+  private int followerTurn;
+
+  ControllerFaults(Lab lab, Network network, FaultLog log, Supplier<String> leader) {
+    this.controllers = lab.controllers();
+    this.supervisor = lab.site().supervisor();
+    this.firstBuild = lab.site().jvm();
+    this.network = network;
+    this.log = log;
+    this.leader = leader;
+  }
+
+  Occurrence kill(Fault.KillController fault) {
+    return absence(
+        fault,
+        choose(fault.target()),
+        names -> {
+          List<String> lost = takeDown(names, fault.disk());
+          Waiting.pause(fault.length());
+          bringUp(names);
+          names.forEach(controllers::awaitReady);
+          synchronized (this) {
+            diskLost.release(lost);
+          }
+        });
+  }
+
+  Occurrence pause(Fault.PauseController fault) {
+    return absence(
+        fault,
+        choose(fault.target()),
+        names -> {
+          List<Pid> pids = names.stream().map(supervisor::get).toList();
+          synchronized (this) {
+            paused.take(pids).forEach(Pid::pause);
+          }
+          Waiting.pause(fault.length());
+          synchronized (this) {
+            paused.release(pids).forEach(Pid::resume);
+          }
+        });
+  }
+
+  Occurrence isolate(Fault.IsolateController fault) {
+    return absence(
+        fault,
+        choose(fault.target()),
+        names -> {
+          names.forEach(name -> network.controllerWire(name).cut());
+          Waiting.pause(fault.length());
+          names.forEach(name -> network.controllerWire(name).mend());
+        });
+  }
+
+  /** Like a careful operator, it takes no controller down while another is in trouble. */
+  Occurrence upgrade(Fault.UpgradeControllers fault, Jvm next) {
+    long from = WallClock.nanos();
+    for (String name : controllers.names()) {
+      Waiting.require(
+          UPGRADE_PATIENCE,
+          () -> controllers.names().stream().allMatch(controllers::isReady) && claimAlone(name),
+          () -> "the controllers are not all ready, so " + name + " can't be upgraded");
+      absence(fault, List.of(name), _ -> replace(name, next));
+      synchronized (this) {
+        absent.release(List.of(name));
+      }
+    }
+    return new Occurrence(fault, controllers.names(), Span.since(from));
+  }
+
+  private synchronized boolean claimAlone(String name) {
+    if (controllers.names().stream().anyMatch(absent::has)) {
+      return false;
+    }
+    absent.take(List.of(name));
+    return true;
+  }
+
+  private void replace(String name, Jvm next) {
+    Pid old;
+    synchronized (this) {
+      dead.take(List.of(name));
+      builds.put(name, next);
+      old = supervisor.terminate(name);
+    }
+    Waiting.require(UPGRADE_PATIENCE, () -> !old.isAlive(), () -> name + " ignores SIGTERM");
+    bringUp(List.of(name));
+    controllers.awaitReady(name);
+  }
+
+  private Occurrence absence(Fault fault, List<String> names, Consumer<List<String>> effect) {
+    long from = WallClock.nanos();
+    synchronized (this) {
+      absent.take(names);
+    }
+    effect.accept(names);
+    Span span = Span.since(from);
+    names.forEach(name -> log.absences.add(new Absence(name, span)));
+    synchronized (this) {
+      absent.release(names);
+    }
+    return new Occurrence(fault, names, span);
+  }
+
+  /** Returns those that lost their disks. */
+  private synchronized List<String> takeDown(List<String> names, Fault.Disk disk) {
+    dead.take(names);
+    supervisor.kill(names.toArray(String[]::new));
+    if (disk == Fault.Disk.KEPT) {
+      return List.of();
+    }
+    // A workload can't know how long a controller takes to catch up, but promises this much.
+    long intact =
+        diskLost.free(controllers.names()).stream().filter(n -> !names.contains(n)).count();
+    if (2 * intact <= controllers.names().size()) {
+      Progress.say(names + " keeps its disk: losing it now would lose a majority of them");
+      return List.of();
+    }
+    diskLost.take(names);
+    names.forEach(disk == Fault.Disk.EMPTY ? controllers::emptyDisk : controllers::restoreOldDisk);
+    return names;
+  }
+
+  private synchronized void bringUp(List<String> names) {
+    dead.release(names)
+        .forEach(name -> controllers.start(name, builds.getOrDefault(name, firstBuild)));
+  }
+
+  private List<String> choose(Fault.Target target) {
+    return switch (target) {
+      case ALL -> controllers.names();
+      case LEADER -> List.of(leader.get());
+      case FOLLOWER -> follower(leader.get());
+    };
+  }
+
+  /** The followers take turns, and one that is already down is the last resort. */
+  private synchronized List<String> follower(String leading) {
+    List<String> followers =
+        controllers.names().stream().filter(name -> !name.equals(leading)).toList();
+    List<String> choices = absent.free(followers).isEmpty() ? followers : absent.free(followers);
+    return choices.isEmpty() ? choices : List.of(choices.get(followerTurn++ % choices.size()));
+  }
+}

@@ -1,0 +1,115 @@
+package dev.hitless.lab.fault;
+
+import dev.hitless.checker.history.Event;
+import dev.hitless.checker.history.Event.Outage;
+import dev.hitless.lab.fault.FaultLog.Absence;
+import dev.hitless.lab.fault.FaultLog.Damage;
+import dev.hitless.lab.fault.FaultLog.Occurrence;
+import dev.hitless.lab.workload.Fault;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Works out where and when faults excuse a lost probe. A fault of a controller or an agent excuses
+ * nothing by itself, and only puts off the repair of a switch that was rebooted or corrupted.
+ */
+public record Excuses(FaultLog log, int controllers, Duration rereadPeriod) {
+  private static final Duration REBUILD = Duration.ofSeconds(5);
+
+  /** The re-read that finds damage may be the period's last, and then must still mend it. */
+  private static final Duration MENDING = Duration.ofSeconds(1);
+
+  public List<Event> events(IntFunction<String> tenantNames) {
+    List<Event> events = new ArrayList<>(outages());
+    for (Damage damage : log.damages) {
+      long from = damage.span().fromNanos();
+      long until = mendedBy(damage);
+      for (int tenant : damage.tenants()) {
+        events.add(new Event.Corrupted(damage.switchId(), tenantNames.apply(tenant), from, until));
+      }
+    }
+    return events;
+  }
+
+  /** When the last excuse runs out; 0 if there is none. */
+  public long lastNanos() {
+    return Math.max(
+        outages().stream().mapToLong(Outage::untilNanos).max().orElse(0),
+        log.damages.stream().mapToLong(this::mendedBy).max().orElse(0));
+  }
+
+  private List<Outage> outages() {
+    List<Outage> outages = new ArrayList<>();
+    for (Occurrence occurrence : log.occurrences()) {
+      long from = occurrence.span().fromNanos();
+      long until = occurrence.span().untilNanos();
+      switch (occurrence.fault()) {
+        case Fault.CutLink(String id, int port, _) ->
+            outages.add(new Outage(id, port, Outage.Kind.LINK_CUT, from, until));
+        case Fault.PauseSwitches(List<String> ids, _) ->
+            ids.forEach(id -> outages.add(new Outage(id, 0, Outage.Kind.PAUSED, from, until)));
+        case Fault.RebootSwitches(List<String> ids, _) -> {
+          for (String id : ids) {
+            long rebuilt = afterUnhindered(id, until, REBUILD);
+            outages.add(new Outage(id, 0, Outage.Kind.REBOOTED, from, rebuilt));
+          }
+        }
+        default -> {}
+      }
+    }
+    return outages;
+  }
+
+  private long mendedBy(Damage damage) {
+    return afterUnhindered(
+        damage.switchId(), damage.span().untilNanos(), rereadPeriod.plus(MENDING));
+  }
+
+  /** The end of the first stretch this long in which the switch can reach a working cluster. */
+  private long afterUnhindered(String switchId, long fromNanos, Duration length) {
+    List<Span> hindrances = new ArrayList<>(withoutMajority());
+    log.occurrences().stream()
+        .filter(one -> separates(one.fault()) && one.hit().contains(switchId))
+        .forEach(one -> hindrances.add(one.span()));
+    hindrances.sort(Comparator.comparingLong(Span::fromNanos));
+    var stretch = new Span(fromNanos, fromNanos + length.toNanos());
+    for (Span hindrance : hindrances) {
+      if (hindrance.overlaps(stretch)) {
+        stretch = new Span(hindrance.untilNanos(), hindrance.untilNanos() + length.toNanos());
+      }
+    }
+    return stretch.untilNanos();
+  }
+
+  private static boolean separates(Fault fault) {
+    return fault instanceof Fault.CutControl
+        || fault instanceof Fault.KillAgents
+        || fault instanceof Fault.PauseSwitches
+        || fault instanceof Fault.RebootSwitches;
+  }
+
+  private List<Span> withoutMajority() {
+    long[] edges =
+        log.absences.stream()
+            .flatMapToLong(one -> LongStream.of(one.span().fromNanos(), one.span().untilNanos()))
+            .sorted()
+            .toArray();
+    return IntStream.range(1, edges.length)
+        .mapToObj(index -> new Span(edges[index - 1], edges[index]))
+        .filter(span -> 2 * absentAt(span.fromNanos()) >= controllers)
+        .toList();
+  }
+
+  private long absentAt(long nanos) {
+    return log.absences.stream()
+        .filter(absence -> absence.span().contains(nanos))
+        .map(Absence::controller)
+        .distinct()
+        .count();
+  }
+}

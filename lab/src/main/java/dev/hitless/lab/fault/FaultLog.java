@@ -1,0 +1,72 @@
+package dev.hitless.lab.fault;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hitless.lab.JsonFiles;
+import dev.hitless.lab.workload.Fault;
+import dev.hitless.lab.workload.JsonLines;
+import dev.hitless.lab.workload.Workload;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+
+/** What faults really did, and when. Thread-safe. */
+public final class FaultLog {
+  /**
+   * A fault, from just before its first effect until what it hit was back.
+   *
+   * @param hit the controllers or switches
+   */
+  public record Occurrence(Fault fault, List<String> hit, Span span) {}
+
+  /** A controller was of no use to the cluster. */
+  record Absence(String controller, Span span) {}
+
+  /** These tenants' rules were corrupted, at some time in the span. */
+  record Damage(String switchId, Set<Integer> tenants, Span span) {}
+
+  final List<Absence> absences = new CopyOnWriteArrayList<>();
+  final List<Damage> damages = new CopyOnWriteArrayList<>();
+  private final List<Occurrence> occurrences = new CopyOnWriteArrayList<>();
+
+  /**
+   * Reads faults that somebody else injected. Each line is as in a workload, with {@code atUnixMs}
+   * for {@code atMs}, and always with {@code forMs}. A controller's fault names {@code
+   * controllers}, and a corruption {@code tenantNumbers}.
+   */
+  public static FaultLog declaredIn(Path file, Workload workload) {
+    var log = new FaultLog();
+    new JsonLines(file).parseAll(text -> log.declare(JsonFiles.MAPPER.readTree(text), workload));
+    return log;
+  }
+
+  /** In the order in which they began. */
+  public List<Occurrence> occurrences() {
+    return occurrences.stream()
+        .sorted(Comparator.comparingLong(one -> one.span().fromNanos()))
+        .toList();
+  }
+
+  void add(Occurrence occurrence) {
+    occurrences.add(occurrence);
+  }
+
+  private Occurrence declare(JsonNode line, Workload workload) {
+    Fault fault = workload.possible(Fault.parse(line));
+    long from = TimeUnit.MILLISECONDS.toNanos(line.required("atUnixMs").asLong());
+    var span =
+        new Span(from, from + TimeUnit.MILLISECONDS.toNanos(line.required("forMs").asLong()));
+    List<String> hit = line.path("controllers").valueStream().map(JsonNode::asText).toList();
+    hit.forEach(name -> absences.add(new Absence(name, span)));
+    if (fault instanceof Fault.CorruptTables(List<String> switches, _)) {
+      var tenants = line.required("tenantNumbers").valueStream().map(JsonNode::asInt).toList();
+      switches.forEach(id -> damages.add(new Damage(id, Set.copyOf(tenants), span)));
+    }
+    var occurrence =
+        new Occurrence(fault, fault instanceof Fault.OnSwitches on ? on.switches() : hit, span);
+    add(occurrence);
+    return occurrence;
+  }
+}

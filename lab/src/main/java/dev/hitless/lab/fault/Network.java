@@ -1,0 +1,118 @@
+package dev.hitless.lab.fault;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hitless.lab.deploy.Routes;
+import dev.hitless.lab.layout.Layout;
+import dev.hitless.lab.layout.Layout.ControllerSite;
+import dev.hitless.lab.layout.Site;
+import dev.hitless.lab.process.Pid;
+import dev.hitless.lab.relay.Callers;
+import dev.hitless.lab.relay.Relay;
+import dev.hitless.lab.relay.Wire;
+import dev.hitless.lab.workload.Fault;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Puts relays on just those paths that a workload's faults will cut or slow. Every other connection
+ * is direct, so a run without such faults pays nothing.
+ */
+public final class Network implements Routes, AutoCloseable {
+  /** The way to the controllers for switches that the very same faults name. */
+  private record Detour(Wire wire, List<String> addresses) {}
+
+  private final Site site;
+  private final List<Relay> relays = new ArrayList<>();
+  private final Map<String, Detour> detours = new HashMap<>();
+  private final Map<String, Wire> controllerWires = new HashMap<>();
+  private final Map<Integer, Integer> relayPorts = new HashMap<>();
+
+  public Network(Site site, List<Fault> faults) {
+    this.site = site;
+    Map<String, List<Fault>> faultsBySwitch = new HashMap<>();
+    for (Fault fault : faults) {
+      if (fault instanceof Fault.CutControl || fault instanceof Fault.SlowControl) {
+        for (String id : ((Fault.OnSwitches) fault).switches()) {
+          faultsBySwitch.computeIfAbsent(id, _ -> new ArrayList<>()).add(fault);
+        }
+      }
+    }
+    Map<List<Fault>, Detour> shared = new HashMap<>();
+    faultsBySwitch.forEach(
+        (id, own) -> detours.put(id, shared.computeIfAbsent(own, _ -> detour())));
+    if (faults.stream().anyMatch(Fault.IsolateController.class::isInstance)) {
+      site.layout().controllers().forEach(one -> controllerWires.put(one.name(), new Wire()));
+      for (ControllerSite one : site.layout().controllers()) {
+        relayAmongControllers(one.name(), one.ledgerPort());
+        relayAmongControllers(one.name(), one.peerPort());
+      }
+    }
+  }
+
+  @Override
+  public Optional<List<String>> detourFrom(String switchId) {
+    return Optional.ofNullable(detours.get(switchId)).map(Detour::addresses);
+  }
+
+  @Override
+  public String amongControllers(String host, int port) {
+    return host + ":" + relayPorts.getOrDefault(port, port);
+  }
+
+  @Override
+  public void close() {
+    relays.forEach(Relay::close);
+  }
+
+  /** Carries the control traffic of these switches, which a fault names, and of no other. */
+  List<Wire> controlWires(Collection<String> switchIds) {
+    return switchIds.stream().map(id -> requireNonNull(detours.get(id)).wire()).distinct().toList();
+  }
+
+  /** Carries all that this controller exchanges with the others. */
+  Wire controllerWire(String name) {
+    return requireNonNull(controllerWires.get(name));
+  }
+
+  private Detour detour() {
+    var wire = new Wire();
+    List<String> addresses = new ArrayList<>();
+    for (ControllerSite one : site.layout().controllers()) {
+      var relay = new Relay(local(one.agentPort()), (_, _) -> List.of(wire));
+      relays.add(relay);
+      addresses.add(Layout.LOOPBACK + ":" + relay.port());
+    }
+    return new Detour(wire, addresses);
+  }
+
+  private void relayAmongControllers(String callee, int port) {
+    var relay = new Relay(local(port), (from, to) -> wiresInto(callee, from, to));
+    relays.add(relay);
+    relayPorts.put(port, relay.port());
+  }
+
+  private List<Wire> wiresInto(String callee, int fromPort, int toPort) {
+    Map<String, Pid> candidates = new HashMap<>();
+    for (String name : controllerWires.keySet()) {
+      site.supervisor().find(name).ifPresent(pid -> candidates.put(name, pid));
+    }
+    // A caller that can't be found has hung up already.
+    String caller = Callers.among(candidates, fromPort, toPort).orElse(null);
+    if (callee.equals(caller)) {
+      return List.of();
+    }
+    return caller == null
+        ? List.copyOf(controllerWires.values())
+        : List.of(controllerWire(caller), controllerWire(callee));
+  }
+
+  private static InetSocketAddress local(int port) {
+    return new InetSocketAddress(Layout.LOOPBACK, port);
+  }
+}

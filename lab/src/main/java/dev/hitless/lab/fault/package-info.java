@@ -1,0 +1,2 @@
+/** Injecting faults, and what they excuse. */
+package dev.hitless.lab.fault;

@@ -1,0 +1,45 @@
+package dev.hitless.lab.layout;
+
+import dev.hitless.lab.JsonFiles;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code lab.json}: all that it takes to drive a lab from outside. A process on another host has no
+ * pid here.
+ *
+ * @param rereadPeriodMs how often each agent reads all its switch's tables back
+ */
+public record LabFile(
+    List<Controller> controllers,
+    List<Switch> switches,
+    String ca,
+    String token,
+    String dataplane,
+    long rereadPeriodMs) {
+
+  public record Controller(String name, @Nullable Long pid, String url) {}
+
+  /**
+   * @param frames where to send and receive the frames of its edge ports
+   */
+  public record Switch(
+      String id, @Nullable Long pid, @Nullable Long agentPid, String openflow, String frames) {}
+
+  public static LabFile read(Path file) {
+    return JsonFiles.read(file, LabFile.class);
+  }
+
+  public void write(Path file) {
+    JsonFiles.write(file, this);
+  }
+
+  public LabFile withControllerPid(String name, long pid) {
+    List<Controller> updated =
+        controllers.stream()
+            .map(one -> one.name().equals(name) ? new Controller(name, pid, one.url()) : one)
+            .toList();
+    return new LabFile(updated, switches, ca, token, dataplane, rereadPeriodMs);
+  }
+}

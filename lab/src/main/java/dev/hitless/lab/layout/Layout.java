@@ -1,0 +1,41 @@
+package dev.hitless.lab.layout;
+
+import java.util.List;
+
+/**
+ * Which processes a lab has, on which hosts and ports.
+ *
+ * @param rereadPeriodMs how often each agent reads all its switch's tables back
+ */
+public record Layout(
+    List<ControllerSite> controllers,
+    List<SwitchGroup> groups,
+    String dataplane,
+    int switchesPerProcess,
+    long rereadPeriodMs) {
+
+  public static final String LOOPBACK = "127.0.0.1";
+
+  public record ControllerSite(
+      String name, String host, int apiPort, int agentPort, int peerPort, int ledgerPort) {
+    public String url() {
+      return "https://" + host + ":" + apiPort;
+    }
+
+    /** Where agents dial it. */
+    public String agents() {
+      return host + ":" + agentPort;
+    }
+  }
+
+  /**
+   * Switches that share a process, and whose agents share another.
+   *
+   * @param port 0 for unix sockets; otherwise the process's own, with one after it for each switch
+   */
+  public record SwitchGroup(int number, String host, int port, List<String> switches) {}
+
+  public List<String> switchIds() {
+    return groups.stream().flatMap(group -> group.switches().stream()).toList();
+  }
+}

@@ -1,0 +1,127 @@
+package dev.hitless.lab.layout;
+
+import dev.hitless.checker.model.Fabric;
+import dev.hitless.lab.LabException;
+import dev.hitless.lab.layout.Layout.ControllerSite;
+import dev.hitless.lab.layout.Layout.SwitchGroup;
+import dev.hitless.lab.process.Ports;
+import dev.hitless.lab.process.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.ToIntFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * What a person asks of a lab, from which its {@link Layout} follows.
+ *
+ * @param switchesPerProcess if empty, 1 while memory allows
+ */
+public record Shape(int controllers, String dataplane, OptionalInt switchesPerProcess) {
+  private static final int PORTS_PER_CONTROLLER = 4;
+  private static final long MEBIBYTE = 1 << 20;
+  private static final long BYTES_PER_PROCESS_PAIR = 200 * MEBIBYTE;
+
+  /** What is left of a whole lab's 32 GiB beside the controllers and the lab itself. */
+  private static final long MOST_BYTES_FOR_PAIRS = 16_384 * MEBIBYTE;
+
+  private static final int SHARED_PROCESSES = 10;
+
+  /** The agents of any lab re-read this many entries a second; at full size, all in 5 minutes. */
+  private static final long REREAD_RATE = 160_000;
+
+  private static final long SHORTEST_REREAD_MS = 5_000;
+
+  /**
+   * Where processes run. A host may be named several times, and in both lists.
+   *
+   * @param firstPort each host's ports count up from this one
+   */
+  public record Hosts(List<String> controllers, List<String> switches, int firstPort) {}
+
+  public Shape {
+    if (controllers < 1 || switchesPerProcess.orElse(1) < 1) {
+      throw new LabException("--controllers and --switches-per-process must be 1 or more");
+    }
+  }
+
+  public Layout onThisMachine(LabDir dir, Fabric fabric) {
+    Iterator<Integer> ports =
+        Ports.claim(dir.root(), PORTS_PER_CONTROLLER * controllers).iterator();
+    int perProcess = perProcess(fabric.capacities().size());
+    List<SwitchGroup> groups = new ArrayList<>();
+    for (List<String> ids : split(fabric, perProcess)) {
+      groups.add(new SwitchGroup(groups.size() + 1, Layout.LOOPBACK, 0, ids));
+    }
+    List<String> hosts = Stream.generate(() -> Layout.LOOPBACK).limit(controllers).toList();
+    return layout(fabric, sites(hosts, _ -> ports.next()), groups, perProcess);
+  }
+
+  /** Each host gets a run of neighbouring switches. The hosts decide the number of controllers. */
+  public Layout across(Hosts hosts, Fabric fabric) {
+    Map<String, Integer> used = new HashMap<>();
+    List<ControllerSite> sites =
+        sites(
+            hosts.controllers(), host -> hosts.firstPort() + used.merge(host, 1, Integer::sum) - 1);
+    int perProcess = perProcess(Math.ceilDiv(fabric.capacities().size(), hosts.switches().size()));
+    List<List<String>> parts = split(fabric, perProcess);
+    List<SwitchGroup> groups = new ArrayList<>();
+    for (List<String> ids : parts) {
+      String host = hosts.switches().get(groups.size() * hosts.switches().size() / parts.size());
+      int port = hosts.firstPort() + used.getOrDefault(host, 0);
+      used.merge(host, 1 + ids.size(), Integer::sum);
+      groups.add(new SwitchGroup(groups.size() + 1, host, port, ids));
+    }
+    return layout(fabric, sites, groups, perProcess);
+  }
+
+  private Layout layout(
+      Fabric fabric, List<ControllerSite> sites, List<SwitchGroup> groups, int perProcess) {
+    long capacity = fabric.capacities().values().stream().mapToLong(Integer::longValue).sum();
+    long rereadMs = Math.clamp(1000 * capacity / REREAD_RATE, SHORTEST_REREAD_MS, 300_000);
+    return new Layout(sites, groups, dataplane, perProcess, rereadMs);
+  }
+
+  private int perProcess(int switches) {
+    long room = Math.min(MOST_BYTES_FOR_PAIRS, availableBytes() / 2);
+    boolean fits = switches * BYTES_PER_PROCESS_PAIR <= room;
+    return switchesPerProcess.orElse(fits ? 1 : Math.ceilDiv(switches, SHARED_PROCESSES));
+  }
+
+  private static List<ControllerSite> sites(List<String> hosts, ToIntFunction<String> nextPort) {
+    List<ControllerSite> sites = new ArrayList<>();
+    for (String host : hosts) {
+      sites.add(
+          new ControllerSite(
+              Role.CONTROLLER.processName(sites.size() + 1),
+              host,
+              nextPort.applyAsInt(host),
+              nextPort.applyAsInt(host),
+              nextPort.applyAsInt(host),
+              nextPort.applyAsInt(host)));
+    }
+    return sites;
+  }
+
+  private static List<List<String>> split(Fabric fabric, int size) {
+    return fabric.capacities().keySet().stream().gather(Gatherers.windowFixed(size)).toList();
+  }
+
+  private static long availableBytes() {
+    try {
+      return Files.readAllLines(Path.of("/proc/meminfo")).stream()
+          .filter(line -> line.startsWith("MemAvailable:"))
+          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .sum();
+    } catch (IOException e) {
+      throw new LabException("the lab runs on Linux, and can't read /proc/meminfo", e);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** What a lab consists of, and where it lies on disk. */
+package dev.hitless.lab.layout;

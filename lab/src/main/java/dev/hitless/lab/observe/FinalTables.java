@@ -1,0 +1,98 @@
+package dev.hitless.lab.observe;
+
+import dev.hitless.checker.history.Event;
+import dev.hitless.checker.model.Attachment;
+import dev.hitless.checker.model.Entry;
+import dev.hitless.lab.Parallel;
+import dev.hitless.lab.Progress;
+import dev.hitless.lab.Waiting;
+import dev.hitless.lab.dataplane.Loops;
+import dev.hitless.lab.layout.LabFile;
+import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.FlowSink;
+import dev.hitless.openflow.flow.ForeignFlow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/** Reads what the switches really hold once a run has settled. */
+public final class FinalTables implements FlowSink {
+  /** One tenant's flows on the switch. */
+  private static final class Slice {
+    final List<Entry> entries = new ArrayList<>();
+    final int[] flowsByTable = new int[Flows.DELIVERY + 1];
+    int stray;
+
+    /** Whatever is beyond the entries, and the one row, stamp and delivery that they need. */
+    int strayFlows() {
+      long attachments = entries.stream().filter(Attachment.class::isInstance).count();
+      return stray
+          + excess(Flows.VERSIONS, Math.min(1, entries.size()))
+          + excess(Flows.STAMPS, Math.min(1, attachments))
+          + excess(Flows.DELIVERY, attachments);
+    }
+
+    private int excess(int table, long allowed) {
+      return (int) Math.max(0, flowsByTable[table] - allowed);
+    }
+  }
+
+  private final String switchId;
+  private final Map<Integer, Slice> slices = new HashMap<>();
+
+  FinalTables(String switchId) {
+    this.switchId = switchId;
+  }
+
+  public static void record(List<LabFile.Switch> switches, Recorder recorder) {
+    try (var progress = new Progress("Reading tables", switches.size())) {
+      Parallel.forEach(
+          switches,
+          Math.max(1, Parallel.CORES / 2),
+          one -> {
+            var tables = new FinalTables(one.id());
+            try (SwitchClient client = Loops.openflow(one.openflow())) {
+              Waiting.result("read the tables of " + one.id(), client.dump(FlowFilter.ALL, tables));
+            }
+            tables.events(recorder::name).forEach(recorder::record);
+            progress.advance(1);
+          });
+    }
+  }
+
+  @Override
+  public void accept(Flow flow, long packets) {
+    int tenant = Flows.tenant(flow);
+    if (tenant == Flows.NOBODY && flow.table() != Flows.RULES) {
+      return;
+    }
+    Slice slice = slices.computeIfAbsent(tenant, _ -> new Slice());
+    Flows.entry(switchId, flow).ifPresent(slice.entries::add);
+    switch (flow.table()) {
+      case Flows.STAMPS, Flows.VERSIONS, Flows.DELIVERY -> slice.flowsByTable[flow.table()]++;
+      case Flows.ATTACHMENTS -> slice.stray += flow.actions().isEmpty() ? 1 : 0;
+      case Flows.RULES -> slice.stray += Flows.isVersioned(flow) ? 1 : 0;
+      default -> slice.stray++;
+    }
+  }
+
+  @Override
+  public void foreign(ForeignFlow flow) {
+    slices.computeIfAbsent((int) flow.cookie(), _ -> new Slice()).stray++;
+  }
+
+  List<Event> events(IntFunction<String> names) {
+    List<Event> events = new ArrayList<>();
+    slices.forEach(
+        (tenant, slice) ->
+            events.add(
+                new Event.FinalTable(
+                    switchId, names.apply(tenant), slice.entries, slice.strayFlows())));
+    events.add(new Event.TablesRead(switchId));
+    return events;
+  }
+}

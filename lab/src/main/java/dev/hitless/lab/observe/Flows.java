@@ -1,0 +1,108 @@
+package dev.hitless.lab.observe;
+
+import dev.hitless.checker.model.Action;
+import dev.hitless.checker.model.Attachment;
+import dev.hitless.checker.model.Entry;
+import dev.hitless.checker.model.Match;
+import dev.hitless.checker.model.Prefix;
+import dev.hitless.checker.model.Rule;
+import dev.hitless.openflow.flow.Action.GotoTable;
+import dev.hitless.openflow.flow.Action.Output;
+import dev.hitless.openflow.flow.Action.SetField;
+import dev.hitless.openflow.flow.Action.WriteMetadata;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import java.util.Optional;
+
+/**
+ * Reads flow entries as the rules and attachments that they stand for. It is written from the
+ * pipeline's description and shares nothing with the agent, whose mistakes it must show.
+ */
+public final class Flows {
+  static final int ATTACHMENTS = 1;
+  static final int STAMPS = 2;
+  static final int VERSIONS = 3;
+  public static final int RULES = 5;
+  static final int DELIVERY = 6;
+
+  /** The tenant number of the entries that belong to nobody. */
+  static final int NOBODY = 0;
+
+  private static final int VLAN_ID = 0xfff;
+
+  private Flows() {}
+
+  /** Whose packets the entry handles. Its cookie is believed only where it handles none. */
+  public static int tenant(Flow flow) {
+    if (flow.match().has(Field.ETH_DST)) {
+      return (int) flow.match().value(Field.ETH_DST);
+    }
+    return (int) written(flow, Field.ETH_DST).orElse(flow.cookie()).longValue();
+  }
+
+  /** The rule that it is, or the attachment that it admits packets at. */
+  static Optional<Entry> entry(String switchId, Flow flow) {
+    if (flow.table() == RULES) {
+      return Optional.of(rule(switchId, flow));
+    }
+    if (flow.table() == ATTACHMENTS && !flow.actions().isEmpty()) {
+      int vlan = (int) flow.match().value(Field.VLAN_VID) & VLAN_ID;
+      return Optional.of(new Attachment(switchId, number(flow, Field.IN_PORT), vlan));
+    }
+    return Optional.empty();
+  }
+
+  static Rule rule(String switchId, Flow flow) {
+    var match =
+        new Match(
+            number(flow, Field.IN_PORT),
+            prefix(flow, Field.IPV4_SRC),
+            prefix(flow, Field.IPV4_DST),
+            number(flow, Field.IP_PROTO),
+            number(flow, Field.SRC_PORT),
+            number(flow, Field.DST_PORT),
+            number(flow, Field.IP_DSCP));
+    return new Rule(switchId, flow.priority(), match, action(flow));
+  }
+
+  /** Whether a rule serves only some of its tenant's live versions. */
+  static boolean isVersioned(Flow rule) {
+    return rule.match().has(Field.METADATA);
+  }
+
+  private static Action action(Flow flow) {
+    int output = Action.NONE;
+    int nextPort = Action.NONE;
+    int vlan = Action.NONE;
+    int dscp = Action.NONE;
+    for (var step : flow.actions()) {
+      switch (step) {
+        case Output(int port) -> output = port;
+        case SetField(Field field, long value) when field == Field.IP_DSCP -> dscp = (int) value;
+        case SetField(Field field, long value) when field == Field.VLAN_VID ->
+            vlan = (int) value & VLAN_ID;
+        case WriteMetadata(long value, _) -> nextPort = (int) (value >>> 32) & 0xffff;
+        case GotoTable(int table) when table == DELIVERY -> output = nextPort;
+        default -> {}
+      }
+    }
+    return new Action(output, vlan, dscp);
+  }
+
+  private static Optional<Long> written(Flow flow, Field field) {
+    return flow.actions().stream()
+        .filter(step -> step instanceof SetField set && set.field() == field)
+        .map(step -> ((SetField) step).value())
+        .findAny();
+  }
+
+  private static int number(Flow flow, Field field) {
+    return flow.match().has(field) ? (int) flow.match().value(field) : Match.ANY;
+  }
+
+  private static Prefix prefix(Flow flow, Field field) {
+    return flow.match().has(field)
+        ? new Prefix((int) flow.match().value(field), Long.bitCount(flow.match().mask(field)))
+        : Prefix.ANY;
+  }
+}

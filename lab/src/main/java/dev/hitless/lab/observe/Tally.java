@@ -1,0 +1,26 @@
+package dev.hitless.lab.observe;
+
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** Counts things by when they happened, to a tenth of a second. Thread-safe. */
+public final class Tally {
+  private static final long BUCKET_NANOS = 100_000_000;
+
+  private final ConcurrentNavigableMap<Long, Long> buckets = new ConcurrentSkipListMap<>();
+
+  public void add(long nanos, long count) {
+    if (count != 0) {
+      buckets.merge(nanos / BUCKET_NANOS, count, Long::sum);
+    }
+  }
+
+  public long between(long fromNanos, long untilNanos) {
+    return buckets
+        .subMap(fromNanos / BUCKET_NANOS, true, untilNanos / BUCKET_NANOS, true)
+        .values()
+        .stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+}

@@ -1,0 +1,56 @@
+package dev.hitless.lab.observe;
+
+import dev.hitless.checker.history.Event;
+import dev.hitless.lab.LabException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * What the agents say that they did, read from their own logs.
+ *
+ * @param switches those whose agents' logs were found
+ * @param readBack rules sent to a controller
+ * @param repaired flow entries that an agent rewrote because they had drifted
+ * @param rejected writes and fences that carried a stale epoch
+ */
+public record Witnesses(Set<String> switches, Tally readBack, Tally repaired, Tally rejected) {
+  /** Reads every log in the folder, and hands over what the fences let through. */
+  public static Witnesses read(Path dir, Consumer<Event> history) {
+    var witnesses = new Witnesses(new HashSet<>(), new Tally(), new Tally(), new Tally());
+    try (Stream<Path> files = Files.isDirectory(dir) ? Files.list(dir) : Stream.empty()) {
+      for (Path file : files.sorted().toList()) {
+        try (Stream<String> lines = Files.lines(file)) {
+          lines.forEach(line -> witnesses.take(List.of(line.split(" ", -1)), history));
+        }
+      }
+    } catch (IOException e) {
+      throw new LabException("can't read the agents' logs in " + dir, e);
+    }
+    return witnesses;
+  }
+
+  private void take(List<String> words, Consumer<Event> history) {
+    long nanos = 1000 * Long.parseLong(words.get(0));
+    String id = words.get(1);
+    switches.add(id);
+    switch (words.get(2)) {
+      case "serving" -> history.accept(new Event.AgentAccepted(id, nanos, number(words, 4), false));
+      case "epoch" -> history.accept(new Event.AgentAccepted(id, nanos, number(words, 3), false));
+      case "accepted" -> history.accept(new Event.AgentAccepted(id, nanos, number(words, 3), true));
+      case "rejected" -> rejected.add(nanos, 1);
+      case "read" -> readBack.add(nanos, number(words, 3));
+      case "repaired" -> repaired.add(nanos, number(words, 3));
+      default -> {}
+    }
+  }
+
+  private static long number(List<String> words, int place) {
+    return Long.parseLong(words.get(place));
+  }
+}

@@ -1,0 +1,33 @@
+package dev.hitless.lab.process;
+
+import java.util.stream.Stream;
+
+/** The kinds of process that a lab starts. */
+public enum Role {
+  CONTROLLER("c", "controllers"),
+  AGENT("agents-", "agents"),
+  SWITCH("switches-", "switches");
+
+  private final String prefix;
+  private final String plural;
+
+  Role(String prefix, String plural) {
+    this.prefix = prefix;
+    this.plural = plural;
+  }
+
+  public static Role of(String processName) {
+    return Stream.of(values())
+        .filter(role -> processName.startsWith(role.prefix))
+        .findAny()
+        .orElseThrow();
+  }
+
+  public String processName(int number) {
+    return prefix + number;
+  }
+
+  public String plural() {
+    return plural;
+  }
+}

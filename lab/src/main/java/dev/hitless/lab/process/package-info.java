@@ -1,0 +1,2 @@
+/** Starting, finding, signalling and stopping processes, on Linux. */
+package dev.hitless.lab.process;

@@ -1,0 +1,42 @@
+package dev.hitless.lab.report;
+
+import dev.hitless.checker.history.Event.Expectation;
+
+/**
+ * When things happened to one commit, in milliseconds on the run's clock.
+ *
+ * @param atMs when it was due to be submitted
+ * @param answeredMs when it was refused or in force
+ */
+public record CommitTiming(
+    String requestId,
+    String label,
+    Expectation expectation,
+    double atMs,
+    double answeredMs,
+    double inForceMs,
+    double collectedMs) {
+
+  /** As a time: it didn't happen. As a latency: infinitely late. */
+  public static final double NEVER = 1e9;
+
+  boolean expectsCommit() {
+    return expectation == Expectation.COMMIT;
+  }
+
+  boolean wasInForce() {
+    return inForceMs != NEVER;
+  }
+
+  boolean wasRefused() {
+    return answeredMs != NEVER && !wasInForce();
+  }
+
+  double latencyMs() {
+    return wasInForce() ? inForceMs - atMs : NEVER;
+  }
+
+  double collectionMs() {
+    return collectedMs == NEVER ? NEVER : collectedMs - inForceMs;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.hitless.lab.report;
+
+import dev.hitless.client.Counters;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The report of a run, as it is written in JSON. {@code docs/lab.md} explains each field.
+ *
+ * @param failures why the run failed; empty if it passed
+ */
+public record Report(
+    boolean passed,
+    List<String> failures,
+    Map<String, Long> commits,
+    Map<String, Spread> inForceMs,
+    Spread collectedMs,
+    Spread refusedMs,
+    Map<String, Spread> floorMs,
+    Probes probes,
+    Map<String, Long> violations,
+    List<String> findings,
+    List<FaultCost> faults,
+    Repair repair,
+    Load load,
+    Map<String, Long> peakMemoryMiB,
+    Counters client,
+    Setting setting,
+    List<Slow> slowest,
+    List<Moment> timeline) {
+
+  public record Probes(long sent, long excused, long perSecond) {}
+
+  public record Load(long tenants, long rules, double seconds) {}
+
+  /**
+   * @param witnessedSwitches those whose agents' logs were checked for stale writes
+   */
+  public record Setting(
+      String workload,
+      String dataplane,
+      int controllers,
+      int switches,
+      int switchProcesses,
+      int witnessedSwitches,
+      int cores,
+      long startUnixMs,
+      double seconds) {}
+
+  /** The work that wasn't for any commit, by the agents' and the switches' own counts. */
+  public record Repair(
+      long rulesReadBack,
+      long rulesRewritten,
+      long flowsMendedByAgents,
+      long staleWritesRejected) {}
+
+  public record FaultCost(
+      String name,
+      String hit,
+      double atMs,
+      double untilMs,
+      double slowestCommitMs,
+      Repair repair) {}
+
+  public record Slow(String requestId, String label, double atMs, double inForceMs) {}
+
+  public record Moment(
+      double atMs,
+      double tableUsePercent,
+      double fullestTablePercent,
+      long uncollectedRules,
+      long memoryMiB) {}
+}

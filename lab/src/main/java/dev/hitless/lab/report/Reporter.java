@@ -1,0 +1,162 @@
+package dev.hitless.lab.report;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.hitless.checker.verdict.Breach;
+import dev.hitless.checker.verdict.Finding;
+import dev.hitless.checker.verdict.Verdict;
+import dev.hitless.lab.Parallel;
+import dev.hitless.lab.fault.FaultLog.Occurrence;
+import dev.hitless.lab.layout.LabFile;
+import dev.hitless.lab.observe.Gauges;
+import dev.hitless.lab.observe.Tally;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Makes a run's report of what was measured and what the checker found. */
+public record Reporter(Measurements run, Verdict verdict) {
+  /** Repair that a fault causes may come this long after it. */
+  private static final Duration AFTERMATH = Duration.ofSeconds(5);
+
+  private static final int SLOWEST_LISTED = 100;
+  private static final int NAMES_LISTED = 5;
+
+  public Report report(Path workload, LabFile lab, Minimums minimums) {
+    List<String> failures = failures(minimums);
+    double seconds = run.ms(run.span().untilNanos()) / 1000;
+    return new Report(
+        failures.isEmpty(),
+        failures,
+        commits(),
+        inForce(),
+        Spread.of(commits(CommitTiming::wasInForce).mapToDouble(CommitTiming::collectionMs)),
+        Spread.of(commits(CommitTiming::wasRefused).mapToDouble(c -> c.answeredMs() - c.atMs())),
+        run.floors(),
+        new Report.Probes(
+            verdict.probesSent(), verdict.probesExcused(), (long) (verdict.probesSent() / seconds)),
+        counts(true),
+        verdict.findings().stream().map(Finding::toString).toList(),
+        run.faults().stream().map(this::cost).toList(),
+        repair(run.span().fromNanos(), run.span().untilNanos()),
+        run.load(),
+        run.gauges().peakMiB(),
+        run.client(),
+        new Report.Setting(
+            workload.toString(),
+            lab.dataplane(),
+            lab.controllers().size(),
+            lab.switches().size(),
+            (int) lab.switches().stream().map(LabFile.Switch::frames).distinct().count(),
+            run.witnesses().switches().size(),
+            Parallel.CORES,
+            run.span().fromNanos() / 1_000_000,
+            Spread.round(seconds)),
+        slowest(),
+        timeline());
+  }
+
+  private List<String> failures(Minimums minimums) {
+    List<String> failures = new ArrayList<>();
+    for (Breach breach : Breach.values()) {
+      if (verdict.count(breach) > 0) {
+        failures.add(breach.reportName() + ": " + verdict.count(breach));
+      }
+    }
+    failures.addAll(run.troubles());
+    long judged = verdict.probesSent() - verdict.probesExcused();
+    failures.addAll(minimums.shortfalls(verdict.committed(), judged, run.faults().size()));
+    return failures;
+  }
+
+  private Map<String, Long> commits() {
+    Map<String, Long> commits = new LinkedHashMap<>();
+    commits.put("submitted", verdict.submitted());
+    commits.put("committed", verdict.committed());
+    commits.put("refused", verdict.refused());
+    commits.putAll(counts(false));
+    return commits;
+  }
+
+  private Map<String, Long> counts(boolean ofViolations) {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    Stream.of(Breach.values())
+        .filter(breach -> breach.isViolation() == ofViolations)
+        .forEach(breach -> counts.put(breach.reportName(), verdict.count(breach)));
+    return counts;
+  }
+
+  private Map<String, Spread> inForce() {
+    Map<String, Spread> latencies = new TreeMap<>();
+    commits(one -> one.expectsCommit() && !one.label().isEmpty())
+        .collect(groupingBy(CommitTiming::label))
+        .forEach((label, ofClass) -> latencies.put(label, latency(ofClass.stream())));
+    latencies.put("all", latency(commits(CommitTiming::expectsCommit)));
+    return latencies;
+  }
+
+  private Report.FaultCost cost(Occurrence fault) {
+    double fromMs = run.ms(fault.span().fromNanos());
+    double untilMs = run.ms(fault.span().untilNanos());
+    Spread during =
+        latency(
+            commits(
+                one -> one.expectsCommit() && one.atMs() <= untilMs && one.answeredMs() >= fromMs));
+    List<String> hit = fault.hit();
+    return new Report.FaultCost(
+        fault.fault().name(),
+        hit.size() > NAMES_LISTED ? hit.size() + " switches" : String.join(", ", hit),
+        fromMs,
+        untilMs,
+        during.max(),
+        repair(fault.span().fromNanos(), fault.span().untilNanos() + AFTERMATH.toNanos()));
+  }
+
+  private Report.Repair repair(long fromNanos, long untilNanos) {
+    return new Report.Repair(
+        run.witnesses().readBack().between(fromNanos, untilNanos),
+        run.tables().rewritten().between(fromNanos, untilNanos),
+        run.witnesses().repaired().between(fromNanos, untilNanos),
+        run.witnesses().rejected().between(fromNanos, untilNanos));
+  }
+
+  private List<Report.Slow> slowest() {
+    return commits(CommitTiming::expectsCommit)
+        .sorted(comparingDouble(CommitTiming::latencyMs).reversed())
+        .limit(SLOWEST_LISTED)
+        .map(c -> new Report.Slow(c.requestId(), c.label(), c.atMs(), Spread.round(c.latencyMs())))
+        .toList();
+  }
+
+  private List<Report.Moment> timeline() {
+    Tally uncollected = run.tables().uncollected();
+    List<Report.Moment> moments = new ArrayList<>();
+    for (Gauges.Sample sample : run.gauges().samples()) {
+      if (run.span().contains(sample.nanos())) {
+        moments.add(
+            new Report.Moment(
+                run.ms(sample.nanos()),
+                Spread.round(sample.tables().overall()),
+                Spread.round(sample.tables().fullest()),
+                uncollected.between(0, sample.nanos()),
+                sample.totalMiB()));
+      }
+    }
+    return moments;
+  }
+
+  private Stream<CommitTiming> commits(Predicate<CommitTiming> which) {
+    return run.commits().stream().filter(which);
+  }
+
+  private static Spread latency(Stream<CommitTiming> commits) {
+    return Spread.of(commits.mapToDouble(CommitTiming::latencyMs));
+  }
+}

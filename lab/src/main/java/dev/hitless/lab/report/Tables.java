@@ -1,0 +1,92 @@
+package dev.hitless.lab.report;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The tables of a report that both the terminal and the web page show. The first row heads each.
+ */
+final class Tables {
+  private Tables() {}
+
+  static List<List<String>> latency(Report report) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("Submit to in force", "commits", "p50 ms", "p99 ms", "max ms", "floor p99"));
+    report
+        .inForceMs()
+        .forEach(
+            (label, spread) -> {
+              Spread floor = report.floorMs().get(label);
+              rows.add(row(label, spread, floor == null ? "" : ms(floor.p99())));
+            });
+    rows.add(row("(then collected)", report.collectedMs(), ""));
+    return rows;
+  }
+
+  static List<List<String>> faults(Report report) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(
+        List.of(
+            "Fault", "at s", "for s", "slowest ms", "read back", "rewritten", "stale rejected"));
+    for (Report.FaultCost fault : report.faults()) {
+      rows.add(
+          List.of(
+              rows.size() + ". " + fault.name() + " " + fault.hit(),
+              format("%.1f", fault.atMs() / 1000),
+              format("%.1f", (fault.untilMs() - fault.atMs()) / 1000),
+              ms(fault.slowestCommitMs()),
+              format("%,d", fault.repair().rulesReadBack()),
+              format("%,d", fault.repair().rulesRewritten()),
+              format("%,d", fault.repair().staleWritesRejected())));
+    }
+    return rows;
+  }
+
+  /** What was run, and how it ended. */
+  static List<String> sentences(Report report) {
+    Report.Setting setting = report.setting();
+    return List.of(
+        format(
+            "%d controllers, %,d switches in %,d processes, %,d tenants, %,d rules; %.0f s on %d cores.",
+            setting.controllers(),
+            setting.switches(),
+            setting.switchProcesses(),
+            report.load().tenants(),
+            report.load().rules(),
+            setting.seconds(),
+            setting.cores()),
+        format("Commits: %s.", words(report.commits())),
+        format("Probes: %,d sent, %,d excused.", report.probes().sent(), report.probes().excused()),
+        format("Peak memory in MiB: %s.", words(report.peakMemoryMiB())),
+        report.passed()
+            ? "PASSED: every promise was kept."
+            : "FAILED: " + String.join("; ", report.failures()));
+  }
+
+  private static String words(Map<String, Long> counts) {
+    return counts.entrySet().stream()
+        .map(count -> format("%s %,d", count.getKey(), count.getValue()))
+        .collect(Collectors.joining(", "));
+  }
+
+  private static List<String> row(String label, Spread spread, String floor) {
+    return List.of(
+        label,
+        format("%,d", spread.count()),
+        ms(spread.p50()),
+        ms(spread.p99()),
+        ms(spread.max()),
+        floor);
+  }
+
+  private static String ms(double value) {
+    return value == CommitTiming.NEVER ? "never" : format("%,.1f", value);
+  }
+
+  private static String format(String format, Object... values) {
+    return String.format(Locale.ROOT, format, values);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.hitless.lab.report;
+
+import java.util.List;
+
+/** The gist of a report, for a terminal. */
+public final class TextReport {
+  private TextReport() {}
+
+  public static String of(Report report) {
+    var text = new StringBuilder("\n");
+    report.findings().forEach(finding -> text.append(finding).append("\n\n"));
+    append(text, Tables.latency(report));
+    if (!report.faults().isEmpty()) {
+      append(text, Tables.faults(report));
+    }
+    return text.append(String.join("\n", Tables.sentences(report))).toString();
+  }
+
+  private static void append(StringBuilder text, List<List<String>> rows) {
+    for (List<String> row : rows) {
+      for (int column = 0; column < row.size(); column++) {
+        String cell = row.get(column);
+        String padding = " ".repeat(width(rows, column) - cell.length());
+        text.append(column == 0 ? cell + padding : "  " + padding + cell);
+      }
+      text.append('\n');
+    }
+    text.append('\n');
+  }
+
+  private static int width(List<List<String>> rows, int column) {
+    return rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(0);
+  }
+}

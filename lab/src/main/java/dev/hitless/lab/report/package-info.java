@@ -1,0 +1,2 @@
+/** A run's report: in JSON, for a terminal, and as a web page. */
+package dev.hitless.lab.report;

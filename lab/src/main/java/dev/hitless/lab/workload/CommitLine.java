@@ -1,0 +1,71 @@
+package dev.hitless.lab.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.util.JsonFormat;
+import dev.hitless.checker.history.Event.Expectation;
+import dev.hitless.lab.JsonFiles;
+import dev.hitless.wire.api.CommitRequest;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A commit to submit. It is parsed before the clock starts, and kept in a tenth of the memory.
+ *
+ * @param label its class, under which its latency is reported; empty if it has none
+ * @param switches how many its change names
+ * @param flaw why no request can be made of it, so that the client itself refuses it
+ */
+public record CommitLine(
+    double atMs,
+    String tenant,
+    String label,
+    Expectation expectation,
+    int switches,
+    ByteString packed,
+    @Nullable String flaw) {
+
+  static CommitLine parse(String text) throws IOException {
+    if (!(JsonFiles.MAPPER.readTree(text) instanceof ObjectNode line)) {
+      throw new IllegalArgumentException("it isn't a JSON object");
+    }
+    double atMs = line.required("atMs").asDouble();
+    String tenant = line.path("tenant").asText().intern();
+    String label = line.path("class").asText().intern();
+    Expectation expectation = expectation(line.path("expect").asText("commit"));
+    int switches =
+        (int) line.findValues("switch").stream().map(JsonNode::asText).distinct().count();
+    line.retain("tenant", "put", "delete", "replace", "baseVersion", "timeoutMs");
+    try {
+      var request = CommitRequest.newBuilder();
+      JsonFormat.Parser strict = JsonFormat.parser();
+      (expectation == Expectation.REFUSE ? strict : strict.ignoringUnknownFields())
+          .merge(line.toString(), request);
+      return new CommitLine(
+          atMs, tenant, label, expectation, switches, request.build().toByteString(), null);
+    } catch (InvalidProtocolBufferException flaw) {
+      return new CommitLine(
+          atMs, tenant, label, expectation, switches, ByteString.EMPTY, flaw.toString());
+    }
+  }
+
+  public CommitRequest request(String requestId) {
+    try {
+      return CommitRequest.newBuilder().mergeFrom(packed).setRequestId(requestId).build();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("it was packed here", e);
+    }
+  }
+
+  private static Expectation expectation(String word) {
+    return switch (word) {
+      case "commit" -> Expectation.COMMIT;
+      case "refuse" -> Expectation.REFUSE;
+      case "either" -> Expectation.EITHER;
+      default ->
+          throw new IllegalArgumentException("expect is commit, refuse or either, not " + word);
+    };
+  }
+}

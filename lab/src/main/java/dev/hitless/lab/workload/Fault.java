@@ -1,0 +1,117 @@
+package dev.hitless.lab.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/** Something that is done to a running lab. */
+public sealed interface Fault {
+  /** Which controllers a fault hits, decided when it begins. */
+  enum Target {
+    LEADER,
+    FOLLOWER,
+    ALL
+  }
+
+  /** What a killed controller comes back with. */
+  enum Disk {
+    KEPT,
+    EMPTY,
+    OLD
+  }
+
+  /** A fault that names switches. */
+  sealed interface OnSwitches extends Fault {
+    List<String> switches();
+  }
+
+  record KillController(Target target, Duration length, Disk disk) implements Fault {}
+
+  record PauseController(Target target, Duration length) implements Fault {}
+
+  record IsolateController(Target target, Duration length) implements Fault {}
+
+  record UpgradeControllers() implements Fault {}
+
+  record KillAgents(List<String> switches, Duration length) implements OnSwitches {}
+
+  record UpgradeAgents(int batch) implements Fault {}
+
+  record CutControl(List<String> switches, Duration length) implements OnSwitches {}
+
+  record RebootSwitches(List<String> switches, Duration length) implements OnSwitches {}
+
+  record CutLink(String switchId, int port, Duration length) implements Fault {}
+
+  record PauseSwitches(List<String> switches, Duration length) implements OnSwitches {}
+
+  record SlowControl(List<String> switches, Duration length, Duration delay)
+      implements OnSwitches {}
+
+  record CorruptTables(List<String> switches, int rules) implements OnSwitches {}
+
+  /** The fault's name in a workload: its {@code "do"}. */
+  default String name() {
+    String type = getClass().getSimpleName();
+    return Character.toLowerCase(type.charAt(0)) + type.substring(1);
+  }
+
+  /** Reads one line of {@code faults.jsonl}. */
+  static Fault parse(JsonNode line) {
+    return switch (line.required("do").asText()) {
+      case "killController" ->
+          new KillController(
+              target(line), length(line), choice(Disk.class, line.path("disk").asText("kept")));
+      case "pauseController" -> new PauseController(target(line), length(line));
+      case "isolateController" -> new IsolateController(target(line), length(line));
+      case "upgradeControllers" -> new UpgradeControllers();
+      case "killAgents" -> new KillAgents(switches(line), length(line));
+      case "upgradeAgents" -> new UpgradeAgents(number(line, "batch", 1));
+      case "cutControl" -> new CutControl(switches(line), length(line));
+      case "rebootSwitches" -> new RebootSwitches(switches(line), length(line));
+      case "cutLink" ->
+          new CutLink(line.required("switch").asText(), number(line, "port", 1), length(line));
+      case "pauseSwitches" -> new PauseSwitches(switches(line), length(line));
+      case "slowControl" ->
+          new SlowControl(
+              switches(line), length(line), Duration.ofMillis(number(line, "delayMs", 0)));
+      case "corruptTables" -> new CorruptTables(switches(line), number(line, "rules", 0));
+      default -> throw new IllegalArgumentException("there is no fault " + line.get("do"));
+    };
+  }
+
+  private static Target target(JsonNode line) {
+    return choice(Target.class, line.required("target").asText());
+  }
+
+  private static Duration length(JsonNode line) {
+    return Duration.ofMillis(number(line, "forMs", 0));
+  }
+
+  private static List<String> switches(JsonNode line) {
+    if (!line.required("switches").isArray()) {
+      throw new IllegalArgumentException("switches must be a list of ids");
+    }
+    return line.get("switches").valueStream().map(JsonNode::asText).distinct().toList();
+  }
+
+  private static int number(JsonNode line, String field, int least) {
+    int number = line.required(field).asInt(-1);
+    if (number < least) {
+      throw new IllegalArgumentException(field + " must be a number, " + least + " or more");
+    }
+    return number;
+  }
+
+  private static <E extends Enum<E>> E choice(Class<E> type, String word) {
+    List<E> choices = List.of(type.getEnumConstants());
+    return choices.stream()
+        .filter(choice -> choice.name().equalsIgnoreCase(word))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    word + " is none of " + choices.toString().toLowerCase(Locale.ROOT)));
+  }
+}

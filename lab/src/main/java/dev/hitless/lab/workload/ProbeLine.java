@@ -1,0 +1,24 @@
+package dev.hitless.lab.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hitless.checker.model.Attachment;
+import dev.hitless.checker.model.Packet;
+import dev.hitless.checker.model.Prefix;
+
+/** A packet to send again and again, and where it enters. */
+public record ProbeLine(String tenant, Attachment entry, Packet packet) {
+  static ProbeLine parse(JsonNode line) {
+    return new ProbeLine(
+        line.required("tenant").asText().intern(),
+        new Attachment(
+            line.required("switch").asText().intern(),
+            line.required("port").asInt(),
+            line.required("vlan").asInt()),
+        new Packet(
+            Prefix.parse(line.required("ipSrc").asText()).address(),
+            Prefix.parse(line.required("ipDst").asText()).address(),
+            line.path("ipProto").asInt(),
+            line.path("srcPort").asInt(),
+            line.path("dstPort").asInt()));
+  }
+}

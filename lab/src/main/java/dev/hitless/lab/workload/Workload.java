@@ -1,0 +1,91 @@
+package dev.hitless.lab.workload;
+
+import dev.hitless.checker.model.Fabric;
+import dev.hitless.checker.model.Json;
+import dev.hitless.lab.JsonFiles;
+import dev.hitless.lab.LabException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A folder that describes one run. Its files are read when asked for, and checked as they are. */
+public record Workload(Path dir, String fabricText, Fabric fabric) {
+  /** A fault, and when it begins. */
+  public record Scheduled(long atMs, Fault fault) {}
+
+  public static Workload in(Path dir) {
+    Path file = dir.resolve("fabric.json");
+    try {
+      String text = Files.readString(file);
+      Fabric fabric = Json.fabric(text);
+      if (fabric.capacities().isEmpty()) {
+        throw new LabException(file + " has no switches");
+      }
+      return new Workload(dir, text, fabric);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new LabException("can't read " + file, e);
+    }
+  }
+
+  public List<JsonLines> tenantFiles() {
+    Path folder = dir.resolve("tenants");
+    try (Stream<Path> files = Files.isDirectory(folder) ? Files.list(folder) : Stream.empty()) {
+      return files
+          .filter(file -> file.toString().matches(".*\\.jsonl(\\.gz)?"))
+          .sorted()
+          .map(JsonLines::new)
+          .toList();
+    } catch (IOException e) {
+      throw new LabException("can't list " + folder, e);
+    }
+  }
+
+  public JsonLines commitFile() {
+    return JsonLines.in(dir, "commits");
+  }
+
+  public List<CommitLine> commits() {
+    return commitFile().parseAll(CommitLine::parse);
+  }
+
+  public List<ProbeLine> probes() {
+    return JsonLines.in(dir, "probes")
+        .parseAll(
+            text -> {
+              ProbeLine probe = ProbeLine.parse(JsonFiles.MAPPER.readTree(text));
+              requireSwitch(probe.entry().switchId());
+              return probe;
+            });
+  }
+
+  public List<Scheduled> faults() {
+    return JsonLines.in(dir, "faults")
+        .parseAll(
+            text -> {
+              var line = JsonFiles.MAPPER.readTree(text);
+              return new Scheduled(line.required("atMs").asLong(), possible(Fault.parse(line)));
+            });
+  }
+
+  /** Returns the fault, unless it names what the fabric lacks or would lose every disk. */
+  public Fault possible(Fault fault) {
+    switch (fault) {
+      case Fault.OnSwitches on -> on.switches().forEach(this::requireSwitch);
+      case Fault.CutLink(String id, int port, _) when fabric.peer(id, port) == null ->
+          throw new IllegalArgumentException("no link ends at port " + port + " of " + id);
+      case Fault.KillController kill
+          when kill.target() == Fault.Target.ALL && kill.disk() != Fault.Disk.KEPT ->
+          throw new IllegalArgumentException("a majority of the disks may not be lost at once");
+      default -> {}
+    }
+    return fault;
+  }
+
+  private void requireSwitch(String id) {
+    if (!fabric.capacities().containsKey(id)) {
+      throw new IllegalArgumentException("the fabric has no switch " + id);
+    }
+  }
+}

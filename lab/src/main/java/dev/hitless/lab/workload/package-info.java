@@ -1,0 +1,2 @@
+/** Reading a workload's files. */
+package dev.hitless.lab.workload;
