@@ -81,7 +81,7 @@ public final class PrivateOvs implements AutoCloseable {
 
   /** The socket that {@code ovs-appctl} talks to. */
   public Path controlSocket() {
-    return file("ovs-vswitchd.ctl");
+    return file("ovs-vswitchd." + forwarder.pid() + ".ctl");
   }
 
   /** The process of {@code ovs-vswitchd}. */
@@ -179,7 +179,7 @@ public final class PrivateOvs implements AutoCloseable {
             .filter(path -> Files.isExecutable(Path.of(path)))
             .findFirst()
             .orElse(name);
-    List<String> command = new ArrayList<>(List.of(program, "--unixctl=" + file(name + ".ctl")));
+    List<String> command = new ArrayList<>(List.of(program, "--pidfile"));
     command.addAll(List.of(arguments));
     return launch(builder(command).redirectOutput(file(name + ".log").toFile()));
   }
