@@ -8,6 +8,11 @@ public final class InvalidPolicyException extends RuntimeException {
     super(message, null, false, false);
   }
 
+  /** The message, which is never null. */
+  public String reason() {
+    return String.valueOf(getMessage());
+  }
+
   static void requireRange(String what, long value, long least, long most) {
     if (value < least || value > most) {
       throw new InvalidPolicyException(

@@ -8,9 +8,8 @@ package dev.hitless.controller.event;
  * @param spreadShards whether shards are spread evenly, or all follow the ledger's leader
  * @param silenceMs after which a controller's shards are moved
  * @param graceMs from the last stamping of a version until it is collected
- * @param repairEntriesPerSecond that this controller may send to put switches right
+ * @param repairEntriesPerSecond that the cluster may send to put switches right
  * @param mostCalls under way at this controller, and {@code mostCallsPerTenant} queued for a tenant
- * @param epochFloor that the next ownership map must exceed: 0, except after a restore
  */
 public record Tuning(
     int shardCount,
@@ -19,7 +18,6 @@ public record Tuning(
     long graceMs,
     int repairEntriesPerSecond,
     int mostCalls,
-    int mostCallsPerTenant,
-    long epochFloor) {
-  public static final Tuning DEFAULT = new Tuning(60, true, 400, 500, 50_000, 20_000, 1_000, 0);
+    int mostCallsPerTenant) {
+  public static final Tuning DEFAULT = new Tuning(60, true, 400, 500, 50_000, 20_000, 1_000);
 }

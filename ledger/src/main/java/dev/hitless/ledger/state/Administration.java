@@ -1,0 +1,147 @@
+package dev.hitless.ledger.state;
+
+import com.google.protobuf.ByteString;
+import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.api.FabricSpec;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Setting;
+import dev.hitless.wire.ledger.StoredAdmin;
+import dev.hitless.wire.ledger.SwitchesReady;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+
+/** What administrators decide: the fabric, evictions and settings. */
+final class Administration {
+  private final Store store;
+  private long revision;
+  private long fabricRevision;
+  private Fabric fabric;
+  private final SortedSet<SwitchId> evicted;
+  private final SortedSet<SwitchId> unready;
+  private final SortedMap<String, ByteString> settings = new TreeMap<>();
+
+  Administration(Store store) {
+    this.store = store;
+    StoredAdmin stored = Keys.parse(StoredAdmin.parser(), store.get(Keys.ADMIN));
+    revision = stored.getRevision();
+    fabricRevision = stored.getFabricRevision();
+    evicted = Tenant.idsOf(stored.getEvictedList());
+    unready = Tenant.idsOf(stored.getUnreadyList());
+    fabric = FabricSpecs.read(Keys.parse(FabricSpec.parser(), store.get(Keys.FABRIC)));
+    store.scan(
+        Keys.SETTINGS,
+        Keys.end(Keys.SETTINGS),
+        (key, value) -> {
+          settings.put(Keys.rest(key), ByteString.copyFrom(value));
+          return true;
+        });
+  }
+
+  long revision() {
+    return revision;
+  }
+
+  long fabricRevision() {
+    return fabricRevision;
+  }
+
+  Fabric fabric() {
+    return fabric;
+  }
+
+  SortedSet<SwitchId> evicted() {
+    return evicted;
+  }
+
+  SortedSet<SwitchId> unready() {
+    return unready;
+  }
+
+  SortedMap<String, ByteString> settings() {
+    return settings;
+  }
+
+  Applied apply(AdminRecord record, Tenants tenants) {
+    if (record.getReadRevision() != revision) {
+      return new Applied.Stale();
+    }
+    // Even a refused record uses up its revision, so that a copy of it can't succeed later.
+    revision++;
+    Optional<Obstacle> obstacle = Optional.empty();
+    try {
+      switch (record.getKindCase()) {
+        case PUT_FABRIC -> obstacle = put(record.getPutFabric(), tenants);
+        case EVICT -> evicted.add(fabric.require(new SwitchId(record.getEvict())).id());
+        case SWITCHES_READY -> admit(record.getSwitchesReady());
+        case SETTING -> put(record.getSetting());
+        case KIND_NOT_SET -> {}
+      }
+    } catch (InvalidPolicyException invalid) {
+      obstacle = Optional.of(Obstacle.lasting(Refusal.Reason.INVALID, invalid.reason()));
+    }
+    var stored = StoredAdmin.newBuilder().setRevision(revision).setFabricRevision(fabricRevision);
+    evicted.forEach(each -> stored.addEvicted(each.value()));
+    unready.forEach(each -> stored.addUnready(each.value()));
+    store.put(Keys.ADMIN, stored.build().toByteArray());
+    return new Applied.Administered(obstacle.map(Obstacle::refusal));
+  }
+
+  private Optional<Obstacle> put(PutFabric put, Tenants tenants) {
+    if (put.hasBaseRevision() && put.getBaseRevision() != fabricRevision) {
+      return Optional.of(
+          Obstacle.lasting(
+              Refusal.Reason.CONFLICT,
+              "the fabric is at revision "
+                  + fabricRevision
+                  + ", not "
+                  + put.getBaseRevision()
+                  + ". Read it again"));
+    }
+    var change = new FabricChange(fabric, FabricSpecs.read(put.getFabric()), tenants);
+    Optional<Obstacle> obstacle = change.obstacle();
+    if (obstacle.isEmpty()) {
+      Set<SwitchId> removed = change.removed();
+      if (!removed.isEmpty()) {
+        List.copyOf(tenants.unfinished())
+            .forEach(tenant -> tenants.save(tenant.forgetting(removed)));
+      }
+      evicted.removeAll(removed);
+      unready.removeAll(removed);
+      if (!tenants.byName().isEmpty()) {
+        unready.addAll(change.rewired());
+      }
+      fabric = change.after();
+      fabricRevision++;
+      store.put(Keys.FABRIC, put.getFabric().toByteArray());
+    }
+    return obstacle;
+  }
+
+  private void admit(SwitchesReady ready) {
+    if (ready.getFabricRevision() == fabricRevision) {
+      Set<SwitchId> switches = Tenant.idsOf(ready.getSwitchesList());
+      unready.removeAll(switches);
+      evicted.removeAll(switches);
+    }
+  }
+
+  private void put(Setting setting) {
+    if (setting.hasValue()) {
+      settings.put(setting.getKey(), setting.getValue());
+      store.put(Keys.setting(setting.getKey()), setting.getValue().toByteArray());
+    } else {
+      settings.remove(setting.getKey());
+      store.delete(Keys.setting(setting.getKey()));
+    }
+  }
+}

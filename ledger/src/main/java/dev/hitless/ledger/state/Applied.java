@@ -1,0 +1,22 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.ledger.Outcome;
+import dev.hitless.wire.ledger.Refusal;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a record did. */
+public sealed interface Applied {
+  /** Nothing: its author had read a state that has since moved on, or it is an empty record. */
+  record Stale() implements Applied {}
+
+  /** The ownership map has changed. */
+  record Reassigned() implements Applied {}
+
+  /** A tenant has moved on, and these requests of its have had their first outcome. */
+  record Advanced(TenantId tenant, Map<String, Outcome> outcomes) implements Applied {}
+
+  /** An administrator's change was made, or refused. */
+  record Administered(Optional<Refusal> refusal) implements Applied {}
+}

@@ -1,0 +1,156 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.ledger.Outcome;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.ledger.Step;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The part of the ledger that is too large for memory: outcomes by request id, and each tenant's
+ * history. Any thread may read it.
+ */
+public final class Archive {
+  /** Outcomes and history are kept this long: the promised day, and slack for clocks. */
+  public static final long KEPT_FOR_MS = 25 * 3_600_000L;
+
+  /** A tenant's latest versions are kept however old they are. */
+  public static final int KEPT_VERSIONS = 100;
+
+  private static final long TRIM_EVERY_MS = 100;
+  private static final int MOST_TRIMMED_AT_ONCE = 2_000;
+  private static final Version FIRST = new Version(1);
+
+  private final Store store;
+  private long lastTrimMs;
+  // Only saves work: nothing is stored below it, but the store may be slow to skip deleted keys.
+  private long trimmedUntilMs;
+
+  Archive(Store store) {
+    this.store = store;
+    byte[] lastTrim = store.get(Keys.LAST_TRIM);
+    if (lastTrim != null) {
+      lastTrimMs = ByteBuffer.wrap(lastTrim).getLong();
+      trimmedUntilMs = ByteBuffer.wrap(lastTrim).getLong(Long.BYTES);
+    }
+  }
+
+  public Optional<Outcome> outcome(TenantId tenant, String requestId) {
+    return Optional.ofNullable(store.get(Keys.outcome(tenant, requestId)))
+        .map(value -> Keys.parse(Outcome.parser(), value));
+  }
+
+  /** The commit that made a version, unless it has been trimmed. */
+  public Optional<Step> step(Tenant tenant, Version version) {
+    Optional<Step> step = storedStep(tenant.number(), version);
+    if (step.isEmpty() || !version.equals(FIRST)) {
+      return step;
+    }
+    return policyAt(tenant, FIRST)
+        .map(
+            first ->
+                step.get().toBuilder()
+                    .setDifference(PackedChanges.pack(Policy.NONE.differenceTo(first)))
+                    .build());
+  }
+
+  /** Who made a version, why and from what; cheaper than {@link #step}. */
+  public Optional<Provenance> provenance(Tenant tenant, Version version) {
+    return storedStep(tenant.number(), version).map(Step::getProvenance);
+  }
+
+  /** Empty if the version is yet to come, or has been trimmed. */
+  public Optional<Policy> policyAt(Tenant tenant, Version version) {
+    return version.value() < 0 || tenant.version().isBefore(version)
+        ? Optional.empty()
+        : rewind(tenant.number(), tenant.committed(), version, Fabric.EMPTY);
+  }
+
+  Optional<Policy> rewind(TenantNumber tenant, Policy from, Version to, Fabric fabric) {
+    Policy policy = to.equals(Version.NONE) ? Policy.NONE : from;
+    while (to.isBefore(policy.version())) {
+      Optional<Step> step = storedStep(tenant, policy.version());
+      if (step.isEmpty()) {
+        return Optional.empty();
+      }
+      policy =
+          policy.after(
+              PackedChanges.unpack(step.get().getDifference(), fabric).inverse(),
+              policy.version().plus(-1));
+    }
+    return Optional.of(policy);
+  }
+
+  private Optional<Step> storedStep(TenantNumber tenant, Version version) {
+    return Optional.ofNullable(store.get(Keys.step(tenant, version)))
+        .map(value -> Keys.parse(Step.parser(), value));
+  }
+
+  void add(TenantNumber tenant, Version version, Step step, long timeMs) {
+    var kept = step.toBuilder().setTimeMs(timeMs);
+    if (version.equals(FIRST)) {
+      // It would be a second copy of nearly every rule in the fabric, and can be worked out.
+      kept.clearDifference();
+    }
+    store.put(Keys.step(tenant, version), kept.build().toByteArray());
+  }
+
+  void add(TenantId tenant, String requestId, Outcome outcome, long timeMs) {
+    byte[] key = Keys.outcome(tenant, requestId);
+    store.put(key, outcome.toByteArray());
+    store.put(
+        Keys.expiry(Math.max(timeMs, trimmedUntilMs), key),
+        ByteBuffer.allocate(Integer.BYTES).putInt(outcome.getVersion()).array());
+  }
+
+  /** Forgets a bounded amount of what has expired, by the records' clock so that replicas agree. */
+  void trim(long timeMs, Function<TenantId, Tenant> tenants) {
+    if (Math.abs(timeMs - lastTrimMs) < TRIM_EVERY_MS || timeMs - KEPT_FOR_MS <= trimmedUntilMs) {
+      return;
+    }
+    var expired = new ArrayList<Map.Entry<byte[], byte[]>>();
+    store.scan(
+        Keys.expiry(trimmedUntilMs, new byte[0]),
+        Keys.expiry(timeMs - KEPT_FOR_MS, new byte[0]),
+        (key, value) ->
+            expired.add(Map.entry(key, value)) && expired.size() < MOST_TRIMMED_AT_ONCE);
+    for (var each : expired) {
+      byte[] outcome = Keys.outcomeOfExpiry(each.getKey());
+      store.delete(outcome);
+      store.delete(each.getKey());
+      String name = Keys.rest(outcome);
+      trimHistory(
+          tenants.apply(new TenantId(name.substring(0, name.indexOf(' ')))),
+          new Version(ByteBuffer.wrap(each.getValue()).getInt()));
+      trimmedUntilMs = ByteBuffer.wrap(each.getKey()).getLong(1);
+    }
+    lastTrimMs = timeMs;
+    store.put(
+        Keys.LAST_TRIM,
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(lastTrimMs).putLong(trimmedUntilMs).array());
+  }
+
+  /** Live versions are rebuilt from the history, and so is a rollback, so their steps must stay. */
+  private void trimHistory(Tenant tenant, Version expired) {
+    Version version =
+        expired
+            .min(tenant.version().plus(-KEPT_VERSIONS))
+            .min(tenant.live().getFirst().version())
+            .min(tenant.rollback().map(Tenant.Rollback::to).orElse(expired));
+    for (;
+        version.value() > 0 && store.get(Keys.step(tenant.number(), version)) != null;
+        version = version.plus(-1)) {
+      store.delete(Keys.step(tenant.number(), version));
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.ledger.Refusal;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The step from one fabric to the next, and what the tenants' live versions have against it. */
+record FabricChange(Fabric before, Fabric after, Tenants tenants) {
+  private static final int MOST_NAMED = 10;
+
+  Set<SwitchId> removed() {
+    return before.switches().stream()
+        .map(Fabric.Switch::id)
+        .filter(id -> after.find(id).isEmpty())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** The switches that are new or have a new link, and must hear of it before anything uses it. */
+  List<SwitchId> rewired() {
+    return after.switches().stream()
+        .filter(
+            next ->
+                before
+                    .find(next.id())
+                    .map(old -> !old.links().keySet().containsAll(next.links().keySet()))
+                    .orElse(true))
+        .map(Fabric.Switch::id)
+        .toList();
+  }
+
+  Optional<Obstacle> obstacle() {
+    return before.switches().stream()
+        .flatMap(old -> problem(old).stream())
+        .findFirst()
+        .map(message -> Obstacle.lasting(Refusal.Reason.CONFLICT, message));
+  }
+
+  private Optional<String> problem(Fabric.Switch old) {
+    SwitchId id = old.id();
+    int fullest = tenants.on(id).room.fullest();
+    Fabric.Switch next = after.find(id).orElse(null);
+    if (fullest == 0) {
+      return Optional.empty();
+    } else if (next == null) {
+      return usedBy(id, _ -> true)
+          .map(
+              users ->
+                  "switch "
+                      + id
+                      + " is used by "
+                      + users
+                      + ". Move them off it first, and evict it if it is dead");
+    } else if (next.capacity() < fullest) {
+      return Optional.of(
+          id
+              + " holds "
+              + fullest
+              + " entries, more than a capacity of "
+              + next.capacity()
+              + ". Move tenants off it first");
+    }
+    var cut = new TreeSet<>(old.links().keySet());
+    cut.removeIf(port -> peerOf(old, port).equals(peerOf(next, port)));
+    var linked = new TreeSet<>(next.links().keySet());
+    linked.removeAll(old.links().keySet());
+    if (cut.isEmpty() && linked.isEmpty()) {
+      return Optional.empty();
+    }
+    linked.forEach(cut::add);
+    return usedBy(
+            id,
+            slice ->
+                slice.sendsTo(cut::contains)
+                    || slice.attachments().stream().anyMatch(each -> linked.contains(each.port())))
+        .map(
+            users ->
+                "ports "
+                    + cut
+                    + " of "
+                    + id
+                    + " are used by "
+                    + users
+                    + ". Move them off before the links there change");
+  }
+
+  private static Optional<Port> peerOf(Fabric.Switch on, int port) {
+    return Optional.ofNullable(on.links().get(port)).map(Fabric.LinkEnd::peer);
+  }
+
+  private Optional<String> usedBy(SwitchId id, Predicate<Slice> uses) {
+    List<String> users =
+        tenants.byName().values().stream()
+            .filter(
+                tenant ->
+                    tenant.sliceOn(id).rows().stream().anyMatch(row -> uses.test(row.slice())))
+            .map(tenant -> tenant.id().value())
+            .toList();
+    String named = String.join(", ", users.subList(0, Math.min(users.size(), MOST_NAMED)));
+    return users.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "tenants "
+                + named
+                + (users.size() > MOST_NAMED
+                    ? " and " + (users.size() - MOST_NAMED) + " more"
+                    : ""));
+  }
+}

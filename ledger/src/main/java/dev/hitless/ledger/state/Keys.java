@@ -1,0 +1,87 @@
+package dev.hitless.ledger.state;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The layout of the store. Numbers are big-endian, so keys sort as their parts do. */
+final class Keys {
+  static final byte[] OWNERSHIP = {'o'};
+  static final byte[] ADMIN = {'a'};
+  static final byte[] FABRIC = {'f'};
+  static final byte[] LAST_TRIM = {'l'};
+  static final byte[] SETTINGS = {'k'};
+  static final byte[] TENANTS = {'t'};
+
+  /** In a tenant's own key, where its slices' keys have a switch. Sorts after any switch. */
+  static final String NO_SWITCH = "~";
+
+  private Keys() {}
+
+  static byte[] setting(String key) {
+    return text("k" + key);
+  }
+
+  static byte[] tenant(TenantId tenant) {
+    return text("t" + tenant + ' ' + NO_SWITCH);
+  }
+
+  static byte[] slice(TenantId tenant, SwitchId switchId) {
+    return text("t" + tenant + ' ' + switchId);
+  }
+
+  static byte[] outcome(TenantId tenant, String requestId) {
+    return text("r" + tenant + ' ' + requestId);
+  }
+
+  static byte[] step(TenantNumber tenant, Version version) {
+    return ByteBuffer.allocate(9)
+        .put((byte) 'h')
+        .putInt(tenant.value())
+        .putInt(version.value())
+        .array();
+  }
+
+  /** Lists outcomes by when they were recorded. */
+  static byte[] expiry(long timeMs, byte[] outcome) {
+    return ByteBuffer.allocate(9 + outcome.length)
+        .put((byte) 'x')
+        .putLong(timeMs)
+        .put(outcome)
+        .array();
+  }
+
+  static byte[] outcomeOfExpiry(byte[] expiry) {
+    return Arrays.copyOfRange(expiry, 9, expiry.length);
+  }
+
+  /** The first key past all that start with a one-letter prefix. */
+  static byte[] end(byte[] prefix) {
+    return new byte[] {(byte) (prefix[0] + 1)};
+  }
+
+  /** A textual key without its first letter. */
+  static String rest(byte[] key) {
+    return new String(key, 1, key.length - 1, StandardCharsets.UTF_8);
+  }
+
+  static <T> T parse(Parser<T> parser, byte @Nullable [] value) {
+    try {
+      return parser.parseFrom(value == null ? new byte[0] : value);
+    } catch (InvalidProtocolBufferException damaged) {
+      throw new IllegalStateException(
+          "the ledger's store holds a value that can't be read", damaged);
+    }
+  }
+
+  private static byte[] text(String key) {
+    return key.getBytes(StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,226 @@
+package dev.hitless.ledger.state;
+
+import com.google.protobuf.ByteString;
+import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.OwnershipRecord;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.StoredOwnership;
+import dev.hitless.wire.ledger.TenantRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * One replica's state. Only {@link #apply} changes it, and every replica that applies the same
+ * records has the same state. Confined to one thread; what it hands out is immutable unless said
+ * otherwise.
+ */
+public final class Ledger {
+  private final Store store;
+  private final Archive archive;
+  private final Administration administration;
+  private final Tenants tenants;
+  private Ownership ownership;
+
+  /** Takes up the state that the store holds. */
+  public Ledger(Store store) {
+    this.store = store;
+    archive = new Archive(store);
+    administration = new Administration(store);
+    byte[] map = store.get(Keys.OWNERSHIP);
+    ownership =
+        map == null ? Ownership.NONE : new Ownership(Keys.parse(StoredOwnership.parser(), map));
+    requireUnderstood(ownership.level());
+    tenants = new Tenants(store);
+    tenants.divideInto(ownership.shardCount());
+    tenants.load(fabric(), archive);
+  }
+
+  public Applied apply(LedgerRecord record) {
+    requireUnderstood(record.getLevel());
+    return switch (record.getKindCase()) {
+      case OWNERSHIP -> reassign(record.getOwnership());
+      case TENANT -> advance(record);
+      case ADMIN -> administration.apply(record.getAdmin(), tenants);
+      case KIND_NOT_SET -> new Applied.Stale();
+    };
+  }
+
+  private static void requireUnderstood(int level) {
+    if (level > FormatLevel.SUPPORTED) {
+      throw new IllegalStateException(
+          "the ledger is at format level "
+              + level
+              + " and this release understands "
+              + FormatLevel.SUPPORTED
+              + ". Upgrade this controller");
+    }
+  }
+
+  private Applied reassign(OwnershipRecord record) {
+    Optional<Ownership> next = ownership.after(record);
+    if (next.isEmpty()) {
+      return new Applied.Stale();
+    }
+    ownership = next.get();
+    tenants.divideInto(ownership.shardCount());
+    store.put(Keys.OWNERSHIP, ownership.stored().toByteArray());
+    return new Applied.Reassigned();
+  }
+
+  private Applied advance(LedgerRecord envelope) {
+    TenantRecord record = envelope.getTenant();
+    var id = new TenantId(record.getTenant());
+    int shard = ownership.shardOf(id);
+    Tenant tenant = tenants.find(id).orElseGet(() -> tenants.create(id, shard));
+    // Rule 10: the author has owned the shard ever since it read the tenant, and read it as it is.
+    if (!ownership.gives(shard, new ControllerId(envelope.getAuthor()), envelope.getIncarnation())
+        || record.getEpoch() < ownership.since(shard).value()
+        || record.getReadRevision() != tenant.revision()) {
+      return new Applied.Stale();
+    }
+    var transition = new Transition(this, tenants, envelope.getTimeMs());
+    Tenant next = transition.apply(tenant, record);
+    // A refusal alone doesn't make a tenant, or mistyped names would pile up.
+    if (tenant.revision() > 0 || record.hasBegin()) {
+      tenants.save(next);
+    }
+    archive.trim(envelope.getTimeMs(), this::tenantOrUnborn);
+    return new Applied.Advanced(id, transition.outcomes());
+  }
+
+  /**
+   * What keeps a tenant from preparing a policy that differs on those switches: too little room, or
+   * another tenant's attachment. A lasting obstacle is preferred to a passing one.
+   */
+  public Optional<Obstacle> obstacleTo(
+      Tenant tenant, Policy result, Collection<SwitchId> switches) {
+    var obstacles = new ArrayList<Obstacle>();
+    for (SwitchId each : switches) {
+      Holdings holdings = tenants.on(each);
+      for (Attachment attachment : result.sliceOn(each).attachments()) {
+        holdings
+            .claimant(attachment)
+            .filter(number -> !number.equals(tenant.number()))
+            .flatMap(tenants::find)
+            .ifPresent(other -> obstacles.add(claimed(each, attachment, other)));
+      }
+      holdings.room.admit(fabric().require(each), tenant, result).ifPresent(obstacles::add);
+    }
+    return obstacles.stream().min(Comparator.comparing(Obstacle::passing));
+  }
+
+  private static Obstacle claimed(SwitchId on, Attachment attachment, Tenant other) {
+    Predicate<Policy> uses = policy -> policy.sliceOn(on).indexOf(attachment) >= 0;
+    String item = attachment + " on " + on;
+    return uses.test(other.committed())
+            && other.open().map(Wave::result).map(uses::test).orElse(true)
+        ? Obstacle.lasting(
+            Refusal.Reason.CONFLICT,
+            item + " belongs to tenant " + other.id() + ". Use another port or VLAN")
+        : Obstacle.passing(
+            Refusal.Reason.CONFLICT,
+            item
+                + " is still used by a live version of tenant "
+                + other.id()
+                + ". Try again once that is collected");
+  }
+
+  public Ownership ownership() {
+    return ownership;
+  }
+
+  public Archive archive() {
+    return archive;
+  }
+
+  public Optional<Tenant> tenant(TenantId id) {
+    return tenants.find(id);
+  }
+
+  public Optional<Tenant> tenant(TenantNumber number) {
+    return tenants.find(number);
+  }
+
+  public Tenant tenantOrUnborn(TenantId id) {
+    return tenants.find(id).orElseGet(() -> Tenant.unborn(id));
+  }
+
+  /** A live view, in the order of their names. */
+  public Collection<Tenant> tenants() {
+    return tenants.byName().values();
+  }
+
+  /** A live view, in the order of their names. */
+  public Collection<Tenant> tenantsAfter(TenantId id) {
+    return tenants.byName().tailMap(id, false).values();
+  }
+
+  /** A live view. */
+  public Collection<Tenant> tenantsIn(int shard) {
+    return tenants.inShard(shard);
+  }
+
+  /** A live view of the tenants whose owners have something left to do. */
+  public Collection<Tenant> unfinishedTenants() {
+    return tenants.unfinished();
+  }
+
+  /** The sum of the digests of the slices that a shard should have on a switch. */
+  public long digest(SwitchId switchId, int shard) {
+    return tenants.on(switchId).digest(shard);
+  }
+
+  public Room.Use use(SwitchId switchId) {
+    return tenants.on(switchId).room.use();
+  }
+
+  public Fabric fabric() {
+    return administration.fabric();
+  }
+
+  public long fabricRevision() {
+    return administration.fabricRevision();
+  }
+
+  public long adminRevision() {
+    return administration.revision();
+  }
+
+  /** Switches whose pins keep no version live, until they are heard from again. */
+  public Set<SwitchId> evicted() {
+    return copyOf(administration.evicted());
+  }
+
+  /** Switches that have not yet confirmed their new links. Commits that would use them wait. */
+  public Set<SwitchId> unready() {
+    return copyOf(administration.unready());
+  }
+
+  public Optional<ByteString> setting(String key) {
+    return Optional.ofNullable(administration.settings().get(key));
+  }
+
+  public SortedMap<String, ByteString> settings() {
+    return new TreeMap<>(administration.settings());
+  }
+
+  private static Set<SwitchId> copyOf(SortedSet<SwitchId> switches) {
+    return switches.isEmpty() ? Set.of() : new TreeSet<>(switches);
+  }
+}

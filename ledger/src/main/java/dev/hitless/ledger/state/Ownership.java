@@ -1,0 +1,93 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.Epoch;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.ledger.Member;
+import dev.hitless.wire.ledger.OwnershipRecord;
+import dev.hitless.wire.ledger.StoredOwnership;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Who owns which shard. The epoch is this map's version. */
+public final class Ownership {
+  static final Ownership NONE = new Ownership(StoredOwnership.getDefaultInstance());
+
+  private final StoredOwnership stored;
+  private final List<ControllerId> owners;
+  private final SortedMap<ControllerId, Member> members = new TreeMap<>();
+
+  Ownership(StoredOwnership stored) {
+    this.stored = stored;
+    this.owners = stored.getMap().getOwnersList().stream().map(ControllerId::new).toList();
+    stored
+        .getMap()
+        .getMembersList()
+        .forEach(member -> members.put(new ControllerId(member.getName()), member));
+  }
+
+  public Epoch epoch() {
+    return new Epoch(stored.getMap().getEpoch());
+  }
+
+  /** By shard. Empty until the first controller has joined. */
+  public List<ControllerId> owners() {
+    return owners;
+  }
+
+  public SortedMap<ControllerId, Member> members() {
+    return Collections.unmodifiableSortedMap(members);
+  }
+
+  /** The format level that every member understands. It never falls. */
+  public int level() {
+    return stored.getLevel();
+  }
+
+  public int shardCount() {
+    return owners.size();
+  }
+
+  /** Known from the name alone, so that even a tenant's first commit has an owner. */
+  public int shardOf(TenantId tenant) {
+    return (tenant.value().hashCode() * 0x9e3779b1 >>> 8) % shardCount();
+  }
+
+  public boolean includes(ControllerId controller, long incarnation) {
+    Member member = members.get(controller);
+    return member != null && member.getIncarnation() == incarnation;
+  }
+
+  public boolean gives(int shard, ControllerId controller, long incarnation) {
+    return owners.get(shard).equals(controller) && includes(controller, incarnation);
+  }
+
+  /** The epoch since which the same start of the same controller has owned the shard. */
+  public Epoch since(int shard) {
+    return new Epoch(stored.getSince(shard));
+  }
+
+  StoredOwnership stored() {
+    return stored;
+  }
+
+  /** The next map, unless the record is stale or would admit a release that is too old. */
+  Optional<Ownership> after(OwnershipRecord record) {
+    int common = record.getMembersList().stream().mapToInt(Member::getLevel).min().orElse(0);
+    if (record.getReadEpoch() != epoch().value() || common < level()) {
+      return Optional.empty();
+    }
+    var next = new Ownership(StoredOwnership.newBuilder().setMap(record).build());
+    var result = next.stored.toBuilder().setLevel(common);
+    for (int shard = 0; shard < next.shardCount(); shard++) {
+      ControllerId owner = next.owners.get(shard);
+      long incarnation = Objects.requireNonNull(next.members.get(owner)).getIncarnation();
+      boolean kept = !owners.isEmpty() && gives(shard, owner, incarnation);
+      result.addSince(kept ? stored.getSince(shard) : record.getEpoch());
+    }
+    return Optional.of(new Ownership(result.build()));
+  }
+}

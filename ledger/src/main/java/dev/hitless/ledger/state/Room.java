@@ -1,0 +1,124 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.ledger.Refusal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** The use of one switch's bounded tables, summed over its tenants. */
+public final class Room {
+  /** The tables that the switch's capacity bounds, each by itself. */
+  enum Table {
+    RULES("rules"),
+    ATTACHMENTS("attachments"),
+    VERSIONS("live tenant versions");
+
+    final String contents;
+
+    Table(String contents) {
+      this.contents = contents;
+    }
+
+    int in(Slice slice) {
+      return switch (this) {
+        case RULES -> slice.ruleCount();
+        case ATTACHMENTS -> slice.attachmentCount();
+        case VERSIONS -> slice.isEmpty() ? 0 : 1;
+      };
+    }
+
+    /** By table. */
+    static int[] in(LiveSlice slice) {
+      LiveSlice.Size size = slice.size();
+      return new int[] {size.rules(), size.attachments(), slice.rows().size()};
+    }
+  }
+
+  /**
+   * The rule table's use, as the ledger has it.
+   *
+   * @param heldRules also counts older live versions and open waves
+   */
+  public record Use(int committedRules, int heldRules, int attachments, int tenants) {}
+
+  private static final List<Table> TABLES = List.of(Table.values());
+
+  private final int[] committed = new int[TABLES.size()];
+  private final int[] held = new int[TABLES.size()];
+  // What is left after collection if each open wave ends in the way that needs less.
+  private final int[] least = new int[TABLES.size()];
+
+  /** Adds a tenant's share, or with a sign of -1 takes it away. */
+  void count(LiveSlice all, Slice current, Slice next, int sign) {
+    int[] sizes = Table.in(all);
+    for (Table table : TABLES) {
+      int index = table.ordinal();
+      held[index] += sign * sizes[index];
+      committed[index] += sign * table.in(current);
+      least[index] += sign * Math.min(table.in(current), table.in(next));
+    }
+  }
+
+  Use use() {
+    return new Use(
+        committed[Table.RULES.ordinal()],
+        held[Table.RULES.ordinal()],
+        held[Table.ATTACHMENTS.ordinal()],
+        committed[Table.VERSIONS.ordinal()]);
+  }
+
+  /** The entries in the fullest table. */
+  int fullest() {
+    return Arrays.stream(held).max().orElseThrow();
+  }
+
+  /** Whether a tenant's slice can become as in {@code result} while its old one is still live. */
+  Optional<Obstacle> admit(Fabric.Switch on, Tenant tenant, Policy result) {
+    SwitchId id = on.id();
+    int[] now = Table.in(LiveSlice.of(id, tenant.live(), tenant.committed()));
+    int[] then = Table.in(tenant.sliceOn(id, result));
+    Obstacle found = null;
+    for (Table table : TABLES) {
+      int index = table.ordinal();
+      int needed = then[index] - now[index];
+      int free = on.capacity() - held[index];
+      if (needed > 0 && needed > free) {
+        int[] both =
+            Table.in(LiveSlice.of(id, List.of(tenant.committed(), result), tenant.committed()));
+        int neededAtBest = both[index] - table.in(tenant.committed().sliceOn(id));
+        int freeAtBest = on.capacity() - least[index];
+        if (neededAtBest > freeAtBest) {
+          return Optional.of(
+              Obstacle.lasting(
+                  Refusal.Reason.TABLE_FULL,
+                  shortage(id, table, freeAtBest, neededAtBest)
+                      + ". Split the change, or see what fills the table: hitless switch show "
+                      + id));
+        }
+        found =
+            Obstacle.passing(
+                Refusal.Reason.TABLE_FULL,
+                shortage(id, table, free, needed)
+                    + ", and older versions did not make way in time. See what holds them: hitless switch show "
+                    + id);
+      }
+    }
+    return Optional.ofNullable(found);
+  }
+
+  private static String shortage(SwitchId id, Table table, int free, int needed) {
+    return id
+        + " has room for "
+        + free
+        + " more "
+        + table.contents
+        + " and this change needs "
+        + needed
+        + " while both versions are live";
+  }
+}

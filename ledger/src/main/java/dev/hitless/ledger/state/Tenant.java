@@ -1,0 +1,326 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.PinRange;
+import dev.hitless.wire.ledger.Progress;
+import dev.hitless.wire.ledger.Step;
+import dev.hitless.wire.ledger.StoredTenant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All that the ledger knows of one tenant. Immutable: a record makes a new one. */
+public final class Tenant {
+  /** An unconfirmed commit's undoing: go back to that version's policy at that time. */
+  public record Rollback(Version to, long atMs) {}
+
+  private final TenantId id;
+  private final TenantNumber number;
+  // Assigned only while a fresh copy is being made, before anything else can see it.
+  private long revision;
+  private List<Policy> live = List.of(Policy.NONE);
+  private @Nullable Wave open;
+  private SortedSet<SwitchId> leftovers = Collections.emptySortedSet();
+  private SortedSet<SwitchId> untidy = Collections.emptySortedSet();
+  private SortedMap<SwitchId, Pin> pins = Collections.emptySortedMap();
+  private Version inForce = Version.NONE;
+  private Version collected = Version.NONE;
+  private @Nullable Rollback rollback;
+
+  Tenant(TenantId id, TenantNumber number) {
+    this.id = id;
+    this.number = number;
+  }
+
+  /** A tenant that the ledger has never heard of, and that has no number yet. */
+  public static Tenant unborn(TenantId id) {
+    return new Tenant(id, new TenantNumber(0));
+  }
+
+  public TenantId id() {
+    return id;
+  }
+
+  public TenantNumber number() {
+    return number;
+  }
+
+  /** Rises with every record that applies to this tenant. */
+  public long revision() {
+    return revision;
+  }
+
+  public Version version() {
+    return committed().version();
+  }
+
+  public Policy committed() {
+    return live.getLast();
+  }
+
+  /** The committed versions that packets may carry, oldest first. */
+  public List<Policy> live() {
+    return live;
+  }
+
+  public Optional<Wave> open() {
+    return Optional.ofNullable(open);
+  }
+
+  /** Switches that may hold something wrong for the next version (rule 2). */
+  public SortedSet<SwitchId> leftovers() {
+    return leftovers;
+  }
+
+  /** Switches that hold, or may hold, more than the committed slice. Includes the leftovers. */
+  public SortedSet<SwitchId> untidy() {
+    return untidy;
+  }
+
+  public SortedMap<SwitchId, Pin> pins() {
+    return pins;
+  }
+
+  /** No edge stamps anything older. The owner may know of more than is recorded. */
+  public Version inForce() {
+    return inForce;
+  }
+
+  /** No switch holds anything for an older version. The owner may know of more than is recorded. */
+  public Version collected() {
+    return collected;
+  }
+
+  public Optional<Rollback> rollback() {
+    return Optional.ofNullable(rollback);
+  }
+
+  /** Whether its owner has anything left to do. */
+  public boolean isUnfinished() {
+    return open != null
+        || rollback != null
+        || !untidy.isEmpty()
+        || !pins.isEmpty()
+        || collected.isBefore(version());
+  }
+
+  /** What that switch should hold. It includes the open wave, also on a rebuild (rule 9). */
+  public LiveSlice sliceOn(SwitchId switchId) {
+    return open == null
+        ? LiveSlice.of(switchId, live, committed())
+        : sliceOn(switchId, open.result());
+  }
+
+  /** What that switch would hold with the given policy prepared. */
+  LiveSlice sliceOn(SwitchId switchId, Policy prepared) {
+    var policies = new ArrayList<>(live);
+    policies.add(prepared);
+    return LiveSlice.of(switchId, policies, committed());
+  }
+
+  /**
+   * The switches that must confirm before a policy can be committed: those that it touches (rule 1)
+   * and the leftovers (rule 2), except any that it leaves altogether.
+   */
+  public SortedSet<SwitchId> neededFor(Policy result, Collection<SwitchId> touched, Fabric fabric) {
+    var needed = new TreeSet<>(leftovers);
+    needed.addAll(touched);
+    needed.removeIf(
+        each -> result.sliceOn(each).isEmpty() && !result.sendsTo(fabric.require(each)));
+    return needed;
+  }
+
+  Tenant revised() {
+    return changed(next -> next.revision++);
+  }
+
+  /** Takes in what the switches have confirmed. The open wave's switches must wait for its end. */
+  Tenant with(Progress progress) {
+    var confirmed = idsOf(progress.getConfirmedList());
+    open().ifPresent(wave -> wave.touched().forEach(confirmed::remove));
+    var nextPins = new TreeMap<>(pins);
+    idsOf(progress.getUnpinList()).forEach(nextPins::remove);
+    idsOf(progress.getWidenList())
+        .forEach(edge -> nextPins.computeIfPresent(edge, (_, pin) -> pin.widened()));
+    progress
+        .getPinList()
+        .forEach(
+            pin ->
+                nextPins.put(
+                    new SwitchId(pin.getSwitch()), new Pin(new Version(pin.getFrom()), version())));
+    return changed(
+        next -> {
+          next.leftovers = without(leftovers, confirmed::contains);
+          next.untidy = without(untidy, each -> confirmed.contains(each) && sliceOn(each).isTidy());
+          next.pins = frozen(nextPins);
+          next.inForce = inForce.max(new Version(progress.getInForce()));
+          next.collected = collected.max(new Version(progress.getCollected()));
+        });
+  }
+
+  Tenant collecting(List<Integer> versions) {
+    return changed(
+        next ->
+            next.live =
+                live.stream()
+                    .filter(
+                        policy ->
+                            policy == committed() || !versions.contains(policy.version().value()))
+                    .toList());
+  }
+
+  Tenant beginning(Wave wave) {
+    return changed(
+        next -> {
+          next.open = wave;
+          next.leftovers = union(leftovers, wave.touched());
+          next.untidy = union(untidy, wave.touched());
+        });
+  }
+
+  Tenant committing(Wave wave, Fabric fabric, long timeMs) {
+    Set<SwitchId> prepared = neededFor(wave.result(), wave.touched(), fabric);
+    return changed(
+        next -> {
+          next.open = null;
+          next.live =
+              Stream.concat(
+                      live.stream().filter(policy -> !policy.version().equals(Version.NONE)),
+                      Stream.of(wave.result()))
+                  .toList();
+          next.leftovers = without(leftovers, prepared::contains);
+          Version before = version();
+          for (Step step : wave.steps()) {
+            Version safe = next.rollback == null ? before : next.rollback.to();
+            next.rollback =
+                step.getConfirmWithinMs() == 0
+                    ? null
+                    : new Rollback(safe, timeMs + step.getConfirmWithinMs());
+            before = before.plus(1);
+          }
+        });
+  }
+
+  Tenant aborting() {
+    return changed(next -> next.open = null);
+  }
+
+  /** Stops waiting for switches that have left the fabric. */
+  Tenant forgetting(Set<SwitchId> removed) {
+    var nextPins = new TreeMap<>(pins);
+    nextPins.keySet().removeAll(removed);
+    return changed(
+        next -> {
+          next.revision++;
+          next.leftovers = without(leftovers, removed::contains);
+          next.untidy = without(untidy, removed::contains);
+          next.pins = frozen(nextPins);
+        });
+  }
+
+  StoredTenant stored() {
+    var stored =
+        StoredTenant.newBuilder()
+            .setNumber(number.value())
+            .setRevision(revision)
+            .setInForce(inForce.value())
+            .setCollected(collected.value());
+    live.forEach(policy -> stored.addLive(policy.version().value()));
+    open().ifPresent(wave -> stored.setOpen(wave.begin()).setOpenedAtRevision(wave.attempt()));
+    leftovers.forEach(each -> stored.addLeftovers(each.value()));
+    untidy.forEach(each -> stored.addUntidy(each.value()));
+    pins.forEach(
+        (edge, pin) ->
+            stored.addPins(
+                PinRange.newBuilder()
+                    .setSwitch(edge.value())
+                    .setFrom(pin.from().value())
+                    .setThrough(pin.through().value())));
+    rollback().ifPresent(due -> stored.setRollbackTo(due.to().value()).setRollbackAtMs(due.atMs()));
+    return stored.build();
+  }
+
+  static Tenant restored(TenantId id, StoredTenant stored, List<Policy> live, Fabric fabric) {
+    var tenant = new Tenant(id, new TenantNumber(stored.getNumber()));
+    tenant.revision = stored.getRevision();
+    tenant.live = List.copyOf(live);
+    tenant.open =
+        stored.hasOpen()
+            ? Wave.of(stored.getOpenedAtRevision(), stored.getOpen(), live.getLast(), fabric)
+            : null;
+    tenant.leftovers = frozen(idsOf(stored.getLeftoversList()));
+    tenant.untidy = frozen(idsOf(stored.getUntidyList()));
+    var pins = new TreeMap<SwitchId, Pin>();
+    stored
+        .getPinsList()
+        .forEach(
+            pin ->
+                pins.put(
+                    new SwitchId(pin.getSwitch()),
+                    new Pin(new Version(pin.getFrom()), new Version(pin.getThrough()))));
+    tenant.pins = frozen(pins);
+    tenant.inForce = new Version(stored.getInForce());
+    tenant.collected = new Version(stored.getCollected());
+    tenant.rollback =
+        stored.getRollbackAtMs() == 0
+            ? null
+            : new Rollback(new Version(stored.getRollbackTo()), stored.getRollbackAtMs());
+    return tenant;
+  }
+
+  private Tenant changed(Consumer<Tenant> change) {
+    var next = new Tenant(id, number);
+    next.revision = revision;
+    next.live = live;
+    next.open = open;
+    next.leftovers = leftovers;
+    next.untidy = untidy;
+    next.pins = pins;
+    next.inForce = inForce;
+    next.collected = collected;
+    next.rollback = rollback;
+    change.accept(next);
+    return next;
+  }
+
+  static SortedSet<SwitchId> idsOf(List<String> names) {
+    return names.stream().map(SwitchId::new).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static SortedSet<SwitchId> union(SortedSet<SwitchId> set, List<SwitchId> more) {
+    var union = new TreeSet<>(set);
+    union.addAll(more);
+    return frozen(union);
+  }
+
+  private static SortedSet<SwitchId> without(SortedSet<SwitchId> set, Predicate<SwitchId> gone) {
+    var rest = new TreeSet<>(set);
+    return rest.removeIf(gone) ? frozen(rest) : set;
+  }
+
+  private static SortedSet<SwitchId> frozen(SortedSet<SwitchId> set) {
+    return set.isEmpty() ? Collections.emptySortedSet() : Collections.unmodifiableSortedSet(set);
+  }
+
+  private static SortedMap<SwitchId, Pin> frozen(SortedMap<SwitchId, Pin> map) {
+    return map.isEmpty() ? Collections.emptySortedMap() : Collections.unmodifiableSortedMap(map);
+  }
+}

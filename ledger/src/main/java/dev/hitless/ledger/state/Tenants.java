@@ -1,0 +1,174 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.StoredTenant;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Every tenant, in memory and in the store, and what they add up to on each switch. */
+final class Tenants {
+  private final Store store;
+  private final NavigableMap<TenantId, Tenant> byName = new TreeMap<>();
+  private final SortedMap<TenantId, Tenant> unfinished = new TreeMap<>();
+  private final List<Map<TenantNumber, Tenant>> byShard = new ArrayList<>();
+  private final Map<SwitchId, Holdings> holdings = new HashMap<>();
+
+  Tenants(Store store) {
+    this.store = store;
+  }
+
+  /** The number of shards is fixed by the first ownership map, before there is any tenant. */
+  void divideInto(int shardCount) {
+    while (byShard.size() < shardCount) {
+      byShard.add(new HashMap<>());
+      holdings.clear();
+    }
+  }
+
+  NavigableMap<TenantId, Tenant> byName() {
+    return Collections.unmodifiableNavigableMap(byName);
+  }
+
+  Collection<Tenant> unfinished() {
+    return Collections.unmodifiableCollection(unfinished.values());
+  }
+
+  Collection<Tenant> inShard(int shard) {
+    return Collections.unmodifiableCollection(byShard.get(shard).values());
+  }
+
+  Optional<Tenant> find(TenantId id) {
+    return Optional.ofNullable(byName.get(id));
+  }
+
+  Optional<Tenant> find(TenantNumber number) {
+    return number.value() <= 0
+        ? Optional.empty()
+        : Optional.ofNullable(byShard.get(number.shard(byShard.size())).get(number));
+  }
+
+  Holdings on(SwitchId switchId) {
+    return holdings.computeIfAbsent(switchId, _ -> new Holdings(byShard.size()));
+  }
+
+  /** A new tenant with the shard's next number. */
+  Tenant create(TenantId id, int shard) {
+    return new Tenant(
+        id,
+        new TenantNumber(
+            Math.addExact(
+                Math.multiplyExact(byShard.get(shard).size() + 1, byShard.size()), shard)));
+  }
+
+  /** Moves the switches' sums from one state of a tenant to the next, which differ only there. */
+  Tenant recount(Tenant before, Tenant after, Collection<SwitchId> switches) {
+    for (SwitchId each : switches) {
+      Holdings sums = on(each);
+      sums.count(before, each, -1);
+      sums.count(after, each, 1);
+    }
+    return after;
+  }
+
+  void save(Tenant tenant) {
+    store.put(Keys.tenant(tenant.id()), tenant.stored().toByteArray());
+    index(tenant);
+  }
+
+  /** Stores the slices that a committed wave has changed. */
+  void saveSlices(TenantId tenant, Wave wave) {
+    for (SwitchId each : wave.touched()) {
+      Slice slice = wave.result().sliceOn(each);
+      if (slice.isEmpty()) {
+        store.delete(Keys.slice(tenant, each));
+      } else {
+        byte[] entries = slice.toBytes();
+        store.put(
+            Keys.slice(tenant, each),
+            ByteBuffer.allocate(Integer.BYTES + entries.length)
+                .putInt(wave.result().changedAt(each).value())
+                .put(entries)
+                .array());
+      }
+    }
+  }
+
+  private void index(Tenant tenant) {
+    byName.put(tenant.id(), tenant);
+    byShard.get(tenant.number().shard(byShard.size())).put(tenant.number(), tenant);
+    if (tenant.isUnfinished()) {
+      unfinished.put(tenant.id(), tenant);
+    } else {
+      unfinished.remove(tenant.id());
+    }
+  }
+
+  /** Reads every tenant back. In the store, a tenant's slices come just before the tenant. */
+  void load(Fabric fabric, Archive archive) {
+    var committed = new Policy.Builder[] {new Policy.Builder()};
+    store.scan(
+        Keys.TENANTS,
+        Keys.end(Keys.TENANTS),
+        (key, value) -> {
+          String name = Keys.rest(key);
+          int gap = name.indexOf(' ');
+          if (name.endsWith(Keys.NO_SWITCH)) {
+            load(
+                new TenantId(name.substring(0, gap)),
+                Keys.parse(StoredTenant.parser(), value),
+                committed[0],
+                fabric,
+                archive);
+            committed[0] = new Policy.Builder();
+          } else {
+            var bytes = ByteBuffer.wrap(value);
+            var changedAt = new Version(bytes.getInt());
+            committed[0].add(
+                fabric.require(new SwitchId(name.substring(gap + 1))).id(),
+                Slice.fromBytes(bytes),
+                changedAt);
+          }
+          return true;
+        });
+  }
+
+  private void load(
+      TenantId id, StoredTenant stored, Policy.Builder committed, Fabric fabric, Archive archive) {
+    Policy policy = committed.build(new Version(stored.getLiveList().getLast()));
+    var live = new ArrayList<Policy>();
+    for (int version : stored.getLiveList().reversed()) {
+      policy =
+          archive
+              .rewind(new TenantNumber(stored.getNumber()), policy, new Version(version), fabric)
+              .orElseThrow(
+                  () ->
+                      new IllegalStateException(
+                          "the history of " + id + " lacks live version " + version));
+      live.addFirst(policy);
+    }
+    Tenant tenant = Tenant.restored(id, stored, live, fabric);
+    index(tenant);
+    tenant.untidy().forEach(each -> on(each).count(tenant, each, 1));
+    for (SwitchId each : tenant.committed().switches()) {
+      if (!tenant.untidy().contains(each)) {
+        on(each).count(tenant, each, 1);
+      }
+    }
+  }
+}

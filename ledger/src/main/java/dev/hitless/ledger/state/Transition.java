@@ -1,0 +1,97 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.Begin;
+import dev.hitless.wire.ledger.Outcome;
+import dev.hitless.wire.ledger.Progress;
+import dev.hitless.wire.ledger.Step;
+import dev.hitless.wire.ledger.TenantRecord;
+import dev.hitless.wire.ledger.Verdict;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Carries out one tenant record that has passed the fence. */
+final class Transition {
+  private final Ledger ledger;
+  private final Tenants tenants;
+  private final long timeMs;
+  private final Map<String, Outcome> outcomes = new LinkedHashMap<>();
+
+  Transition(Ledger ledger, Tenants tenants, long timeMs) {
+    this.ledger = ledger;
+    this.tenants = tenants;
+    this.timeMs = timeMs;
+  }
+
+  Map<String, Outcome> outcomes() {
+    return outcomes;
+  }
+
+  Tenant apply(Tenant before, TenantRecord record) {
+    Tenant tenant = before.revised();
+    if (record.hasProgress()) {
+      tenant = progress(tenant, record.getProgress());
+    }
+    tenant =
+        switch (record.getStepCase()) {
+          case BEGIN -> begin(tenant, record.getBegin());
+          case COMMIT -> commit(tenant, tenant.open().orElseThrow());
+          case ABORT ->
+              tenants.recount(tenant, tenant.aborting(), tenant.open().orElseThrow().touched());
+          case STEP_NOT_SET -> tenant;
+        };
+    for (Verdict verdict : record.getRefusalsList()) {
+      String requestId = verdict.getRequestId();
+      if (!isDecided(tenant, requestId)
+          && tenant.open().filter(wave -> wave.includes(requestId)).isEmpty()) {
+        decide(tenant, requestId, Outcome.newBuilder().setRefusal(verdict.getRefusal()).build());
+      }
+    }
+    return tenant;
+  }
+
+  private Tenant progress(Tenant before, Progress progress) {
+    Tenant tenant = before.with(progress);
+    return progress.getCollectCount() == 0
+        ? tenant
+        : tenants.recount(tenant, tenant.collecting(progress.getCollectList()), tenant.untidy());
+  }
+
+  /**
+   * Room and attachments are shared with other shards, so they are settled here, in the log's
+   * order: of two waves that race the earlier wins, and the later doesn't begin and holds nothing.
+   */
+  private Tenant begin(Tenant tenant, Begin begin) {
+    if (begin.getReadFabricRevision() != ledger.fabricRevision()
+        || begin.getStepsList().stream().anyMatch(step -> isDecided(tenant, step.getRequestId()))) {
+      return tenant;
+    }
+    var wave = Wave.of(tenant.revision(), begin, tenant.committed(), ledger.fabric());
+    return ledger.obstacleTo(tenant, wave.result(), wave.touched()).isPresent()
+        ? tenant
+        : tenants.recount(tenant, tenant.beginning(wave), wave.touched());
+  }
+
+  private Tenant commit(Tenant tenant, Wave wave) {
+    Version version = tenant.version();
+    for (Step step : wave.steps()) {
+      version = version.plus(1);
+      ledger.archive().add(tenant.number(), version, step, timeMs);
+      decide(tenant, step.getRequestId(), Outcome.newBuilder().setVersion(version.value()).build());
+    }
+    tenants.saveSlices(tenant.id(), wave);
+    var affected = new HashSet<>(wave.touched());
+    affected.addAll(wave.result().edges());
+    return tenants.recount(tenant, tenant.committing(wave, ledger.fabric(), timeMs), affected);
+  }
+
+  private boolean isDecided(Tenant tenant, String requestId) {
+    return ledger.archive().outcome(tenant.id(), requestId).isPresent();
+  }
+
+  private void decide(Tenant tenant, String requestId, Outcome outcome) {
+    ledger.archive().add(tenant.id(), requestId, outcome, timeMs);
+    outcomes.put(requestId, outcome);
+  }
+}

@@ -1,0 +1,44 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.ledger.Begin;
+import dev.hitless.wire.ledger.Step;
+import java.util.List;
+
+/**
+ * Commits of one tenant that have begun and are not yet decided. They take consecutive versions, of
+ * which only the last reaches the switches.
+ *
+ * @param attempt the tenant's revision when it began, which tells it from other attempts
+ * @param touched the switches whose slices it changes
+ */
+public record Wave(long attempt, Begin begin, Policy result, List<SwitchId> touched) {
+  static Wave of(long attempt, Begin begin, Policy committed, Fabric fabric) {
+    Version last = committed.version().plus(begin.getStepsCount());
+    Policy result = committed;
+    for (Step step : begin.getStepsList()) {
+      result = result.after(PackedChanges.unpack(step.getDifference(), fabric), last);
+    }
+    if (begin.getStepsCount() > 1) {
+      // A slice that the steps change and change back must keep its floor, as it isn't written.
+      result = committed.after(committed.differenceTo(result), last);
+    }
+    return new Wave(attempt, begin, result, committed.switchesThatDifferFrom(result));
+  }
+
+  public List<Step> steps() {
+    return begin.getStepsList();
+  }
+
+  public boolean includes(String requestId) {
+    return steps().stream().anyMatch(step -> step.getRequestId().equals(requestId));
+  }
+
+  public long deadlineMs() {
+    return steps().stream().mapToLong(Step::getDeadlineMs).min().orElseThrow();
+  }
+}
