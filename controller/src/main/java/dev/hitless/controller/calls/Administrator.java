@@ -1,0 +1,148 @@
+package dev.hitless.controller.calls;
+
+import dev.hitless.controller.event.Answers;
+import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.reach.Replica;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.controller.reach.Switchboard;
+import dev.hitless.ledger.state.Applied;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Obstacle;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.SwitchesReady;
+import dev.hitless.wire.peer.Answer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records administrators' changes, one at a time. It also records that new, rewired and evicted
+ * switches have been heard from.
+ */
+public final class Administrator {
+  private static final int MOST_QUEUED = 100;
+  private static final long TIMEOUT_MS = 10_000;
+  private static final long RESURVEY_MS = 200;
+
+  private record Queued(CallId id, AdminRecord change, long deadlineMs) {}
+
+  private final Surroundings around;
+  private final Deque<Queued> queue = new ArrayDeque<>();
+  private final SortedSet<SwitchId> heard = new TreeSet<>();
+  private Replica.@Nullable Proposal proposal;
+  private long heardAtRevision;
+  private long nextSurveyMs;
+
+  public Administrator(Surroundings around) {
+    this.around = around;
+  }
+
+  public void take(CallId id, AdminRecord change) {
+    if (queue.size() >= MOST_QUEUED) {
+      reply(id, Answers.undecided("too many administrative changes are under way"));
+    } else if (change.hasEvict()
+        && around.ledger().fabric().switches().stream()
+            .anyMatch(
+                each ->
+                    each.id().value().equals(change.getEvict())
+                        && around.switches().reaches(each.id()))) {
+      reply(
+          id,
+          Answers.refused(
+              Obstacle.lasting(
+                      Refusal.Reason.CONFLICT,
+                      change.getEvict()
+                          + " is reachable, so it pins nothing for long. Only a silent switch can be evicted")
+                  .refusal()));
+    } else {
+      queue.add(new Queued(id, change, around.nowMs() + TIMEOUT_MS));
+    }
+  }
+
+  /** A switch that was added may hold rules from an earlier life, and isn't ready while it does. */
+  public void onFindings(Switchboard.Findings findings) {
+    Ledger ledger = around.ledger();
+    SwitchId id = findings.switchId();
+    if (findings.fabricRevision() != ledger.fabricRevision()
+        || !(ledger.unready().contains(id) || ledger.evicted().contains(id))) {
+      return;
+    }
+    if (heardAtRevision != findings.fabricRevision()) {
+      heardAtRevision = findings.fabricRevision();
+      heard.clear();
+    }
+    if (ledger.use(id).tenants() > 0
+        || findings.digests().stream().allMatch(digest -> digest == 0)) {
+      heard.add(id);
+    }
+  }
+
+  public void flush() {
+    Queued first = queue.peek();
+    if (first != null && around.nowMs() > first.deadlineMs()) {
+      abandon();
+      reply(queue.remove().id(), Answers.undecided("the ledger did not answer in time"));
+    } else if (proposal == null && around.replica().hasJoined()) {
+      if (first != null) {
+        propose(first.change().toBuilder(), applied -> onApplied(first, applied));
+      } else if (!heard.isEmpty()) {
+        var ready = SwitchesReady.newBuilder().setFabricRevision(heardAtRevision);
+        heard.forEach(each -> ready.addSwitches(each.value()));
+        heard.clear();
+        propose(AdminRecord.newBuilder().setSwitchesReady(ready), _ -> {});
+      }
+    }
+    if (around.nowMs() >= nextSurveyMs) {
+      nextSurveyMs = around.nowMs() + RESURVEY_MS;
+      around.ledger().unready().forEach(around.switches()::surveyAgain);
+      around.ledger().evicted().forEach(around.switches()::surveyAgain);
+    }
+  }
+
+  /** A snapshot may hide that the record on its way has applied, so its outcome is unknown. */
+  public void onRestored() {
+    if (proposal != null && !queue.isEmpty()) {
+      reply(queue.remove().id(), Answers.undecided("this controller had fallen behind the ledger"));
+    }
+    abandon();
+  }
+
+  private void abandon() {
+    if (proposal != null) {
+      proposal.abandon();
+      proposal = null;
+    }
+  }
+
+  private void propose(AdminRecord.Builder change, Consumer<Applied> then) {
+    proposal =
+        around
+            .replica()
+            .propose(
+                LedgerRecord.newBuilder()
+                    .setAdmin(change.setReadRevision(around.ledger().adminRevision())),
+                applied -> {
+                  proposal = null;
+                  then.accept(applied);
+                });
+  }
+
+  private void onApplied(Queued queued, Applied applied) {
+    if (applied instanceof Applied.Administered(Optional<Refusal> refusal)) {
+      queue.remove(queued);
+      reply(queued.id(), refusal.map(Answers::refused).orElse(Answers.DONE));
+    }
+  }
+
+  private void reply(CallId id, Answer answer) {
+    around.out().emit(new Effect.Reply(id, answer));
+  }
+}

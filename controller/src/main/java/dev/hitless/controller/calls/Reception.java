@@ -1,0 +1,138 @@
+package dev.hitless.controller.calls;
+
+import dev.hitless.controller.event.Answers;
+import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.policy.Epoch;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.PeerMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Takes calls about any tenant and sees each to an answer, sending it to whoever owns the tenant's
+ * shard and again whenever that changes. The request id makes it safe to send twice.
+ */
+public final class Reception {
+  private static final long RESEND_MS = 500;
+  private static final long BYTES_PER_MS = 5_000;
+  private static final long SCAN_EVERY_MS = 50;
+  private static final long MOST_BYTES = 256L << 20;
+
+  private static final class Open {
+    final Call call;
+    final TenantId tenant;
+    final long deadlineMs;
+    Epoch ownerSince = Epoch.NONE;
+    long resendMs;
+    int sendings;
+
+    Open(Call call, long nowMs) {
+      this.call = call;
+      this.tenant = new TenantId(call.getTenant());
+      this.deadlineMs = nowMs + Integer.toUnsignedLong(call.getTimeoutMs());
+    }
+  }
+
+  private final Surroundings around;
+  private final Map<CallId, Open> calls = new LinkedHashMap<>();
+  private long bytes;
+  private long nextScanMs;
+
+  public Reception(Surroundings around) {
+    this.around = around;
+  }
+
+  public int size() {
+    return calls.size();
+  }
+
+  public void take(CallId id, Call call) {
+    if (calls.size() >= around.tuning().mostCalls() || bytes > MOST_BYTES) {
+      around.out().count(Counters.Name.CALLS_SHED);
+      around
+          .out()
+          .emit(
+              new Effect.Reply(
+                  id, Answers.undecided("this controller has too many requests under way")));
+      return;
+    }
+    var open = new Open(call, around.nowMs());
+    calls.put(id, open);
+    bytes += call.getSerializedSize();
+    route(id, open);
+  }
+
+  public void onAnswer(CallId id, Answer answer) {
+    Open open = calls.remove(id);
+    if (open != null) {
+      bytes -= open.call.getSerializedSize();
+      around.out().emit(new Effect.Reply(id, answer));
+    }
+  }
+
+  public void onOwnershipChanged() {
+    calls.forEach(this::route);
+  }
+
+  public void flush() {
+    long nowMs = around.nowMs();
+    if (nowMs < nextScanMs) {
+      return;
+    }
+    nextScanMs = nowMs + SCAN_EVERY_MS;
+    var hopeless = new ArrayList<CallId>();
+    boolean cutOff = !around.replica().isInTouch();
+    calls.forEach(
+        (id, open) -> {
+          long takenMs = open.deadlineMs - Integer.toUnsignedLong(open.call.getTimeoutMs());
+          if (nowMs > open.deadlineMs + Answers.PATIENCE_MS
+              || (cutOff && nowMs > takenMs + Answers.PATIENCE_MS)) {
+            hopeless.add(id);
+          } else if (nowMs >= open.resendMs) {
+            route(id, open);
+          }
+        });
+    String why =
+        cutOff
+            ? "this controller can't reach a majority of the ledger"
+            : "the tenant's owner did not answer in time";
+    hopeless.forEach(id -> onAnswer(id, Answers.undecided(why)));
+  }
+
+  private void route(CallId id, Open open) {
+    Ownership ownership = around.ledger().ownership();
+    if (ownership.shardCount() == 0) {
+      return;
+    }
+    int shard = ownership.shardOf(open.tenant);
+    long nowMs = around.nowMs();
+    if (ownership.since(shard).equals(open.ownerSince) && nowMs < open.resendMs) {
+      return;
+    }
+    if (open.sendings > 0) {
+      around.out().count(Counters.Name.CALLS_FORWARDED_AGAIN);
+    }
+    open.ownerSince = ownership.since(shard);
+    open.resendMs =
+        nowMs
+            + (RESEND_MS << Math.min(open.sendings++, 2))
+            + open.call.getSerializedSize() / BYTES_PER_MS;
+    around
+        .post()
+        .send(
+            ownership.owners().get(shard),
+            PeerMessage.newBuilder()
+                .setIncarnation(around.replica().incarnation())
+                .setCallId(id.value())
+                .setCall(
+                    open.call.toBuilder()
+                        .setTimeoutMs((int) Math.max(0, open.deadlineMs - nowMs))));
+  }
+}

@@ -1,0 +1,193 @@
+package dev.hitless.controller.core;
+
+import com.google.protobuf.ByteString;
+import dev.hitless.controller.calls.Administrator;
+import dev.hitless.controller.calls.Reception;
+import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.event.Event;
+import dev.hitless.controller.event.Outbox;
+import dev.hitless.controller.event.StreamId;
+import dev.hitless.controller.event.Tuning;
+import dev.hitless.controller.ownership.Steward;
+import dev.hitless.controller.reach.Caller;
+import dev.hitless.controller.reach.Post;
+import dev.hitless.controller.reach.Replica;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.controller.reach.Switchboard;
+import dev.hitless.controller.reconcile.Reconciler;
+import dev.hitless.controller.rollout.Rollouts;
+import dev.hitless.ledger.state.Applied;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.PeerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * One controller, without threads, clock, sockets or randomness: events go in and effects come out.
+ * Confined to one thread. Times are wall-clock milliseconds that never go back.
+ */
+public final class Controller {
+  private final Outbox out = new Outbox();
+  private final Replica replica;
+  private final Post post;
+  private final Switchboard switches;
+  private final Steward steward;
+  private final Reception reception;
+  private final Administrator administrator;
+  private final Rollouts rollouts;
+  private final Reconciler reconciler;
+  private final List<Switchboard.Findings> findings = new ArrayList<>();
+  private long seenFabricRevision;
+
+  /** The incarnation tells this start of the controller from all others, so should be random. */
+  public Controller(ControllerId self, long incarnation, Tuning tuning) {
+    replica = new Replica(self, incarnation, out);
+    post = new Post(replica, out);
+    switches = new Switchboard(replica, out, findings::add);
+    var around = new Surroundings(replica, switches, post, out, tuning);
+    steward = new Steward(around);
+    reception = new Reception(around);
+    administrator = new Administrator(around);
+    rollouts = new Rollouts(around);
+    reconciler = new Reconciler(around, rollouts);
+  }
+
+  public void on(Event event, long nowMs) {
+    out.advanceTo(nowMs);
+    switch (event) {
+      case Event.Restored(Store store) -> restore(store);
+      case Event.Recorded(ByteString record) -> onApplied(replica.apply(record));
+      case Event.LedgerRead(long id) -> replica.onRead(id);
+      case Event.LeaderChanged(Optional<ControllerId> leader) -> steward.onLeader(leader);
+      case Event.MembersChanged(Set<ControllerId> members) -> steward.onMembers(members);
+      case Event.AgentSaid(StreamId stream, Report report) -> onReport(stream, report);
+      case Event.AgentLost(StreamId stream) -> switches.onLost(stream);
+      case Event.PeerSaid(ControllerId from, PeerMessage message) -> onMessage(from, message);
+      case Event.Called(CallId id, Call call) -> reception.take(id, call);
+      case Event.Administered(CallId id, AdminRecord change) -> administrator.take(id, change);
+      case Event.HandOver(CallId id, long forMs) -> steward.handOver(id, forMs);
+    }
+  }
+
+  /** Acts on the events so far and on the time. Call it after each batch, and every 10 ms. */
+  public List<Effect> flush(long nowMs) {
+    out.advanceTo(nowMs);
+    if (!replica.isRestored()) {
+      return List.of();
+    }
+    steward.flush();
+    reception.flush();
+    administrator.flush();
+    do {
+      for (var message = post.takeLocal(); message.isPresent(); message = post.takeLocal()) {
+        onMessage(replica.self(), message.get());
+      }
+      rollouts.flush();
+    } while (post.hasLocal());
+    // Background work goes last, so that it is behind the commits on every stream.
+    reconciler.flush();
+    rollouts.flush();
+    switches.flush();
+    replica.flush();
+    return out.drain();
+  }
+
+  private void restore(Store store) {
+    rollouts.dropAll();
+    replica.restore(store);
+    administrator.onRestored();
+    onApplied(new Applied.Reassigned());
+  }
+
+  private void onApplied(Applied applied) {
+    switch (applied) {
+      case Applied.Advanced advanced -> rollouts.onAdvanced(advanced);
+      case Applied.Reassigned _ -> {
+        switches.surveyAll();
+        rollouts.onOwnershipChanged();
+        reception.onOwnershipChanged();
+      }
+      case Applied.Administered _ -> {
+        if (seenFabricRevision != ledger().fabricRevision()) {
+          seenFabricRevision = ledger().fabricRevision();
+          switches.surveyAll();
+        }
+        rollouts.stirAll();
+      }
+      case Applied.Stale _ -> {}
+    }
+  }
+
+  private void onReport(StreamId stream, Report report) {
+    switches.onReport(stream, report);
+    findings.forEach(reconciler::onFindings);
+    findings.forEach(administrator::onFindings);
+    findings.clear();
+  }
+
+  private void onMessage(ControllerId from, PeerMessage message) {
+    var id = new CallId(message.getCallId());
+    switch (message.getKindCase()) {
+      case HEARTBEAT -> steward.onHeartbeat(from, message.getHeartbeat());
+      case CALL -> rollouts.take(new Caller(from, message.getIncarnation(), id), message.getCall());
+      case ANSWER -> {
+        if (message.getIncarnation() == replica.incarnation()) {
+          reception.onAnswer(id, message.getAnswer());
+        }
+      }
+      case KIND_NOT_SET -> {}
+    }
+  }
+
+  /** Whether it has joined the ownership map and is in touch with the ledger. */
+  public boolean isReady() {
+    return replica.hasJoined() && replica.isInTouch();
+  }
+
+  /** As far as this replica has got; linearizable only after a read. */
+  public Ledger ledger() {
+    return replica.ledger();
+  }
+
+  public boolean reaches(SwitchId switchId) {
+    return switches.reaches(switchId);
+  }
+
+  public Optional<StreamId> streamOf(SwitchId switchId) {
+    return switches.streamOf(switchId);
+  }
+
+  public Counters counters() {
+    return out.counters();
+  }
+
+  public Activity activity() {
+    Map<Optional<Effect.Phase>, Long> phases = rollouts.phases();
+    Function<Effect.Phase, Integer> in =
+        phase -> phases.getOrDefault(Optional.of(phase), 0L).intValue();
+    return new Activity(
+        reception.size(),
+        in.apply(Effect.Phase.QUEUE),
+        in.apply(Effect.Phase.BEGIN),
+        in.apply(Effect.Phase.PREPARE),
+        in.apply(Effect.Phase.COMMIT),
+        in.apply(Effect.Phase.FLIP),
+        phases.getOrDefault(Optional.empty(), 0L).intValue(),
+        reconciler.queuedRepairs(),
+        switches.reachableCount(),
+        switches.unsurveyedCount() + reconciler.differingSwitches(),
+        switches.isAlarmed());
+  }
+}

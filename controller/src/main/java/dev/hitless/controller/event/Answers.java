@@ -1,0 +1,31 @@
+package dev.hitless.controller.event;
+
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Done;
+import dev.hitless.wire.peer.NotFound;
+import dev.hitless.wire.peer.Undecided;
+
+/** Builds the answers that several parts of the core give. */
+public final class Answers {
+  public static final Answer DONE = Answer.newBuilder().setDone(Done.getDefaultInstance()).build();
+  public static final Answer NOT_FOUND =
+      Answer.newBuilder().setNotFound(NotFound.getDefaultInstance()).build();
+
+  /** How long past its deadline a call waits for the ledger to record what became of it. */
+  public static final long PATIENCE_MS = 2_000;
+
+  private static final int RETRY_AFTER_MS = 200;
+
+  private Answers() {}
+
+  public static Answer refused(Refusal refusal) {
+    return Answer.newBuilder().setRefused(refusal).build();
+  }
+
+  public static Answer undecided(String why) {
+    return Answer.newBuilder()
+        .setUndecided(Undecided.newBuilder().setMessage(why).setRetryAfterMs(RETRY_AFTER_MS))
+        .build();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.hitless.controller.ownership;
+
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.wire.peer.Heartbeat;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What the controllers' heartbeats say. A wrong guess here costs a handover, never an answer. */
+final class Liveness {
+  /** A controller must look fit for this long before shards are moved to it for balance alone. */
+  private static final long STEADY_MS = 1_000;
+
+  private static final class Peer {
+    long heardMs;
+    long fitSinceMs;
+    Heartbeat said = Heartbeat.getDefaultInstance();
+    boolean heardAtAll;
+  }
+
+  private final long silenceMs;
+  private final SortedMap<ControllerId, Peer> peers = new TreeMap<>();
+  private long lastLookMs;
+
+  Liveness(long silenceMs) {
+    this.silenceMs = silenceMs;
+  }
+
+  void heard(ControllerId from, Heartbeat heartbeat, long nowMs) {
+    Peer peer = peer(from, nowMs);
+    if (!isFit(from, nowMs)) {
+      peer.fitSinceMs = nowMs;
+    }
+    peer.heardMs = nowMs;
+    peer.said = heartbeat;
+    peer.heardAtAll = true;
+  }
+
+  /** Time for which this controller itself stood still is nobody else's silence. */
+  void look(long nowMs) {
+    long gapMs = nowMs - lastLookMs;
+    lastLookMs = nowMs;
+    if (gapMs > silenceMs / 4) {
+      peers.values().forEach(peer -> peer.heardMs = Math.min(nowMs, peer.heardMs + gapMs));
+    }
+  }
+
+  /** Whether it could take shards now: it is willing, and reaches about as many switches as any. */
+  boolean isFit(ControllerId id, long nowMs) {
+    return isWilling(id, nowMs) && peer(id, nowMs).said.getSwitches() >= 0.95 * mostSwitches(nowMs);
+  }
+
+  boolean isSteady(ControllerId id, long nowMs) {
+    return isFit(id, nowMs) && nowMs - peer(id, nowMs).fitSinceMs >= STEADY_MS;
+  }
+
+  /** Whether its shards would be better off elsewhere. */
+  boolean isFailing(ControllerId id, long nowMs) {
+    Peer peer = peer(id, nowMs);
+    return nowMs - peer.heardMs > silenceMs
+        || (peer.heardAtAll
+            && (!peer.said.getWilling() || peer.said.getSwitches() < 0.5 * mostSwitches(nowMs)));
+  }
+
+  private boolean isWilling(ControllerId id, long nowMs) {
+    Peer peer = peer(id, nowMs);
+    return peer.said.getWilling() && nowMs - peer.heardMs <= silenceMs;
+  }
+
+  private int mostSwitches(long nowMs) {
+    return peers.entrySet().stream()
+        .filter(each -> isWilling(each.getKey(), nowMs))
+        .mapToInt(each -> each.getValue().said.getSwitches())
+        .max()
+        .orElse(0);
+  }
+
+  private Peer peer(ControllerId id, long nowMs) {
+    return peers.computeIfAbsent(
+        id,
+        _ -> {
+          var peer = new Peer();
+          peer.heardMs = nowMs;
+          return peer;
+        });
+  }
+}

@@ -1,0 +1,52 @@
+package dev.hitless.controller.ownership;
+
+import dev.hitless.ledger.state.ControllerId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Works out the next list of owners, moving as few shards as it can. */
+final class Placement {
+  private final List<ControllerId> owners;
+
+  Placement(List<ControllerId> owners) {
+    this.owners = new ArrayList<>(owners);
+  }
+
+  List<ControllerId> owners() {
+    return owners;
+  }
+
+  /** Gives each shard of those owners to the candidate that has the fewest. */
+  Placement evacuate(Predicate<ControllerId> leaving, List<ControllerId> candidates) {
+    for (int shard = 0; shard < owners.size() && !candidates.isEmpty(); shard++) {
+      if (leaving.test(owners.get(shard))) {
+        owners.set(shard, Collections.min(candidates, byLoad()));
+      }
+    }
+    return this;
+  }
+
+  /** Evens the shards out among these controllers. */
+  Placement spread(List<ControllerId> among) {
+    while (among.size() > 1) {
+      ControllerId most = Collections.max(among, byLoad());
+      ControllerId fewest = Collections.min(among, byLoad());
+      if (load(most) - load(fewest) <= 1) {
+        break;
+      }
+      owners.set(owners.lastIndexOf(most), fewest);
+    }
+    return this;
+  }
+
+  private Comparator<ControllerId> byLoad() {
+    return Comparator.comparingInt(this::load);
+  }
+
+  private int load(ControllerId id) {
+    return Collections.frequency(owners, id);
+  }
+}

@@ -1,0 +1,208 @@
+package dev.hitless.controller.reach;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.event.Outbox;
+import dev.hitless.ledger.state.Applied;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.ledger.LedgerRecord;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** This controller's view of the ledger: what it has applied, and what it has asked of the log. */
+public final class Replica {
+  private static final long RETRY_MS = 500;
+  private static final long BYTES_PER_MS = 5_000;
+  private static final long PROBE_EVERY_MS = 500;
+  private static final long OUT_OF_TOUCH_MS = 2_500;
+
+  /** A record on its way, proposed again and again until it shows up in the log. */
+  public final class Proposal {
+    private final LedgerRecord record;
+    private final Consumer<Applied> then;
+    private long sentMs;
+    private int attempts;
+
+    private Proposal(LedgerRecord record, Consumer<Applied> then) {
+      this.record = record;
+      this.then = then;
+    }
+
+    /** Stops proposing it. It may still land (rule 4). */
+    public void abandon() {
+      proposals.remove(record.getSequence());
+    }
+
+    private void send() {
+      sentMs = out.nowMs();
+      attempts++;
+      out.emit(new Effect.Append(record));
+    }
+
+    /** While earlier records are still landing the log is only busy, and a copy would add to it. */
+    private boolean isOverdue() {
+      long waitMs =
+          (RETRY_MS << Math.min(attempts - 1, 2)) + record.getSerializedSize() / BYTES_PER_MS;
+      boolean passed = lastLanded > record.getSequence();
+      return out.nowMs() - (passed ? sentMs : Math.max(sentMs, lastLandedMs)) > waitMs;
+    }
+  }
+
+  private final ControllerId self;
+  private final long incarnation;
+  private final Outbox out;
+  private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
+  private @Nullable Ledger ledger;
+  private long lastSequence;
+  private long lastLanded;
+  private long lastLandedMs;
+  private long nextRetryScanMs;
+  private List<Runnable> nextReaders = new ArrayList<>();
+  private @Nullable List<Runnable> readers;
+  private long readId;
+  private long readBegunMs;
+  private long readSentMs;
+  private OptionalLong freshAsOfMs = OptionalLong.empty();
+
+  public Replica(ControllerId self, long incarnation, Outbox out) {
+    this.self = self;
+    this.incarnation = incarnation;
+    this.out = out;
+  }
+
+  public ControllerId self() {
+    return self;
+  }
+
+  public long incarnation() {
+    return incarnation;
+  }
+
+  public boolean isRestored() {
+    return ledger != null;
+  }
+
+  public Ledger ledger() {
+    return Objects.requireNonNull(ledger, "the ledger is not restored yet");
+  }
+
+  public boolean hasJoined() {
+    return ledger != null && ledger.ownership().includes(self, incarnation);
+  }
+
+  /** Whether the map that this replica has reached gives it the shard. A later map may not. */
+  public boolean owns(int shard) {
+    return ledger().ownership().gives(shard, self, incarnation);
+  }
+
+  public boolean owns(TenantId tenant) {
+    return hasJoined() && owns(ledger().ownership().shardOf(tenant));
+  }
+
+  public List<Integer> ownedShards() {
+    return IntStream.range(0, ledger().ownership().shardCount())
+        .filter(this::owns)
+        .boxed()
+        .toList();
+  }
+
+  /** Whether a read has succeeded lately. */
+  public boolean isInTouch() {
+    return freshAsOfMs.isPresent() && out.nowMs() - freshAsOfMs.getAsLong() < OUT_OF_TOUCH_MS;
+  }
+
+  public void restore(Store store) {
+    // Let go first: two ledgers of full size don't fit in the heap.
+    ledger = null;
+    ledger = new Ledger(store);
+  }
+
+  public Proposal propose(LedgerRecord.Builder record, Consumer<Applied> then) {
+    record
+        .setAuthor(self.value())
+        .setIncarnation(incarnation)
+        .setSequence(++lastSequence)
+        .setTimeMs(out.nowMs())
+        .setLevel(ledger().ownership().level());
+    var proposal = new Proposal(record.build(), then);
+    proposals.put(lastSequence, proposal);
+    proposal.send();
+    return proposal;
+  }
+
+  public Applied apply(ByteString bytes) {
+    LedgerRecord record;
+    try {
+      record = LedgerRecord.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException damaged) {
+      throw new IllegalStateException("the log holds a record that can't be read", damaged);
+    }
+    Applied applied = ledger().apply(record);
+    if (record.getIncarnation() == incarnation && record.getAuthor().equals(self.value())) {
+      if (applied instanceof Applied.Stale) {
+        out.count(Counters.Name.RECORDS_STALE);
+      }
+      Proposal proposal = proposals.remove(record.getSequence());
+      if (proposal != null) {
+        lastLanded = Math.max(lastLanded, record.getSequence());
+        lastLandedMs = out.nowMs();
+        proposal.then.accept(applied);
+      }
+    }
+    return applied;
+  }
+
+  /** Runs it once this replica has everything that was committed before now. */
+  public void afterRead(Runnable reader) {
+    nextReaders.add(reader);
+  }
+
+  public void onRead(long id) {
+    List<Runnable> finished = readers;
+    if (id == readId && finished != null) {
+      readers = null;
+      freshAsOfMs = OptionalLong.of(readSentMs);
+      finished.forEach(Runnable::run);
+    }
+  }
+
+  public void flush() {
+    long nowMs = out.nowMs();
+    if (readers == null
+        && (!nextReaders.isEmpty() || nowMs - readBegunMs >= PROBE_EVERY_MS || readId == 0)) {
+      readers = nextReaders;
+      nextReaders = new ArrayList<>();
+      readId++;
+      readBegunMs = nowMs;
+      sendRead();
+    } else if (readers != null && nowMs - readSentMs > 2 * RETRY_MS) {
+      sendRead();
+    }
+    if (nowMs >= nextRetryScanMs) {
+      nextRetryScanMs = nowMs + RETRY_MS / 10;
+      for (Proposal proposal : proposals.values()) {
+        if (proposal.isOverdue()) {
+          out.count(Counters.Name.RECORDS_PROPOSED_AGAIN);
+          proposal.send();
+        }
+      }
+    }
+  }
+
+  private void sendRead() {
+    readSentMs = out.nowMs();
+    out.emit(new Effect.ReadLedger(readId));
+  }
+}

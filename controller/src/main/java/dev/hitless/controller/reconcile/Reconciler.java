@@ -1,0 +1,192 @@
+package dev.hitless.controller.reconcile;
+
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.controller.reach.Switchboard;
+import dev.hitless.controller.rollout.Rollouts;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.wire.agent.ListSlices;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.SliceList;
+import dev.hitless.wire.agent.Write;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Compares digests: per switch and shard, then per tenant where those differ. It reads back no
+ * rule. A slice that differs goes to its tenant's rollout, under the repair rate.
+ */
+public final class Reconciler {
+  /** Listing waits while this many repairs are queued. */
+  private static final int MOST_QUEUED = 50_000;
+
+  private static final int MOST_LISTINGS = 16;
+  private static final long BURST_MS = 50;
+
+  private record Repair(TenantNumber tenant, boolean missing) {}
+
+  private final Surroundings around;
+  private final Rollouts rollouts;
+  private final LinkedHashMap<SwitchId, List<Integer>> toList = new LinkedHashMap<>();
+  private final LinkedHashMap<SwitchId, LinkedHashMap<TenantNumber, Repair>> toRepair =
+      new LinkedHashMap<>();
+  private final Set<SwitchId> listing = new HashSet<>();
+  private int queued;
+  private double allowance;
+  private long lastFlushMs;
+
+  public Reconciler(Surroundings around, Rollouts rollouts) {
+    this.around = around;
+    this.rollouts = rollouts;
+  }
+
+  public int queuedRepairs() {
+    return queued;
+  }
+
+  public int differingSwitches() {
+    return toList.size() + listing.size() + toRepair.size();
+  }
+
+  public void onFindings(Switchboard.Findings findings) {
+    around.out().count(Counters.Name.SWITCHES_SURVEYED);
+    SwitchId id = findings.switchId();
+    List<Integer> differing =
+        around.replica().ownedShards().stream()
+            .filter(shard -> findings.digests().get(shard) != around.ledger().digest(id, shard))
+            .toList();
+    if (differing.isEmpty()) {
+      toList.remove(id);
+    } else {
+      toList.put(id, differing);
+    }
+  }
+
+  public void flush() {
+    long elapsedMs = around.nowMs() - lastFlushMs;
+    lastFlushMs = around.nowMs();
+    for (int started = 0;
+        started < MOST_LISTINGS && queued < MOST_QUEUED && !toList.isEmpty() && elapsedMs > 0;
+        started++) {
+      var next = toList.pollFirstEntry();
+      list(next.getKey(), next.getValue());
+    }
+    if (!toRepair.isEmpty()) {
+      // The rate is the cluster's, so each owner has the share that its shards are of the whole.
+      double perMs =
+          around.tuning().repairEntriesPerSecond()
+              / 1000.0
+              * Math.max(1, around.replica().ownedShards().size())
+              / around.ledger().ownership().shardCount();
+      allowance = Math.min(allowance + perMs * elapsedMs, perMs * BURST_MS);
+      while (allowance > 0 && !toRepair.isEmpty()) {
+        repairNext();
+      }
+    }
+  }
+
+  /** A switch that can't be reached is surveyed again when it returns, so it can be skipped. */
+  private void list(SwitchId id, List<Integer> shards) {
+    if (!around.switches().reaches(id)) {
+      return;
+    }
+    listing.add(id);
+    around.out().count(Counters.Name.SHARDS_LISTED, shards.size());
+    var order =
+        Order.newBuilder()
+            .setListSlices(
+                ListSlices.newBuilder()
+                    .setShardCount(around.ledger().ownership().shardCount())
+                    .addAllShards(shards));
+    around
+        .switches()
+        .send(
+            id,
+            order,
+            answer -> {
+              listing.remove(id);
+              answer
+                  .filter(Report::hasSliceList)
+                  .ifPresentOrElse(
+                      report -> compare(id, shards, report.getSliceList()),
+                      () -> around.switches().surveyAgain(id));
+            });
+  }
+
+  private void compare(SwitchId id, List<Integer> shards, SliceList list) {
+    Ledger ledger = around.ledger();
+    var listed = new HashSet<TenantNumber>();
+    long[] explained = new long[ledger.ownership().shardCount()];
+    for (int i = 0; i < Math.min(list.getTenantsCount(), list.getDigestsCount()); i++) {
+      var number = new TenantNumber(list.getTenants(i));
+      if (number.value() > 0 && listed.add(number)) {
+        long expected =
+            ledger.tenant(number).map(tenant -> tenant.sliceOn(id).digest(number)).orElse(0L);
+        explained[number.shard(explained.length)] += expected;
+        if (expected != list.getDigests(i)) {
+          enqueue(id, new Repair(number, false));
+        }
+      }
+    }
+    for (int shard : shards) {
+      // Only if the listed tenants don't add up to the shard's digest are some missing.
+      if (explained[shard] != ledger.digest(id, shard)) {
+        ledger.tenantsIn(shard).stream()
+            .filter(tenant -> !listed.contains(tenant.number()) && !tenant.sliceOn(id).isAbsent())
+            .map(Tenant::number)
+            .sorted()
+            .forEach(number -> enqueue(id, new Repair(number, true)));
+      }
+    }
+  }
+
+  private void enqueue(SwitchId id, Repair repair) {
+    if (toRepair.computeIfAbsent(id, _ -> new LinkedHashMap<>()).put(repair.tenant(), repair)
+        == null) {
+      queued++;
+    }
+  }
+
+  private void repairNext() {
+    var first = toRepair.firstEntry();
+    SwitchId id = first.getKey();
+    Repair repair = first.getValue().pollFirstEntry().getValue();
+    queued--;
+    if (first.getValue().isEmpty()) {
+      toRepair.remove(id);
+    }
+    if (!around.switches().reaches(id)
+        || !around
+            .replica()
+            .owns(repair.tenant().shard(around.ledger().ownership().shardCount()))) {
+      return;
+    }
+    around.out().count(Counters.Name.SLICES_SUSPECTED);
+    Optional<Tenant> tenant = around.ledger().tenant(repair.tenant());
+    if (tenant.isPresent()) {
+      LiveSlice.Size size = tenant.get().sliceOn(id).size();
+      allowance -= 1 + size.rules() + size.attachments();
+      rollouts.repair(tenant.get().id(), id, repair.missing());
+    } else {
+      allowance--;
+      around
+          .switches()
+          .send(
+              id,
+              Order.newBuilder().setWrite(Write.newBuilder().setTenant(repair.tenant().value())),
+              answer -> {
+                if (answer.filter(Report::hasWritten).isEmpty()) {
+                  around.switches().surveyAgain(id);
+                }
+              });
+    }
+  }
+}

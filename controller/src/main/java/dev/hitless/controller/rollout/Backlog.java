@@ -1,0 +1,199 @@
+package dev.hitless.controller.rollout;
+
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Obstacle;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.ledger.Begin;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Step;
+import dev.hitless.wire.ledger.TenantRecord;
+import dev.hitless.wire.ledger.Verdict;
+import dev.hitless.wire.peer.Call;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** One tenant's undecided requests in order of arrival, and the making of waves from them. */
+final class Backlog {
+  private static final int MOST_STEPS = 256;
+  private static final int MOST_SHARED_BYTES = 4 << 20;
+  private static final long ROOM_POLL_MS = 10;
+
+  private final Surroundings around;
+  private final Timer timer;
+  private final Runnable onNews;
+  private final Admission admission;
+  private final Map<String, Request> requests = new LinkedHashMap<>();
+
+  Backlog(Surroundings around, Timer timer, Runnable onNews) {
+    this.around = around;
+    this.timer = timer;
+    this.onNews = onNews;
+    this.admission = new Admission(around);
+  }
+
+  int size() {
+    return requests.size();
+  }
+
+  Optional<Request> find(String requestId) {
+    return Optional.ofNullable(requests.get(requestId));
+  }
+
+  void add(Call call) {
+    requests.computeIfAbsent(call.getRequestId(), _ -> new Request(call, around.nowMs()));
+  }
+
+  void remove(String requestId) {
+    requests.remove(requestId);
+  }
+
+  boolean hasMoreThan(Wave wave) {
+    return requests.keySet().stream().anyMatch(id -> !wave.includes(id));
+  }
+
+  /** Refuses the requests whose time is up, other than those that the open wave decides. */
+  void expire(Tenant tenant, TenantRecord.Builder record) {
+    for (Request request : requests.values()) {
+      if (timer.reached(request.deadlineMs())
+          && tenant.open().filter(wave -> wave.includes(request.id())).isEmpty()) {
+        refuse(
+            record,
+            tenant,
+            request.id(),
+            request.waitingFor.orElseGet(
+                () ->
+                    Obstacle.lasting(
+                            Refusal.Reason.TIMED_OUT,
+                            "the change did not get its turn before its deadline. Try again with a longer timeoutMs")
+                        .refusal()));
+      }
+    }
+  }
+
+  void refuse(TenantRecord.Builder record, Tenant tenant, String requestId, Refusal refusal) {
+    String stays =
+        tenant.version().equals(Version.NONE)
+            ? ". Nothing has changed."
+            : ". Version " + tenant.version() + " stays in force.";
+    record.addRefusals(
+        Verdict.newBuilder()
+            .setRequestId(requestId)
+            .setRefusal(refusal.toBuilder().setMessage(refusal.getMessage() + stays)));
+    around.out().count(Counters.Name.COMMITS_REFUSED);
+  }
+
+  /**
+   * Begins a wave of all the requests that can go now. One that has to wait is overtaken, so that a
+   * commit needs only the switches that it changes.
+   */
+  void plan(Tenant tenant, TenantRecord.Builder record) {
+    var begin = Begin.newBuilder().setReadFabricRevision(around.ledger().fabricRevision());
+    var waiting = new ArrayList<Request>();
+    Policy policy = tenant.committed();
+    long bytes = 0;
+    for (Request request : requests.values()) {
+      if (begin.getStepsCount() == MOST_STEPS || bytes > MOST_SHARED_BYTES) {
+        break;
+      } else if (around.nowMs() >= request.deadlineMs()) {
+        continue;
+      }
+      switch (admission.judge(request, tenant, policy)) {
+        case Admission.Go go when mayOvertake(request, go, waiting) -> {
+          Step step = stepOf(request, go.difference(), tenant);
+          begin.addSteps(step);
+          bytes += step.getSerializedSize();
+          policy = go.result();
+          around.out().count(Counters.Name.COMMITS_OVERTAKING, waiting.isEmpty() ? 0 : 1);
+        }
+        case Admission.Go _ -> waiting.add(request);
+        case Admission.Stop stop -> {
+          // Against a wave that may yet be aborted, no judgement is final.
+          if (begin.getStepsCount() == 0) {
+            hold(request, stop, waiting, tenant, record);
+          } else {
+            waiting.add(request);
+          }
+        }
+      }
+    }
+    if (begin.getStepsCount() > 0) {
+      record.setBegin(begin);
+    }
+  }
+
+  private void hold(
+      Request request,
+      Admission.Stop stop,
+      List<Request> waiting,
+      Tenant tenant,
+      TenantRecord.Builder record) {
+    Obstacle obstacle = stop.obstacle();
+    if (obstacle.passing()) {
+      around.out().count(Counters.Name.COMMITS_HELD_BACK, request.waitingFor.isEmpty() ? 1 : 0);
+      request.waitingFor = Optional.of(obstacle.refusal());
+      request.waitingForSwitches = stop.unreachable();
+      waiting.add(request);
+      if (stop.unreachable().isEmpty()) {
+        timer.reached(around.nowMs() + ROOM_POLL_MS);
+      }
+    } else if (request.call().getMalformed().isEmpty()
+        && waiting.stream().anyMatch(request::interferesWith)) {
+      // What is missing may be just what an earlier request is waiting to bring.
+      request.waitingFor = Optional.of(obstacle.refusal());
+      waiting.add(request);
+    } else if (request.fresh || !request.call().getMalformed().isEmpty()) {
+      refuse(record, tenant, request.id(), obstacle.refusal());
+    } else if (!request.readAsked) {
+      request.readAsked = true;
+      around
+          .replica()
+          .afterRead(
+              () -> {
+                request.fresh = true;
+                onNews.run();
+              });
+    }
+  }
+
+  /**
+   * A change that interferes with a waiting one keeps its place for half of its time, as its author
+   * probably meant that order; but not one that takes the tenant off the switch being waited for.
+   */
+  private boolean mayOvertake(Request request, Admission.Go go, List<Request> waiting) {
+    return waiting.stream().noneMatch(request::interferesWith)
+        || waiting.stream()
+            .flatMap(other -> other.waitingForSwitches.stream())
+            .anyMatch(go.difference().edits()::containsKey)
+        || timer.reached((request.arrivedMs() + request.deadlineMs()) / 2);
+  }
+
+  private Step stepOf(Request request, Change difference, Tenant tenant) {
+    Call call = request.call();
+    var provenance = call.getProvenance().toBuilder();
+    if (call.hasRollbackTo()) {
+      around
+          .ledger()
+          .archive()
+          .provenance(tenant, new Version(call.getRollbackTo()))
+          .ifPresent(original -> provenance.setSource(original.getSource()));
+    }
+    around.out().emit(new Effect.Timed(Effect.Phase.QUEUE, around.nowMs() - request.arrivedMs()));
+    return Step.newBuilder()
+        .setRequestId(request.id())
+        .setDeadlineMs(request.deadlineMs())
+        .setDifference(PackedChanges.pack(difference))
+        .setProvenance(provenance)
+        .setConfirmWithinMs(call.getConfirmWithinMs())
+        .build();
+  }
+}

@@ -1,0 +1,177 @@
+package dev.hitless.controller.rollout;
+
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Pin;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.PinRange;
+import dev.hitless.wire.ledger.Progress;
+import dev.hitless.wire.ledger.TenantRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Decides which versions may go and which edges to stop waiting for, and reports what is done. */
+final class Collector {
+  /** An edge that is this many live versions behind is pinned, so that it holds no more. */
+  private static final int MOST_VERSIONS_BEHIND = 3;
+
+  private final Surroundings around;
+  private final Timer timer;
+  private final Delivery delivery;
+  // Once no edge stamps a version, none ever will again: only the committed version is sent out.
+  private final SortedMap<Version, Long> unstampedSinceMs = new TreeMap<>();
+  private long nextCollectionMs;
+
+  Collector(Surroundings around, Timer timer, Delivery delivery) {
+    this.around = around;
+    this.timer = timer;
+    this.delivery = delivery;
+  }
+
+  /**
+   * Rule 5: notes the versions that every edge has moved past, can't have been sent, or is evicted
+   * from.
+   */
+  void observe(Tenant tenant) {
+    List<Policy> live = tenant.live();
+    unstampedSinceMs
+        .keySet()
+        .removeIf(version -> live.stream().noneMatch(policy -> policy.version().equals(version)));
+    if (unstampedSinceMs.size() == live.size() - 1) {
+      return;
+    }
+    Version passed = tenant.version();
+    var shut = new ArrayList<Pin>();
+    Set<SwitchId> evicted = around.ledger().evicted();
+    for (Target target : delivery.targets()) {
+      Pin pin = tenant.pins().get(target.id);
+      if (pin == null || pin.isWidened()) {
+        passed = target.isEdge() ? passed.min(delivery.stampOf(target.id)) : passed;
+      } else if (!evicted.contains(target.id)) {
+        shut.add(new Pin(delivery.stampOf(target.id), pin.through()));
+      }
+    }
+    for (Policy policy : live) {
+      Version version = policy.version();
+      if (version.isBefore(passed) && shut.stream().noneMatch(pin -> pin.covers(version))) {
+        unstampedSinceMs.putIfAbsent(version, around.nowMs());
+      }
+    }
+  }
+
+  /**
+   * What to record now.
+   *
+   * @param record the rest of the record; if it has nothing else, only progress that can't wait for
+   *     a later record is reported
+   * @param preparing whether a commit is about to need the tenant's next record
+   */
+  Optional<Progress> report(Tenant tenant, TenantRecord.Builder record, boolean preparing) {
+    boolean riding =
+        record.getStepCase() != TenantRecord.StepCase.STEP_NOT_SET || record.getRefusalsCount() > 0;
+    var progress = Progress.newBuilder();
+    movePins(tenant, progress, record.hasCommit());
+    if (riding || !preparing) {
+      collect(progress);
+    }
+    boolean urgent =
+        riding
+            || progress.getCollectCount() + progress.getWidenCount() + progress.getPinCount() > 0;
+    if (!urgent && (preparing || delivery.isWriting() || !unstampedSinceMs.isEmpty())) {
+      return Optional.empty();
+    }
+    confirm(tenant, progress);
+    Progress report = progress.build();
+    around.out().count(Counters.Name.EDGES_PINNED, report.getPinCount());
+    around.out().count(Counters.Name.PINS_WIDENED, report.getWidenCount());
+    around.out().count(Counters.Name.VERSIONS_COLLECTED, report.getCollectCount());
+    return report.getSerializedSize() == 0 ? Optional.empty() : Optional.of(report);
+  }
+
+  /** A busy tenant's versions are collected several at a time, as each collection costs writes. */
+  private void collect(Progress.Builder progress) {
+    long graceMs = around.tuning().graceMs();
+    if (!unstampedSinceMs.isEmpty() && timer.reached(nextCollectionMs)) {
+      unstampedSinceMs.forEach(
+          (version, sinceMs) -> {
+            if (timer.reached(sinceMs + graceMs)) {
+              progress.addCollect(version.value());
+              nextCollectionMs = around.nowMs() + graceMs / 4;
+            }
+          });
+    }
+  }
+
+  /** A pin only frees later versions, so it is recorded with the commit that makes the next one. */
+  private void movePins(Tenant tenant, Progress.Builder progress, boolean committing) {
+    var doubtful = new TreeSet<SwitchId>();
+    if (committing) {
+      doubtful.addAll(tenant.committed().edges());
+      delivery.targets().stream().filter(Target::isEdge).forEach(target -> doubtful.add(target.id));
+    }
+    for (SwitchId id : around.ledger().evicted()) {
+      if (delivery.find(id).filter(Target::isEdge).isPresent()
+          && delivery.stampOf(id).isBefore(tenant.version())
+          && !around.switches().reaches(id)) {
+        doubtful.add(id);
+      }
+    }
+    List<Policy> live = tenant.live();
+    Version tooOld =
+        live.size() > MOST_VERSIONS_BEHIND
+            ? live.get(live.size() - MOST_VERSIONS_BEHIND).version()
+            : Version.NONE;
+    for (SwitchId id : doubtful) {
+      Pin pin = tenant.pins().get(id);
+      if ((pin == null || pin.isWidened())
+          && (!around.switches().reaches(id) || delivery.stampOf(id).isBefore(tooOld))) {
+        progress.addPin(
+            PinRange.newBuilder().setSwitch(id.value()).setFrom(delivery.stampOf(id).value()));
+      }
+    }
+    tenant
+        .pins()
+        .forEach(
+            (id, pin) -> {
+              if (!pin.isWidened()
+                  && around.switches().reaches(id)
+                  && delivery.find(id).filter(Target::isWriting).isEmpty()) {
+                progress.addWiden(id.value());
+              }
+            });
+  }
+
+  private void confirm(Tenant tenant, Progress.Builder progress) {
+    Set<SwitchId> preparing = new HashSet<>(tenant.open().map(Wave::touched).orElse(List.of()));
+    for (Target target : delivery.targets()) {
+      SwitchId id = target.id;
+      if (target.isSatisfied()) {
+        if (!preparing.contains(id)
+            && (tenant.leftovers().contains(id)
+                || (target.desired().isTidy() && tenant.untidy().contains(id)))) {
+          progress.addConfirmed(id.value());
+        }
+        Pin pin = tenant.pins().get(id);
+        if (pin != null && pin.isWidened()) {
+          progress.addUnpin(id.value());
+        }
+      }
+    }
+    if (tenant.inForce().isBefore(delivery.inForce())) {
+      progress.setInForce(delivery.inForce().value());
+    }
+    if (tenant.collected().isBefore(delivery.collected())) {
+      progress.setCollected(delivery.collected().value());
+    }
+  }
+}

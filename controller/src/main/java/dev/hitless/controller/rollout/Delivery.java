@@ -1,0 +1,192 @@
+package dev.hitless.controller.rollout;
+
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Pin;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.SliceWrites;
+import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.agent.Order;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Makes one tenant's slices what the ledger says. Prepare, flip, undo, collection, takeover and
+ * repair all come down to this, and differ only in what the ledger says.
+ */
+final class Delivery {
+  private final Surroundings around;
+  private final Timer timer;
+  private final Runnable onNews;
+  private final Map<SwitchId, Target> targets = new LinkedHashMap<>();
+  private Tenant tenant;
+  private Target.Proof current;
+  private Version inForce = Version.NONE;
+  private Version collected = Version.NONE;
+  private int writing;
+
+  Delivery(Surroundings around, Timer timer, Tenant tenant, Runnable onNews) {
+    this.around = around;
+    this.timer = timer;
+    this.onNews = onNews;
+    this.tenant = tenant;
+    this.current = Target.Proof.of(tenant);
+    follow(tenant);
+  }
+
+  /** Takes up a state that the ledger has applied; never one that is only proposed (rules 3, 4). */
+  void follow(Tenant next) {
+    tenant = next;
+    current = Target.Proof.of(next);
+    next.untidy().forEach(this::target);
+    next.pins().keySet().forEach(this::target);
+    if (next.inForce().isBefore(next.version())) {
+      next.committed().edges().forEach(this::target);
+    }
+    Fabric fabric = around.ledger().fabric();
+    targets.keySet().removeIf(id -> fabric.find(id).isEmpty());
+    targets.values().forEach(target -> target.follow(next, current));
+  }
+
+  private Target target(SwitchId id) {
+    return targets.computeIfAbsent(id, _ -> new Target(id, tenant));
+  }
+
+  Collection<Target> targets() {
+    return targets.values();
+  }
+
+  Optional<Target> find(SwitchId id) {
+    return Optional.ofNullable(targets.get(id));
+  }
+
+  /** The switch's digest is not the ledger's. */
+  void suspect(SwitchId id, boolean missing) {
+    Target target = target(id);
+    target.suspect(missing);
+    target.follow(tenant, current);
+  }
+
+  /** Rule 11: one write per slice is in flight, and each is computed as it is sent. */
+  void send() {
+    for (Target target : targets.values()) {
+      if (isOwed(target) && !isPinnedShut(target.id) && timer.reached(target.retryAtMs())) {
+        send(target);
+      }
+    }
+  }
+
+  private boolean isOwed(Target target) {
+    return !target.isSatisfied() && !target.isWriting() && around.switches().reaches(target.id);
+  }
+
+  private boolean isPinnedShut(SwitchId id) {
+    Pin pin = tenant.pins().get(id);
+    return pin != null && !pin.isWidened();
+  }
+
+  private void send(Target target) {
+    var held = new ArrayList<Slice>();
+    if (target.needsWhole()) {
+      LiveSlice.Size size = target.desired().size();
+      around.out().count(Counters.Name.ENTRIES_SENT_WHOLE, size.rules() + size.attachments());
+    } else {
+      // Every live version was prepared before it was committed, so a healthy switch has them all.
+      tenant.live().forEach(policy -> held.add(policy.sliceOn(target.id)));
+    }
+    var write =
+        SliceWrites.describe(tenant.number(), target.desired(), held)
+            .setBackground(target.isSuspect() && !tenant.isUnfinished());
+    long digest = target.desiredDigest();
+    Target.Proof proof = current;
+    target.onSent();
+    writing++;
+    around.out().count(Counters.Name.WRITES_SENT);
+    around
+        .switches()
+        .send(
+            target.id,
+            Order.newBuilder().setWrite(write),
+            answer -> {
+              writing--;
+              if (answer.isEmpty()) {
+                target.onUnknown();
+              } else if (answer.get().hasWritten()) {
+                target.onWritten(digest, proof, current);
+              } else {
+                Declined declined = answer.get().getDeclined();
+                around
+                    .out()
+                    .count(
+                        declined.getCause() == Declined.Cause.MISMATCH
+                            ? Counters.Name.WRITES_MISMATCHED
+                            : Counters.Name.WRITES_DECLINED);
+                target.onDeclined(declined, around.nowMs());
+              }
+              onNews.run();
+            });
+  }
+
+  boolean isWriting() {
+    return writing > 0;
+  }
+
+  /** Whether nothing is left to do that could be done now. */
+  boolean isIdle() {
+    return writing == 0 && targets.values().stream().noneMatch(this::isOwed);
+  }
+
+  boolean hasPrepared(SwitchId id, Wave wave) {
+    Target target = targets.get(id);
+    return target != null && target.proven().attempt() == wave.attempt();
+  }
+
+  /** The switch stamps nothing older than this. */
+  Version stampOf(SwitchId id) {
+    Target target = targets.get(id);
+    return target == null ? tenant.inForce() : target.proven().stamp().max(tenant.inForce());
+  }
+
+  Version inForce() {
+    Version least = tenant.version();
+    for (Target target : targets.values()) {
+      if (target.isEdge()) {
+        least = least.min(target.proven().stamp());
+      }
+    }
+    inForce = inForce.max(least).max(tenant.inForce());
+    return inForce;
+  }
+
+  Version collected() {
+    Version least = current.oldest().min(inForce());
+    if (collected.isBefore(least)) {
+      for (SwitchId id : tenant.untidy()) {
+        least = least.min(target(id).proven().oldest());
+      }
+    }
+    collected = collected.max(least).max(tenant.collected());
+    return collected;
+  }
+
+  /** The edges that may still stamp something older than that version. */
+  List<SwitchId> edgesBehind(Version version) {
+    return !inForce().isBefore(version)
+        ? List.of()
+        : targets.values().stream()
+            .filter(target -> target.isEdge() && target.proven().stamp().isBefore(version))
+            .map(target -> target.id)
+            .sorted()
+            .toList();
+  }
+}

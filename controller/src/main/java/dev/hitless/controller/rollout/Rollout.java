@@ -1,0 +1,364 @@
+package dev.hitless.controller.rollout;
+
+import dev.hitless.controller.event.Answers;
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.reach.Caller;
+import dev.hitless.controller.reach.Replica;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Obstacle;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.ledger.Abort;
+import dev.hitless.wire.ledger.Commit;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Outcome;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.TenantRecord;
+import dev.hitless.wire.peer.Call;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives one tenant's commits from begin to collect. It works from the ledger's state alone, never
+ * from how that came about, so a new owner carries on exactly as the old one would have. One record
+ * is on its way at a time, and only its showing up in the log decides anything (rule 4).
+ */
+final class Rollout {
+  /** A wave that has waited this long is stuck rather than busy. */
+  private static final long STUCK_MS = 100;
+
+  /** A wave that waits for a dead switch makes way for other commits after this long. */
+  private static final long YIELD_MS = 1_000;
+
+  /** With more live versions than this, waves are spaced so that collection keeps up. */
+  private static final int UNPACED_VERSIONS = 8;
+
+  private static final int ROLLBACK_TIMEOUT_MS = 10_000;
+
+  private final Surroundings around;
+  private final Timer timer;
+  private final Delivery delivery;
+  private final Collector collector;
+  private final Backlog backlog;
+  private final Waiters waiters;
+  private final Runnable onNews;
+  private Tenant tenant;
+  private SortedSet<SwitchId> needed = Collections.emptySortedSet();
+  private Replica.@Nullable Proposal proposal;
+  private long phaseBeganMs;
+  private long lastBeginMs;
+  private OptionalLong flipBeganMs = OptionalLong.empty();
+  private long nextRollbackMs;
+
+  /** {@code onNews} asks for {@link #advance} to be called soon. */
+  Rollout(Surroundings around, Tenant tenant, Runnable onNews) {
+    this.around = around;
+    this.tenant = tenant;
+    this.onNews = onNews;
+    timer = new Timer(around.out());
+    delivery = new Delivery(around, timer, tenant, onNews);
+    collector = new Collector(around, timer, delivery);
+    backlog = new Backlog(around, timer, onNews);
+    waiters = new Waiters(around, timer, delivery, tenant);
+    phaseBeganMs = around.nowMs();
+    findNeeded();
+    around.out().count(Counters.Name.WAVES_INHERITED, tenant.open().isPresent() ? 1 : 0);
+  }
+
+  /** Rule 10: the first outcome for a request id stands, so it is looked up before all else. */
+  void commit(Caller caller, Call call, boolean overloaded) {
+    if (waiters.includes(caller)) {
+      return;
+    }
+    Optional<Outcome> outcome = around.ledger().archive().outcome(tenant.id(), call.getRequestId());
+    boolean isNew = outcome.isEmpty() && backlog.find(call.getRequestId()).isEmpty();
+    int most = around.tuning().mostCallsPerTenant();
+    if (waiters.size() >= 4 * most || (isNew && (overloaded || backlog.size() >= most))) {
+      around.out().count(Counters.Name.CALLS_SHED);
+      around
+          .post()
+          .answer(
+              caller,
+              Answers.undecided(
+                  "too many commits are under way"
+                      + (overloaded ? "" : " for tenant " + tenant.id())));
+      return;
+    }
+    if (isNew) {
+      backlog.add(call);
+    }
+    waiters.add(caller, call, outcome);
+  }
+
+  /** Answers a lookup or a status call. The ledger must have been read since it arrived. */
+  void describe(Caller caller, Call call) {
+    follow();
+    String requestId = call.getRequestId();
+    Optional<Outcome> outcome =
+        call.getKind() == Call.Kind.LOOKUP
+            ? around.ledger().archive().outcome(tenant.id(), requestId)
+            : Optional.of(Outcome.newBuilder().setVersion(tenant.version().value()).build())
+                .filter(current -> current.getVersion() > 0);
+    Optional<Wave> wave = tenant.open().filter(open -> open.includes(requestId));
+    if (outcome.isPresent()) {
+      waiters.add(caller, call, outcome);
+    } else if (wave.isPresent() || backlog.find(requestId).isPresent()) {
+      List<SwitchId> pending =
+          wave.map(this::unprepared)
+              .orElseGet(() -> backlog.find(requestId).orElseThrow().waitingForSwitches);
+      var answer =
+          Answers.undecided(
+              "the commit is under way"
+                  + (pending.isEmpty() ? "" : ", and waits for " + Admission.named(pending)))
+              .toBuilder();
+      answer
+          .getUndecidedBuilder()
+          .addAllPendingSwitches(pending.stream().map(SwitchId::value).toList())
+          .setSwitchCount(wave.isPresent() ? needed.size() : pending.size());
+      around.post().answer(caller, answer.build());
+    } else {
+      around.post().answer(caller, Answers.NOT_FOUND);
+    }
+  }
+
+  void onOutcomes(Map<String, Outcome> outcomes) {
+    outcomes.keySet().forEach(backlog::remove);
+    waiters.onOutcomes(outcomes);
+  }
+
+  void repair(SwitchId switchId, boolean missing) {
+    follow();
+    delivery.suspect(switchId, missing);
+  }
+
+  void advance() {
+    timer.reset();
+    follow();
+    delivery.send();
+    collector.observe(tenant);
+    if (flipBeganMs.isPresent() && delivery.inForce().equals(tenant.version())) {
+      around
+          .out()
+          .emit(new Effect.Timed(Effect.Phase.FLIP, around.nowMs() - flipBeganMs.getAsLong()));
+      flipBeganMs = OptionalLong.empty();
+    }
+    waiters.answer(tenant);
+    if (proposal == null) {
+      decide();
+    }
+  }
+
+  private void follow() {
+    Tenant latest = around.ledger().tenantOrUnborn(tenant.id());
+    if (latest.revision() != tenant.revision()) {
+      tenant = latest;
+      delivery.follow(latest);
+      findNeeded();
+    }
+  }
+
+  private void findNeeded() {
+    needed =
+        tenant
+            .open()
+            .map(wave -> tenant.neededFor(wave.result(), wave.touched(), around.ledger().fabric()))
+            .orElse(Collections.emptySortedSet());
+  }
+
+  private void decide() {
+    var record = TenantRecord.newBuilder();
+    tenant.rollback().ifPresent(this::rollBackIfDue);
+    backlog.expire(tenant, record);
+    Optional<Wave> open = tenant.open();
+    if (open.isPresent()) {
+      conclude(open.get(), record);
+    } else if (backlog.size() > 0 && mayBegin()) {
+      backlog.plan(tenant, record);
+    }
+    collector
+        .report(tenant, record, open.isPresent() && !timer.reached(phaseBeganMs + STUCK_MS))
+        .ifPresent(record::setProgress);
+    if (record.hasProgress()
+        || record.getRefusalsCount() > 0
+        || record.getStepCase() != TenantRecord.StepCase.STEP_NOT_SET) {
+      propose(record);
+    }
+  }
+
+  /** Live versions are bounded by holding commits back, which then share a wave. */
+  private boolean mayBegin() {
+    int live = tenant.live().size();
+    return live < LiveSlice.MOST_ROWS
+        && (live <= UNPACED_VERSIONS
+            || timer.reached(lastBeginMs + around.tuning().graceMs() / 16));
+  }
+
+  /** Rule 1: commit only when every switch that is needed has confirmed this very attempt. */
+  private void conclude(Wave wave, TenantRecord.Builder record) {
+    if (timer.reached(wave.deadlineMs())) {
+      record.setAbort(Abort.getDefaultInstance());
+      Refusal refusal = whyUnprepared(unprepared(wave));
+      wave.steps().stream()
+          .filter(step -> step.getDeadlineMs() <= around.nowMs())
+          .forEach(step -> backlog.refuse(record, tenant, step.getRequestId(), refusal));
+    } else if (needed.stream().allMatch(id -> delivery.hasPrepared(id, wave))) {
+      record.setCommit(Commit.getDefaultInstance());
+    } else if (timer.reached(phaseBeganMs + YIELD_MS)
+        && (wave.steps().size() > 1 || backlog.hasMoreThan(wave))
+        && !unprepared(wave).stream().allMatch(around.switches()::reaches)) {
+      record.setAbort(Abort.getDefaultInstance());
+    }
+  }
+
+  private List<SwitchId> unprepared(Wave wave) {
+    return needed.stream().filter(id -> !delivery.hasPrepared(id, wave)).toList();
+  }
+
+  private Refusal whyUnprepared(List<SwitchId> unprepared) {
+    List<SwitchId> unreachable =
+        unprepared.stream().filter(id -> !around.switches().reaches(id)).toList();
+    if (!unreachable.isEmpty()) {
+      return Admission.unreachableObstacle(unreachable).refusal();
+    }
+    for (SwitchId id : unprepared) {
+      Optional<Declined> declined = delivery.find(id).flatMap(Target::lastDecline);
+      if (declined.isPresent()) {
+        var reason =
+            declined.get().getCause() == Declined.Cause.FULL
+                ? Refusal.Reason.TABLE_FULL
+                : Refusal.Reason.TIMED_OUT;
+        return Obstacle.lasting(
+                reason,
+                id
+                    + " declined the change until its deadline: "
+                    + declined.get().getDetail()
+                    + ". See: hitless switch show "
+                    + id)
+            .refusal();
+      }
+    }
+    return Obstacle.lasting(
+            Refusal.Reason.TIMED_OUT,
+            "the deadline passed"
+                + (unprepared.isEmpty() ? "" : " while waiting for " + Admission.named(unprepared))
+                + ". Try again with a longer timeoutMs")
+        .refusal();
+  }
+
+  private void rollBackIfDue(Tenant.Rollback rollback) {
+    if (timer.reached(Math.max(rollback.atMs(), nextRollbackMs))) {
+      nextRollbackMs = around.nowMs() + ROLLBACK_TIMEOUT_MS;
+      around.out().count(Counters.Name.AUTOMATIC_ROLLBACKS);
+      backlog.add(
+          Call.newBuilder()
+              .setRequestId("unconfirmed-" + tenant.version() + "-" + around.nowMs())
+              .setRollbackTo(rollback.to().value())
+              .setBaseVersion(tenant.version().value())
+              .setTimeoutMs(ROLLBACK_TIMEOUT_MS)
+              .setProvenance(
+                  Provenance.newBuilder()
+                      .setAuthor("hitless")
+                      .setComment(
+                          "version "
+                              + tenant.version()
+                              + " was not confirmed in time; back to version "
+                              + rollback.to()))
+              .build());
+    }
+  }
+
+  private void propose(TenantRecord.Builder record) {
+    TenantRecord.StepCase step = record.getStepCase();
+    if (step == TenantRecord.StepCase.BEGIN) {
+      lastBeginMs = around.nowMs();
+      phaseBeganMs = around.nowMs();
+      around.out().count(Counters.Name.COMMITS_BEGUN, record.getBegin().getStepsCount());
+      around.out().count(Counters.Name.WAVES_SHARED, record.getBegin().getStepsCount() > 1 ? 1 : 0);
+    } else if (step == TenantRecord.StepCase.COMMIT) {
+      endPhase(Effect.Phase.PREPARE);
+    }
+    record
+        .setTenant(tenant.id().value())
+        .setEpoch(around.ledger().ownership().epoch().value())
+        .setReadRevision(tenant.revision());
+    proposal =
+        around
+            .replica()
+            .propose(
+                LedgerRecord.newBuilder().setTenant(record),
+                _ -> {
+                  proposal = null;
+                  onLanded(step);
+                  onNews.run();
+                });
+  }
+
+  private void onLanded(TenantRecord.StepCase step) {
+    switch (step) {
+      case BEGIN -> {
+        endPhase(Effect.Phase.BEGIN);
+        around
+            .out()
+            .count(
+                Counters.Name.WAVES_OUTRUN,
+                around.ledger().tenantOrUnborn(tenant.id()).open().isEmpty() ? 1 : 0);
+      }
+      case COMMIT -> {
+        endPhase(Effect.Phase.COMMIT);
+        flipBeganMs = OptionalLong.of(around.nowMs());
+      }
+      case ABORT -> around.out().count(Counters.Name.WAVES_ABORTED);
+      case STEP_NOT_SET -> {}
+    }
+  }
+
+  private void endPhase(Effect.Phase phase) {
+    around.out().emit(new Effect.Timed(phase, around.nowMs() - phaseBeganMs));
+    phaseBeganMs = around.nowMs();
+  }
+
+  boolean isDue() {
+    return timer.isDue();
+  }
+
+  boolean isFinished() {
+    return proposal == null
+        && !tenant.isUnfinished()
+        && backlog.size() == 0
+        && waiters.size() == 0
+        && delivery.isIdle();
+  }
+
+  int undecided() {
+    return backlog.size();
+  }
+
+  /** The step that the tenant's newest commit is in; empty if it is only being collected. */
+  Optional<Effect.Phase> phase() {
+    if (tenant.open().isPresent()) {
+      return Optional.of(proposal == null ? Effect.Phase.PREPARE : Effect.Phase.COMMIT);
+    } else if (backlog.size() > 0) {
+      return Optional.of(proposal == null ? Effect.Phase.QUEUE : Effect.Phase.BEGIN);
+    }
+    return delivery.inForce().isBefore(tenant.version())
+        ? Optional.of(Effect.Phase.FLIP)
+        : Optional.empty();
+  }
+
+  /** The shard has moved. The controllers that took its calls send them to the new owner. */
+  void abandon() {
+    if (proposal != null) {
+      proposal.abandon();
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package dev.hitless.controller.rollout;
+
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.reach.Caller;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Applied;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Epoch;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.peer.Call;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The rollouts of the tenants that this controller owns and that have something under way. */
+public final class Rollouts {
+  private static final long SCAN_EVERY_MS = 5;
+
+  /** A call may arrive just before the map that makes this controller its owner. */
+  private static final long PARKED_MS = 400;
+
+  private record Parked(Caller caller, Call call, long untilMs) {}
+
+  private final Surroundings around;
+  private final Map<TenantId, Rollout> active = new LinkedHashMap<>();
+  private final LinkedHashSet<TenantId> stirred = new LinkedHashSet<>();
+  private final Deque<Parked> parked = new ArrayDeque<>();
+  private Map<Integer, Epoch> ownedSince = Map.of();
+  private int undecided;
+  private int reading;
+  private long nextScanMs;
+  private long seenSwitchChanges;
+
+  public Rollouts(Surroundings around) {
+    this.around = around;
+  }
+
+  public void take(Caller caller, Call call) {
+    var id = new TenantId(call.getTenant());
+    int most = around.tuning().mostCalls();
+    if (!around.replica().owns(id)) {
+      if (parked.size() < most) {
+        parked.add(new Parked(caller, call, around.nowMs() + PARKED_MS));
+      }
+    } else if (call.getKind() == Call.Kind.COMMIT) {
+      // An eighth of the calls, so that what is admitted is still done promptly.
+      change(id, rollout -> rollout.commit(caller, call, undecided > most / 8));
+    } else if (reading < most) {
+      reading++;
+      around
+          .replica()
+          .afterRead(
+              () -> {
+                reading--;
+                read(id, caller, call);
+              });
+    }
+  }
+
+  private void read(TenantId id, Caller caller, Call call) {
+    if (call.getKind() == Call.Kind.VALIDATE) {
+      around
+          .post()
+          .answer(caller, new Admission(around).preview(call, around.ledger().tenantOrUnborn(id)));
+    } else if (around.replica().owns(id)) {
+      change(id, rollout -> rollout.describe(caller, call));
+    }
+  }
+
+  public void onAdvanced(Applied.Advanced advanced) {
+    if (around.replica().owns(advanced.tenant())) {
+      change(advanced.tenant(), rollout -> rollout.onOutcomes(advanced.outcomes()));
+    }
+  }
+
+  /** Has a slice of a tenant that this controller owns written again. */
+  public void repair(TenantId id, SwitchId switchId, boolean missing) {
+    change(id, rollout -> rollout.repair(switchId, missing));
+  }
+
+  /**
+   * Drops the rollouts of shards that have been elsewhere, however briefly, since what they know of
+   * the switches no longer holds; and takes up what the ledger shows unfinished in new shards.
+   */
+  public void onOwnershipChanged() {
+    Ownership map = around.ledger().ownership();
+    Map<Integer, Epoch> before = ownedSince;
+    ownedSince =
+        around.replica().ownedShards().stream()
+            .collect(Collectors.toMap(shard -> shard, map::since));
+    Predicate<Integer> kept =
+        shard -> before.containsKey(shard) && before.get(shard).equals(ownedSince.get(shard));
+    around
+        .out()
+        .count(Counters.Name.SHARDS_LOST, before.keySet().stream().filter(kept.negate()).count());
+    around
+        .out()
+        .count(
+            Counters.Name.SHARDS_GAINED,
+            ownedSince.keySet().stream().filter(kept.negate()).count());
+    drop(id -> !kept.test(map.shardOf(id)));
+    for (Tenant tenant : around.ledger().unfinishedTenants()) {
+      if (ownedSince.containsKey(map.shardOf(tenant.id()))) {
+        change(tenant.id(), _ -> {});
+      }
+    }
+    List<Parked> calls = List.copyOf(parked);
+    parked.clear();
+    calls.forEach(each -> take(each.caller(), each.call()));
+  }
+
+  /** A snapshot skips records, and with them the outcomes that calls are waiting for. */
+  public void dropAll() {
+    drop(_ -> true);
+  }
+
+  private void drop(Predicate<TenantId> gone) {
+    active
+        .entrySet()
+        .removeIf(
+            each -> {
+              boolean drop = gone.test(each.getKey());
+              if (drop) {
+                undecided -= each.getValue().undecided();
+                each.getValue().abandon();
+              }
+              return drop;
+            });
+  }
+
+  public void stirAll() {
+    stirred.addAll(active.keySet());
+  }
+
+  public void flush() {
+    long nowMs = around.nowMs();
+    if (seenSwitchChanges != around.switches().changes()) {
+      seenSwitchChanges = around.switches().changes();
+      stirAll();
+    } else if (nowMs >= nextScanMs) {
+      nextScanMs = nowMs + SCAN_EVERY_MS;
+      active.forEach(
+          (id, rollout) -> {
+            if (rollout.isDue()) {
+              stirred.add(id);
+            }
+          });
+    }
+    while (!parked.isEmpty() && parked.getFirst().untilMs() < nowMs) {
+      parked.removeFirst();
+    }
+    while (!stirred.isEmpty()) {
+      TenantId id = stirred.removeFirst();
+      Rollout rollout = active.get(id);
+      if (rollout != null) {
+        counting(rollout, Rollout::advance);
+        if (rollout.isFinished()) {
+          active.remove(id);
+        }
+      }
+    }
+  }
+
+  private void change(TenantId id, Consumer<Rollout> change) {
+    counting(
+        active.computeIfAbsent(
+            id,
+            _ -> new Rollout(around, around.ledger().tenantOrUnborn(id), () -> stirred.add(id))),
+        change);
+    stirred.add(id);
+  }
+
+  private void counting(Rollout rollout, Consumer<Rollout> change) {
+    undecided -= rollout.undecided();
+    change.accept(rollout);
+    undecided += rollout.undecided();
+  }
+
+  /** How many tenants' newest commits are in each step; under no step, those being collected. */
+  public Map<Optional<Effect.Phase>, Long> phases() {
+    return active.values().stream()
+        .collect(Collectors.groupingBy(Rollout::phase, Collectors.counting()));
+  }
+}

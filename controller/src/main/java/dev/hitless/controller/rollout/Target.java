@@ -1,0 +1,153 @@
+package dev.hitless.controller.rollout;
+
+import dev.hitless.ledger.state.Pin;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.Version;
+import dev.hitless.wire.agent.Declined;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** One switch in one rollout: what it should hold, and what it is known to hold. */
+final class Target {
+  private static final long FIRST_RETRY_MS = 4;
+  private static final int MOST_DOUBLINGS = 7;
+
+  /**
+   * What a write proves once it is confirmed.
+   *
+   * @param stamp the switch stamps nothing older
+   * @param oldest it holds nothing for an older version
+   * @param attempt the wave that it has prepared, or 0
+   */
+  record Proof(Version stamp, Version oldest, long attempt) {
+    static Proof of(Tenant tenant) {
+      return new Proof(
+          tenant.version(),
+          tenant.live().getFirst().version(),
+          tenant.open().map(Wave::attempt).orElse(0L));
+    }
+  }
+
+  final SwitchId id;
+  private LiveSlice desired = LiveSlice.ABSENT;
+  private long desiredDigest;
+  private boolean edge;
+  private Proof proven;
+  private OptionalLong confirmedDigest = OptionalLong.empty();
+  private boolean writing;
+  private boolean suspect;
+  private boolean needsWhole;
+  private int failures;
+  private long retryAtMs;
+  private Optional<Declined> lastDecline = Optional.empty();
+
+  Target(SwitchId id, Tenant tenant) {
+    this.id = id;
+    Pin pin = tenant.pins().get(id);
+    this.proven =
+        new Proof(
+            pin == null ? tenant.inForce() : tenant.inForce().max(pin.from()),
+            tenant.collected(),
+            0);
+  }
+
+  /** Takes up a new state of the tenant. */
+  void follow(Tenant tenant, Proof current) {
+    desired = tenant.sliceOn(id);
+    long digest = desired.digest(tenant.number());
+    if (digest != desiredDigest) {
+      desiredDigest = digest;
+      retryAtMs = 0;
+    }
+    edge = tenant.pins().containsKey(id);
+    for (LiveSlice.Row row : desired.rows()) {
+      edge |= row.slice().attachmentCount() > 0 && !tenant.version().isBefore(row.version());
+    }
+    if (isSatisfied()) {
+      proven = current;
+    }
+  }
+
+  /** Whether it is confirmed to hold exactly what the ledger says. */
+  boolean isSatisfied() {
+    return !writing
+        && !suspect
+        && confirmedDigest.isPresent()
+        && confirmedDigest.getAsLong() == desiredDigest;
+  }
+
+  /** Whether it may be stamping some live version. */
+  boolean isEdge() {
+    return edge;
+  }
+
+  boolean isWriting() {
+    return writing;
+  }
+
+  boolean isSuspect() {
+    return suspect;
+  }
+
+  boolean needsWhole() {
+    return needsWhole;
+  }
+
+  LiveSlice desired() {
+    return desired;
+  }
+
+  long desiredDigest() {
+    return desiredDigest;
+  }
+
+  Proof proven() {
+    return proven;
+  }
+
+  long retryAtMs() {
+    return retryAtMs;
+  }
+
+  Optional<Declined> lastDecline() {
+    return lastDecline;
+  }
+
+  void suspect(boolean missing) {
+    suspect = true;
+    needsWhole |= missing;
+  }
+
+  /** From here until the answer, the switch may hold the old slice or the new. */
+  void onSent() {
+    writing = true;
+    suspect = false;
+    confirmedDigest = OptionalLong.empty();
+  }
+
+  void onWritten(long digest, Proof sent, Proof current) {
+    writing = false;
+    needsWhole = false;
+    failures = 0;
+    lastDecline = Optional.empty();
+    confirmedDigest = OptionalLong.of(digest);
+    proven = isSatisfied() ? current : sent;
+  }
+
+  void onDeclined(Declined declined, long nowMs) {
+    writing = false;
+    if (declined.getCause() == Declined.Cause.MISMATCH && !needsWhole) {
+      needsWhole = true;
+    } else {
+      lastDecline = Optional.of(declined);
+      retryAtMs = nowMs + (FIRST_RETRY_MS << Math.min(failures++, MOST_DOUBLINGS));
+    }
+  }
+
+  void onUnknown() {
+    writing = false;
+  }
+}
