@@ -1,0 +1,243 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.event.Event;
+import dev.hitless.controller.event.StreamId;
+import dev.hitless.controller.event.Tuning;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.store.MemoryStore;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.SliceWrites;
+import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.agent.Fenced;
+import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.SliceList;
+import dev.hitless.wire.agent.Surveyed;
+import dev.hitless.wire.agent.Write;
+import dev.hitless.wire.agent.Written;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.PeerMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Controllers with a perfect log and network, and agents that are only maps, on a stepped clock.
+ */
+final class Bench {
+  /** An agent that applies writes to a map, and that a test can cut off or hold up. */
+  static final class Agent {
+    final Map<Integer, LiveSlice> slices = new HashMap<>();
+    final List<Write> writes = new ArrayList<>();
+    long epoch;
+    boolean connected;
+
+    Report handle(Order order) {
+      var report = Report.newBuilder().setId(order.getId());
+      if (order.getEpoch() < epoch) {
+        return report.setFenced(Fenced.newBuilder().setEpoch(epoch)).build();
+      }
+      epoch = order.getEpoch();
+      switch (order.getKindCase()) {
+        case SURVEY -> {
+          long[] digests = new long[order.getSurvey().getShardCount()];
+          slices.forEach(
+              (tenant, slice) ->
+                  digests[tenant % digests.length] += slice.digest(new TenantNumber(tenant)));
+          report.setSurveyed(
+              Surveyed.newBuilder().addAllDigests(Arrays.stream(digests).boxed().toList()));
+        }
+        case LIST_SLICES -> {
+          report.setSliceList(SliceList.getDefaultInstance());
+          slices.forEach(
+              (tenant, slice) -> {
+                if (order
+                    .getListSlices()
+                    .getShardsList()
+                    .contains(tenant % order.getListSlices().getShardCount())) {
+                  report
+                      .getSliceListBuilder()
+                      .addTenants(tenant)
+                      .addDigests(slice.digest(new TenantNumber(tenant)));
+                }
+              });
+        }
+        default -> write(order.getWrite(), report);
+      }
+      return report.build();
+    }
+
+    private void write(Write write, Report.Builder report) {
+      writes.add(write);
+      SliceWrites.resolve(
+              write, slices.getOrDefault(write.getTenant(), LiveSlice.ABSENT).generations())
+          .ifPresentOrElse(
+              slice -> {
+                slices.compute(write.getTenant(), (_, _) -> slice.isAbsent() ? null : slice);
+                report.setWritten(Written.getDefaultInstance());
+              },
+              () -> report.setDeclined(Declined.newBuilder().setCause(Declined.Cause.MISMATCH)));
+    }
+  }
+
+  final SortedMap<ControllerId, Controller> controllers = new TreeMap<>();
+  final Map<SwitchId, Agent> agents = new LinkedHashMap<>();
+  final List<String> alarms = new ArrayList<>();
+  private final Map<StreamId, SwitchId> streams = new LinkedHashMap<>();
+  private final Map<CallId, Answer> answers = new HashMap<>();
+  private final Deque<Runnable> inFlight = new ArrayDeque<>();
+  private long nowMs = 1_800_000_000_000L;
+  private long lastId;
+
+  Bench(Fabric fabric) {
+    Stream.of("c1", "c2", "c3")
+        .map(ControllerId::new)
+        .forEach(id -> controllers.put(id, new Controller(id, ++lastId, Tuning.DEFAULT)));
+    controllers
+        .values()
+        .forEach(controller -> controller.on(new Event.Restored(new MemoryStore()), nowMs));
+    tellAll(new Event.MembersChanged(Set.copyOf(controllers.keySet())));
+    tellAll(new Event.LeaderChanged(Optional.of(controllers.firstKey())));
+    await(
+        administer(
+            AdminRecord.newBuilder()
+                .setPutFabric(PutFabric.newBuilder().setFabric(FabricSpecs.write(fabric)))));
+    fabric.switches().forEach(each -> connect(each.id()));
+    run(3_000);
+  }
+
+  Ledger ledger() {
+    return controllers.lastEntry().getValue().ledger();
+  }
+
+  Agent agent(SwitchId id) {
+    return agents.computeIfAbsent(id, _ -> new Agent());
+  }
+
+  void connect(SwitchId id) {
+    var stream = new StreamId(++lastId);
+    streams.put(stream, id);
+    agent(id).connected = true;
+    tellAll(
+        new Event.AgentSaid(
+            stream,
+            Report.newBuilder()
+                .setHello(Hello.newBuilder().setSwitch(id.value()).setEpoch(agent(id).epoch))
+                .build()));
+  }
+
+  void disconnect(SwitchId id) {
+    agent(id).connected = false;
+    streams.forEach(
+        (stream, owner) -> {
+          if (owner.equals(id)) {
+            tellAll(new Event.AgentLost(stream));
+          }
+        });
+  }
+
+  void kill(ControllerId id) {
+    controllers.remove(id);
+    tellAll(new Event.LeaderChanged(Optional.of(controllers.firstKey())));
+  }
+
+  CallId call(ControllerId at, Call.Builder call) {
+    var id = new CallId(++lastId);
+    tell(at, new Event.Called(id, call.build()));
+    return id;
+  }
+
+  CallId administer(AdminRecord.Builder change) {
+    var id = new CallId(++lastId);
+    tell(controllers.lastKey(), new Event.Administered(id, change.build()));
+    return id;
+  }
+
+  boolean isAnswered(CallId id) {
+    return answers.containsKey(id);
+  }
+
+  Answer await(CallId id) {
+    runUntil(() -> isAnswered(id));
+    return Objects.requireNonNull(answers.get(id));
+  }
+
+  void runUntil(Supplier<Boolean> condition) {
+    for (int step = 0; !condition.get(); step++) {
+      assertThat(step).as("milliseconds waited").isLessThan(30_000);
+      run(1);
+    }
+  }
+
+  /** Every message takes a millisecond. */
+  void run(long forMs) {
+    for (long step = 0; step < forMs; step++) {
+      nowMs++;
+      for (int due = inFlight.size(); due > 0; due--) {
+        inFlight.remove().run();
+      }
+      controllers.forEach(
+          (id, controller) ->
+              controller.flush(nowMs).forEach(effect -> inFlight.add(() -> carryOut(id, effect))));
+    }
+  }
+
+  long total(Counters.Name name) {
+    return controllers.values().stream()
+        .mapToLong(controller -> controller.counters().get(name))
+        .sum();
+  }
+
+  private void carryOut(ControllerId from, Effect effect) {
+    switch (effect) {
+      case Effect.Append(LedgerRecord record) -> tellAll(new Event.Recorded(record.toByteString()));
+      case Effect.ReadLedger(long id) -> tell(from, new Event.LedgerRead(id));
+      case Effect.TellAgent(StreamId stream, Order order) -> {
+        Agent agent = agent(Objects.requireNonNull(streams.get(stream)));
+        if (agent.connected) {
+          tell(from, new Event.AgentSaid(stream, agent.handle(order)));
+        }
+      }
+      case Effect.TellPeer(ControllerId to, PeerMessage message) ->
+          tell(to, new Event.PeerSaid(from, message));
+      case Effect.Reply(CallId id, Answer answer) -> assertThat(answers.put(id, answer)).isNull();
+      case Effect.Alarm(String message) -> alarms.add(message);
+      default -> {}
+    }
+  }
+
+  private void tellAll(Event event) {
+    controllers.keySet().forEach(id -> tell(id, event));
+  }
+
+  private void tell(ControllerId id, Event event) {
+    Optional.ofNullable(controllers.get(id)).ifPresent(controller -> controller.on(event, nowMs));
+  }
+}

@@ -1,0 +1,262 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Counters;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ControllerTest {
+  private static final SwitchId WEST = new SwitchId("west");
+  private static final SwitchId CORE = new SwitchId("core");
+  private static final SwitchId EAST = new SwitchId("east");
+  private static final TenantId ACME = new TenantId("acme");
+  private static final Attachment HOST = new Attachment(1, 10, Attachment.NO_MAC);
+
+  private final Bench bench =
+      new Bench(
+          new Fabric.Builder()
+              .add(WEST, 100, false)
+              .add(CORE, 100, false)
+              .add(EAST, 100, false)
+              .build());
+  private int requests;
+
+  @BeforeEach
+  void createTenant() {
+    Answer first =
+        commit(
+            new Change.Builder().put(WEST, HOST).put(CORE, rule(1)).put(EAST, HOST),
+            Stage.COLLECTED);
+    assertThat(first.getCommitted().getVersion()).isEqualTo(1);
+    bench.run(100);
+    bench.agents.values().forEach(agent -> agent.writes.clear());
+  }
+
+  private static Rule rule(int priority) {
+    return new Rule(priority, Match.ALL, Action.DROP);
+  }
+
+  private Call.Builder call(Change.Builder change, Stage wait) {
+    return Call.newBuilder()
+        .setTenant(ACME.value())
+        .setRequestId("r" + ++requests)
+        .setChange(PackedChanges.pack(change.build(false)))
+        .setTimeoutMs(5_000)
+        .setWait(wait);
+  }
+
+  private CallId submit(Call.Builder call) {
+    return bench.call(
+        bench.controllers.keySet().stream()
+            .filter(id -> !id.equals(owner()))
+            .findFirst()
+            .orElseThrow(),
+        call);
+  }
+
+  private Answer commit(Change.Builder change, Stage wait) {
+    return bench.await(submit(call(change, wait)));
+  }
+
+  private ControllerId owner() {
+    Ownership map = bench.ledger().ownership();
+    return map.owners().get(map.shardOf(ACME));
+  }
+
+  private Tenant acme() {
+    return bench.ledger().tenantOrUnborn(ACME);
+  }
+
+  private void assertSettles() {
+    bench.runUntil(() -> !acme().isUnfinished());
+    bench.run(200);
+    bench.agents.forEach(
+        (id, agent) -> {
+          assertThat(agent.slices.getOrDefault(acme().number().value(), LiveSlice.ABSENT))
+              .isEqualTo(acme().sliceOn(id));
+          assertThat(acme().sliceOn(id).isTidy()).isTrue();
+        });
+  }
+
+  @Test
+  void shardsAreSpreadOverAllControllers() {
+    bench
+        .controllers
+        .keySet()
+        .forEach(
+            id ->
+                assertThat(Collections.frequency(bench.ledger().ownership().owners(), id))
+                    .isEqualTo(20));
+  }
+
+  @Test
+  void aSwitchWhoseSliceDoesNotChangeIsNotWrittenTo() {
+    assertThat(
+            commit(new Change.Builder().put(WEST, rule(2)), Stage.COLLECTED)
+                .getCommitted()
+                .getStage())
+        .isEqualTo(Stage.COLLECTED);
+
+    assertThat(bench.agent(CORE).writes).isEmpty();
+    assertThat(bench.agent(EAST).writes).hasSize(1);
+    assertSettles();
+  }
+
+  @Test
+  void aRequestIdCommitsOnceWhoeverIsAsked() {
+    Call.Builder call =
+        call(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE).setBaseVersion(1);
+    List<CallId> hedged =
+        bench.controllers.keySet().stream().map(id -> bench.call(id, call)).toList();
+
+    hedged.forEach(id -> assertThat(bench.await(id).getCommitted().getVersion()).isEqualTo(2));
+    assertThat(bench.await(submit(call)).getCommitted().getVersion()).isEqualTo(2);
+    assertThat(bench.await(submit(call.setRequestId("other"))).getRefused().getReason())
+        .isEqualTo(Refusal.Reason.CONFLICT);
+  }
+
+  @Test
+  void aNewOwnerFinishesAnOpenWaveAndSendsNothingWhole() {
+    CallId id = submit(call(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE));
+    bench.runUntil(() -> acme().open().isPresent());
+    bench.kill(owner());
+
+    assertThat(bench.await(id).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
+    assertThat(bench.total(Counters.Name.ENTRIES_SENT_WHOLE)).isZero();
+    assertSettles();
+  }
+
+  @Test
+  void aCommitThatNeedsADeadSwitchIsRefusedByNameAndOvertaken() {
+    bench.disconnect(CORE);
+    CallId stuck = submit(call(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE));
+
+    assertThat(
+            commit(new Change.Builder().put(WEST, rule(2)), Stage.IN_FORCE)
+                .getCommitted()
+                .getVersion())
+        .isEqualTo(2);
+    assertThat(bench.isAnswered(stuck)).isFalse();
+    assertThat(bench.await(stuck).getRefused().getReason())
+        .isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
+    assertThat(bench.await(stuck).getRefused().getMessage())
+        .contains("core", "Version 2 stays in force");
+  }
+
+  @Test
+  void aSilentEdgePinsOneVersionWhileHundredsAreCollected() {
+    bench.disconnect(EAST);
+    for (int i = 0; i < 300; i++) {
+      Answer answer =
+          commit(
+              new Change.Builder().delete(CORE, rule(i + 1)).put(CORE, rule(i + 2)),
+              Stage.COMMITTED);
+      assertThat(answer.getCommitted().getPendingSwitchesList()).contains("east");
+    }
+    bench.run(1_000);
+    assertThat(acme().live())
+        .extracting(policy -> policy.version().value())
+        .containsExactly(1, 301);
+
+    bench.connect(EAST);
+    assertSettles();
+  }
+
+  @Test
+  void aTenantCanLeaveADeadEdgeAndEvictionFreesItsVersion() {
+    bench.disconnect(EAST);
+    assertThat(
+            commit(new Change.Builder().delete(EAST, HOST), Stage.COMMITTED)
+                .getCommitted()
+                .getVersion())
+        .isEqualTo(2);
+    bench.run(1_000);
+    assertThat(acme().live()).hasSize(2);
+
+    assertThat(bench.await(bench.administer(AdminRecord.newBuilder().setEvict("east"))).hasDone())
+        .isTrue();
+    bench.run(1_000);
+    assertThat(acme().live()).hasSize(1);
+    bench.connect(EAST);
+    assertSettles();
+    assertThat(bench.ledger().evicted()).isEmpty();
+  }
+
+  @Test
+  void queuedCommitsShareAWave() {
+    List<CallId> calls =
+        IntStream.range(2, 52)
+            .mapToObj(i -> submit(call(new Change.Builder().put(CORE, rule(i)), Stage.IN_FORCE)))
+            .toList();
+
+    assertThat(calls)
+        .extracting(id -> bench.await(id).getCommitted().getVersion())
+        .containsExactlyElementsOf(IntStream.range(2, 52).boxed().toList());
+    assertThat(bench.agent(CORE).writes.size()).isLessThan(5);
+    assertSettles();
+  }
+
+  @Test
+  void aRebootedSwitchIsRebuiltAndAStraySliceRemoved() {
+    bench.disconnect(CORE);
+    bench
+        .agent(CORE)
+        .slices
+        .put(999, Objects.requireNonNull(bench.agent(CORE).slices.remove(acme().number().value())));
+    bench.agent(CORE).epoch = 0;
+    bench.connect(CORE);
+
+    assertSettles();
+    assertThat(bench.agent(CORE).slices).hasSize(1);
+  }
+
+  @Test
+  void anUnconfirmedCommitIsRolledBackByTheNextOwner() {
+    bench.await(
+        submit(
+            call(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE)
+                .setConfirmWithinMs(3_000)));
+    bench.kill(owner());
+
+    assertSettles();
+    assertThat(acme().version()).isEqualTo(new Version(3));
+    assertThat(acme().committed().sliceOn(CORE)).containsExactly(rule(1));
+  }
+
+  @Test
+  void aLedgerThatIsBehindTheFabricWritesNothing() {
+    bench.agent(CORE).epoch = 1_000;
+    bench.agent(WEST).slices.clear();
+    bench.connect(CORE);
+    bench.connect(WEST);
+    bench.run(1_000);
+
+    assertThat(bench.alarms).isNotEmpty().allMatch(alarm -> alarm.contains("epoch 1000"));
+    assertThat(bench.agent(WEST).writes).isEmpty();
+  }
+}

@@ -1,0 +1,95 @@
+package dev.hitless.policy;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ValidationTest {
+  private static final SwitchId LEAF = new SwitchId("leaf");
+  private static final SwitchId SPINE = new SwitchId("spine");
+  private static final Attachment HOST = new Attachment(3, 120, Attachment.NO_MAC);
+  private static final Rule DELIVER = new Rule(10, Match.ALL, new Action.Output(3, 120, -1));
+
+  private static Fabric fabric(boolean spineDraining) {
+    return new Fabric.Builder()
+        .add(LEAF, 100, false)
+        .add(SPINE, 100, spineDraining)
+        .link(new Port(LEAF, 49), new Port(SPINE, 1), false)
+        .build();
+  }
+
+  private static void assertRefused(Fabric fabric, Change.Builder change, String... words) {
+    Policy before =
+        Policy.NONE.after(
+            new Change.Builder().put(LEAF, HOST).put(LEAF, DELIVER).build(false), new Version(1));
+    assertThatThrownBy(() -> Validation.check(fabric, before, change.build(false)))
+        .isInstanceOf(InvalidPolicyException.class)
+        .hasMessageContainingAll(words);
+  }
+
+  @Test
+  void namesWhatIsWrong() {
+    Fabric fabric = fabric(false);
+    assertRefused(
+        fabric,
+        new Change.Builder().delete(new SwitchId("nowhere"), HOST),
+        "nowhere",
+        "not in the fabric");
+    assertRefused(
+        fabric, new Change.Builder().put(LEAF, new Attachment(49, 1, -1)), "port 49", "spine:1");
+    assertRefused(
+        fabric,
+        new Change.Builder().put(LEAF, new Rule(1, Match.ALL, new Action.Output(7, 0, -1))),
+        "port 7",
+        "no link");
+    assertRefused(
+        fabric,
+        new Change.Builder().put(LEAF, new Rule(1, Match.ALL, new Action.Output(3, 121, -1))),
+        "vlan=121",
+        "attachment");
+    assertRefused(
+        fabric,
+        new Change.Builder()
+            .put(
+                LEAF,
+                new Rule(10, new Match(3, Prefix.ANY, Prefix.ANY, -1, -1, -1, -1), Action.DROP)),
+        "ambiguous",
+        "inPort=3");
+  }
+
+  @Test
+  void judgesThePolicyThatResults() {
+    assertRefused(
+        fabric(false), new Change.Builder().delete(LEAF, HOST), "priority 10", "attachment");
+  }
+
+  @Test
+  void keepsNewWorkOffADrainingSwitch() {
+    assertRefused(
+        fabric(true),
+        new Change.Builder().put(SPINE, new Rule(1, Match.ALL, Action.DROP)),
+        "draining");
+    assertRefused(
+        fabric(true),
+        new Change.Builder().put(LEAF, new Rule(1, Match.ALL, new Action.Output(49, 0, -1))),
+        "draining");
+  }
+
+  @Test
+  void refusesPrefixesThatAreNotCanonical() {
+    assertThatThrownBy(() -> Prefix.parse("10.0.1.7/24")).hasMessageContaining("write 10.0.1.0/24");
+    for (String text :
+        List.of(
+            "",
+            "10.0.1",
+            "10.0.1.256",
+            "10.0.0.0/33",
+            "10.0.0.0/",
+            "1.2.3.4.5",
+            "1/2.3.4.5",
+            "-1.0.0.0")) {
+      assertThatThrownBy(() -> Prefix.parse(text)).isInstanceOf(InvalidPolicyException.class);
+    }
+  }
+}
