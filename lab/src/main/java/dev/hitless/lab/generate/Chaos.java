@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  */
 final class Chaos {
   private static final int ELECTION_MS = 2_000;
-  private static final int RECONNECT_MS = 2_000;
+  private static final int RECONNECT_MS = 1_000;
   private static final int REBUILD_MS = 5_000;
   private static final int COLD_START_MS = 30_000;
   private static final int EMPTY_DISK_AT_FULL_SIZE_MS = 120_000;
@@ -64,7 +64,7 @@ final class Chaos {
     for (int drawn = 0; drawn < 4 || atMs < recipe.lengthMs(); drawn++) {
       atMs += addControllerFault(order.get(drawn % order.size()), atMs);
     }
-    long meanGapMs = Math.clamp(recipe.lengthMs() / 12, 100, 4_000);
+    long meanGapMs = Math.clamp(recipe.lengthMs() / 7, 2_000, 5_000);
     for (atMs = meanGapMs; atMs < Math.max(recipe.lengthMs(), meanGapMs + 1); ) {
       for (String verb : Draw.some(SWITCH_FAULTS, SWITCH_FAULTS.size(), random)) {
         addSwitchFault(verb, atMs);

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 /** The faults of a run, and the commits that they may rightly keep from meeting their deadline. */
 final class Faults {
   static final int TIMEOUT_MS = 10_000;
+  private static final int CLEAR_STRETCH_MS = 2_500;
 
   /** A time in which commits can't get on: those that need these switches, or all if none. */
   private record Block(long fromMs, long untilMs, List<String> switches) {}
@@ -45,7 +46,7 @@ final class Faults {
     return faults.stream().sorted(comparingLong(Timed::atMs)).map(Timed::line).toList();
   }
 
-  /** A commit must wait out faults, unless they take over half of the time that it has. */
+  /** A commit must wait out faults, unless they leave it no clear stretch before its deadline. */
   Commit excusingIfBlocked(Commit commit) {
     long fromMs = commit.atMs();
     List<Block> during =
@@ -64,7 +65,13 @@ final class Faults {
             Math.clamp(block.untilMs() - fromMs, 0, TIMEOUT_MS));
       }
     }
-    boolean blocked = blockedMs.cardinality() > TIMEOUT_MS / 2;
-    return blocked ? commit.expecting(Expectation.EITHER) : commit;
+    for (int start = blockedMs.nextClearBit(0); start + CLEAR_STRETCH_MS <= TIMEOUT_MS; ) {
+      int end = blockedMs.nextSetBit(start);
+      if (end < 0 || end - start >= CLEAR_STRETCH_MS) {
+        return commit;
+      }
+      start = blockedMs.nextClearBit(end);
+    }
+    return commit.expecting(Expectation.EITHER);
   }
 }
