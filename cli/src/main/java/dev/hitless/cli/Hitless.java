@@ -1,27 +1,94 @@
 package dev.hitless.cli;
 
+import static java.util.Map.entry;
+
+import dev.hitless.cli.admin.AuditCommand;
+import dev.hitless.cli.admin.BackupCommand;
+import dev.hitless.cli.admin.ControllersCommand;
+import dev.hitless.cli.admin.RestoreCommand;
+import dev.hitless.cli.admin.TokenCommand;
+import dev.hitless.cli.change.ApplyCommand;
+import dev.hitless.cli.change.ConfirmCommand;
+import dev.hitless.cli.change.PlanCommand;
+import dev.hitless.cli.change.RollbackCommand;
+import dev.hitless.cli.fabric.FabricCommand;
+import dev.hitless.cli.fabric.SwitchCommand;
+import dev.hitless.cli.inspect.DiffCommand;
+import dev.hitless.cli.inspect.GetCommand;
+import dev.hitless.cli.inspect.HistoryCommand;
+import dev.hitless.cli.inspect.StatusCommand;
+import dev.hitless.cli.inspect.WatchCommand;
+import dev.hitless.cli.packet.ProbeCommand;
+import dev.hitless.cli.packet.TraceCommand;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.cli.session.FailureHandler;
 import dev.hitless.agent.process.AgentCommand;
 import dev.hitless.lab.command.DemoCommand;
 import dev.hitless.lab.command.LabCommand;
 import dev.hitless.trust.CertsCommand;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
 /** The entry point of every hitless process. */
 @Command(
     name = "hitless",
+    description = "A network controller whose updates, failovers and upgrades tenants don't notice.",
     mixinStandardHelpOptions = true,
-    subcommands = {
-      AgentCommand.class,
-      CertsCommand.class,
-      DemoCommand.class,
-      LabCommand.class,
-      SwitchCommand.class
-    })
+    versionProvider = Release.class,
+    usageHelpWidth = 100,
+    exitCodeListHeading = "%nExit codes of the operator commands:%n",
+    footer = "%nEach command has its own help, with examples: hitless apply --help")
 public final class Hitless {
+  /** In the order of the help. */
+  static final List<Map.Entry<String, Class<?>>> COMMANDS =
+      List.of(
+          entry("plan", PlanCommand.class),
+          entry("apply", ApplyCommand.class),
+          entry("confirm", ConfirmCommand.class),
+          entry("rollback", RollbackCommand.class),
+          entry("get", GetCommand.class),
+          entry("status", StatusCommand.class),
+          entry("history", HistoryCommand.class),
+          entry("diff", DiffCommand.class),
+          entry("watch", WatchCommand.class),
+          entry("trace", TraceCommand.class),
+          entry("probe", ProbeCommand.class),
+          entry("switch", SwitchCommand.class),
+          entry("fabric", FabricCommand.class),
+          entry("cluster", ControllersCommand.class),
+          entry("token", TokenCommand.class),
+          entry("audit", AuditCommand.class),
+          entry("backup", BackupCommand.class),
+          entry("restore", RestoreCommand.class),
+          entry("certs", CertsCommand.class),
+          entry("agent", AgentCommand.class),
+          entry("demo", DemoCommand.class),
+          entry("lab", LabCommand.class),
+          entry("completion", CompletionCommand.class));
+
   private Hitless() {}
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new Hitless()).execute(args));
+    System.exit(commandLine(args).execute(args));
+  }
+
+  /**
+   * Builds only the command that the arguments name, if they name one. A lab starts hundreds of
+   * processes, and none should pay for reflecting on every operator command.
+   */
+  static CommandLine commandLine(String... args) {
+    var named = COMMANDS.stream().filter(each -> args.length > 0 && each.getKey().equals(args[0])).toList();
+    var root = new CommandLine(new Hitless());
+    (named.isEmpty() ? COMMANDS : named).forEach(each -> root.addSubcommand(each.getValue()));
+    var exitCodes = new LinkedHashMap<String, String>();
+    for (Exit exit : Exit.values()) {
+      exitCodes.put(String.valueOf(exit.code()), exit.meaning());
+    }
+    root.getCommandSpec().usageMessage().exitCodeList(exitCodes);
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(new FailureHandler());
   }
 }

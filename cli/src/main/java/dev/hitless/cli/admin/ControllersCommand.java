@@ -1,0 +1,116 @@
+package dev.hitless.cli.admin;
+
+import dev.hitless.cli.output.Table;
+import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.wire.api.AddControllerRequest;
+import dev.hitless.wire.api.ClusterStatus;
+import dev.hitless.wire.api.ControllerStatus;
+import dev.hitless.wire.api.ForceStartRequest;
+import dev.hitless.wire.api.GetClusterRequest;
+import dev.hitless.wire.api.HandOverRequest;
+import dev.hitless.wire.api.Notice;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.RemoveControllerRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "cluster",
+    description = {
+      "Show, add, remove and relieve controllers.",
+      "A step that would lose the majority is refused."
+    },
+    footer = {
+      "  hitless cluster status",
+      "  hitless cluster add c4 --ledger-address c4:7103 --peer-address c4:7102",
+      "  hitless cluster handover c1"
+    })
+public final class ControllersCommand extends ClusterCommand {
+  private static final Duration TIME_TO_CATCH_UP = Duration.ofMinutes(10);
+
+  @Command(description = "Show the epoch, the leader and the controllers.")
+  void status() {
+    report(
+        session().call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance()));
+  }
+
+  @Command(description = "Add a controller that was started with --join.")
+  void add(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--ledger-address", required = true, paramLabel = "HOST:PORT") String ledger,
+      @Option(names = "--peer-address", required = true, paramLabel = "HOST:PORT") String peer,
+      @Option(names = "--listener", description = "It owns shards, but doesn't vote.")
+          boolean listener) {
+    var request =
+        AddControllerRequest.newBuilder()
+            .setName(name)
+            .setLedgerAddress(ledger)
+            .setPeerAddress(peer)
+            .setListener(listener);
+    report(session().call(OperatorGrpc.getAddControllerMethod(), request.build(), TIME_TO_CATCH_UP));
+  }
+
+  @Command(description = "Remove a controller for good.")
+  void remove(@Parameters(paramLabel = "NAME") String name) {
+    var request = RemoveControllerRequest.newBuilder().setName(name);
+    report(session().call(OperatorGrpc.getRemoveControllerMethod(), request.build()));
+  }
+
+  @Command(description = "Move a controller's shards and leadership to the others.")
+  void handover(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--resume", description = "Let it take shards again. So does a restart.")
+          boolean resume) {
+    var request = HandOverRequest.newBuilder().setName(name).setResume(resume);
+    report(session().call(OperatorGrpc.getHandOverMethod(), request.build()));
+  }
+
+  @Command(
+      name = "force-start",
+      description = {
+        "Let a controller start without all voters. This can lose acknowledged commits.",
+        "It acts on the controller that answers, so give --controller only that one."
+      })
+  void forceStart(
+      @Option(names = "--accept-risk", description = "Do it. Otherwise, only say what it risks.")
+          boolean acceptRisk) {
+    var request = ForceStartRequest.newBuilder().setAcceptRisk(acceptRisk);
+    Notice notice = session().call(OperatorGrpc.getForceStartMethod(), request.build());
+    print(notice, notice::getMessage);
+  }
+
+  private void report(ClusterStatus cluster) {
+    print(
+        cluster,
+        () ->
+            "Epoch %d, format level %d, as %s sees it%n%s%n%s"
+                .formatted(
+                    cluster.getEpoch(),
+                    cluster.getLevel(),
+                    cluster.getAnsweredBy(),
+                    cluster.getAlarmsList().stream()
+                        .map(alarm -> "ALARM: " + alarm + "\n")
+                        .collect(Collectors.joining()),
+                    Table.of(
+                        "NAME ROLE STATE SHARDS LEVEL LEDGER PEER",
+                        cluster.getControllersList(),
+                        each -> cells(each, cluster.getLeader()))));
+  }
+
+  private static List<?> cells(ControllerStatus each, String leader) {
+    String role = each.getVoter() ? "voter" : "listener";
+    String state = each.getCaughtUp() ? "ready" : "catching-up";
+    return List.of(
+        each.getName(),
+        each.getName().equals(leader) ? "leader" : role,
+        each.getReachable() ? state : "unreachable",
+        each.getShardCount(),
+        each.getLevel(),
+        each.getLedgerAddress(),
+        each.getPeerAddress());
+  }
+}

@@ -1,0 +1,2 @@
+/** The commands about controllers, access and backups. */
+package dev.hitless.cli.admin;

@@ -1,0 +1,33 @@
+package dev.hitless.cli.change;
+
+import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.wire.api.CommitRequest;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "apply",
+    description = {
+      "Commit a network, a change or a saved plan.",
+      "It takes effect on all switches or on none. Exits with 0 if committed, 3 if refused and 4 if"
+          + " the outcome is unknown."
+    },
+    footer = {
+      "  hitless apply -f shop.yaml -m 'open port 443'",
+      "  hitless apply -f shop.yaml --confirm-within 10m",
+      "  hitless apply -f change.json --request-id deploy-17 -o json"
+    })
+public final class ApplyCommand extends ClusterCommand implements Runnable {
+  @Mixin private ChangeFile file;
+  @Mixin private CommitOptions options;
+
+  @Override
+  public void run() {
+    CommitRequest.Builder request = file.read(this::session);
+    if (request.getValidateOnly()) {
+      throw CommandFailure.notSent("the file says validateOnly. Use hitless plan for that");
+    }
+    Submission.commit(this, options.complete(request));
+  }
+}

@@ -1,0 +1,44 @@
+package dev.hitless.cli.change;
+
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Session;
+import dev.hitless.cli.session.TextFiles;
+import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.source.Network;
+import dev.hitless.network.source.NetworkReader;
+import dev.hitless.policy.Change;
+import dev.hitless.protocol.PolicyItems;
+import dev.hitless.wire.api.CommitRequest;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import picocli.CommandLine.Option;
+
+/** The file that plan and apply take. */
+final class ChangeFile {
+  @Option(
+      names = {"-f", "--file"},
+      required = true,
+      paramLabel = "FILE",
+      description = "A network in YAML, or a change or saved plan in JSON; - for standard input.")
+  private Path file;
+
+  /** Mistakes that show without the fabric are reported without a cluster. */
+  CommitRequest.Builder read(Supplier<Session> session) {
+    String text = TextFiles.read(file);
+    boolean json = !file.toString().matches(".*\\.ya?ml") && text.stripLeading().startsWith("{");
+    if (json) {
+      CommitRequest.Builder change = TextFiles.parseJson(file, text, CommitRequest.newBuilder());
+      if (change.getTenant().isEmpty()) {
+        throw CommandFailure.notSent(file + " names no tenant. Add \"tenant\": \"NAME\"");
+      }
+      return change;
+    }
+    Network network = NetworkReader.read(file.toString(), text);
+    Change policy = Compiler.compile(network, session.get().fabric());
+    return CommitRequest.newBuilder()
+        .setTenant(network.tenant().value())
+        .setPut(PolicyItems.difference(policy).getPut())
+        .setReplace(true)
+        .setSource(text);
+  }
+}

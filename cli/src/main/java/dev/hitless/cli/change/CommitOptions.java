@@ -1,0 +1,73 @@
+package dev.hitless.cli.change;
+
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitState;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags of every command that commits. They override what a file says. */
+final class CommitOptions {
+  private enum Wait {
+    COMMITTED(CommitState.COMMITTED),
+    IN_FORCE(CommitState.IN_FORCE),
+    COLLECTED(CommitState.COLLECTED);
+
+    private final CommitState state;
+
+    Wait(CommitState state) {
+      this.state = state;
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  @Option(
+      names = {"-m", "--message"},
+      paramLabel = "TEXT",
+      description = "Why, for the history.")
+  private @Nullable String comment;
+
+  @Option(
+      names = "--confirm-within",
+      paramLabel = "TIME",
+      converter = Milliseconds.class,
+      description = "Roll back after this long, such as 10m, unless confirmed.")
+  private @Nullable Integer confirmWithinMs;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "STATE",
+      description = "committed, in-force (the default) or collected.")
+  private @Nullable Wait wait;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      converter = Milliseconds.class,
+      description = "Abort unless committed by then (default: 10s).")
+  private @Nullable Integer timeoutMs;
+
+  @Option(
+      names = "--request-id",
+      paramLabel = "ID",
+      description = "Using an id again repeats its answer, and never commits twice.")
+  private @Nullable String requestId;
+
+  CommitRequest complete(CommitRequest.Builder request) {
+    Optional.ofNullable(comment).ifPresent(request::setComment);
+    Optional.ofNullable(confirmWithinMs).ifPresent(request::setConfirmWithinMs);
+    Optional.ofNullable(wait).ifPresent(chosen -> request.setWait(chosen.state));
+    Optional.ofNullable(timeoutMs).ifPresent(request::setTimeoutMs);
+    Optional.ofNullable(requestId).ifPresent(request::setRequestId);
+    if (request.getRequestId().isEmpty()) {
+      request.setRequestId(UUID.randomUUID().toString());
+    }
+    return request.build();
+  }
+}

@@ -1,0 +1,44 @@
+package dev.hitless.cli.change;
+
+import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.TenantPolicy;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "confirm",
+    description = {
+      "Keep a change that was applied with --confirm-within.",
+      "This commits a version that alters nothing. Any other commit confirms too."
+    },
+    footer = "  hitless confirm shop")
+public final class ConfirmCommand extends ClusterCommand implements Runnable {
+  @Parameters(paramLabel = "TENANT")
+  private String tenant;
+
+  @Mixin private CommitOptions options;
+
+  @Override
+  public void run() {
+    TenantPolicy latest = session().summary(tenant, null);
+    if (!latest.hasConfirmBy()) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          ("refused: version %d of %s awaits no confirmation. Yours may have been confirmed or"
+                  + " rolled back already: hitless history %<s")
+              .formatted(latest.getVersion(), tenant));
+    }
+    // The base version settles a race with the rollback: exactly one of the two commits.
+    CommitRequest.Builder request =
+        CommitRequest.newBuilder()
+            .setTenant(tenant)
+            .setBaseVersion(latest.getVersion())
+            .setSource(latest.getSource())
+            .setComment("confirm version " + latest.getVersion());
+    Submission.commit(this, options.complete(request));
+  }
+}

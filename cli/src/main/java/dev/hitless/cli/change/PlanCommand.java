@@ -1,0 +1,83 @@
+package dev.hitless.cli.change;
+
+import dev.hitless.cli.output.DifferenceText;
+import dev.hitless.cli.output.Json;
+import dev.hitless.cli.output.Table;
+import dev.hitless.cli.output.Words;
+import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.TextFiles;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.TableUse;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "plan",
+    description = "Show what applying a file would change, and change nothing.",
+    footer = {
+      "  hitless plan -f shop.yaml",
+      "  hitless plan -f shop.yaml --save shop.plan && hitless apply -f shop.plan"
+    })
+public final class PlanCommand extends ClusterCommand implements Runnable {
+  private static final int FULLEST_SHOWN = 5;
+
+  @Mixin private ChangeFile file;
+
+  @Option(
+      names = "--save",
+      paramLabel = "FILE",
+      description = "Save the plan for apply, which refuses it if the tenant has changed since.")
+  private @Nullable Path saved;
+
+  @Override
+  public void run() {
+    CommitRequest.Builder request = file.read(this::session);
+    CommitStatus checked =
+        session().call(OperatorGrpc.getCommitMethod(), request.setValidateOnly(true).build());
+    print(checked, () -> describe(checked));
+    if (saved != null) {
+      request.clearValidateOnly().setBaseVersion(checked.getVersion());
+      TextFiles.write(saved, Json.pretty(request));
+      err().println("To make exactly this change: hitless apply -f " + saved);
+    }
+  }
+
+  private static String describe(CommitStatus checked) {
+    String against =
+        checked.getVersion() == 0 ? "a new tenant" : "against version " + checked.getVersion();
+    return "Plan for %s, %s:%n%n%s%s"
+        .formatted(
+            checked.getTenant(),
+            against,
+            DifferenceText.of(checked.getPlan().getDifference()),
+            peaks(checked.getPlan().getSwitchesList()));
+  }
+
+  private static String peaks(List<TableUse> touched) {
+    if (touched.isEmpty()) {
+      return "";
+    }
+    List<TableUse> fullest =
+        touched.stream()
+            .sorted(Comparator.comparingDouble(use -> -1.0 * use.getPeak() / use.getCapacity()))
+            .limit(FULLEST_SHOWN)
+            .toList();
+    return "\nThe fullest tables, while both versions are live:\n"
+        + Table.of(
+            "SWITCH PEAK CAPACITY USE",
+            fullest,
+            use ->
+                List.of(
+                    use.getSwitch(),
+                    use.getPeak(),
+                    use.getCapacity(),
+                    Words.percent(use.getPeak(), use.getCapacity())));
+  }
+}

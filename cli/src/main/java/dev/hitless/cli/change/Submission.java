@@ -1,0 +1,125 @@
+package dev.hitless.cli.change;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.hitless.cli.output.Json;
+import dev.hitless.cli.output.Words;
+import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.client.CallFailure;
+import dev.hitless.client.HitlessClient;
+import dev.hitless.client.Outcome;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitState;
+import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.Problem;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Ansi;
+
+/** Sends one commit, shows how far it has got while it takes, and reports the outcome. */
+final class Submission {
+  private static final int PROGRESS_PERIOD_MS = 250;
+  private static final String ERASE_LINE = "\r\033[K";
+
+  private final ClusterCommand command;
+  private final CommitRequest request;
+  private final boolean terminal = Ansi.AUTO.enabled();
+  private String shown = "";
+
+  private Submission(ClusterCommand command, CommitRequest request) {
+    this.command = command;
+    this.request = request;
+  }
+
+  /** Returns only if it was committed. */
+  static void commit(ClusterCommand command, CommitRequest request) {
+    var submission = new Submission(command, request);
+    HitlessClient client = command.session().client();
+    var onInterrupt = new Thread(() -> command.err().println("\n" + submission.howToFindOut()));
+    Runtime.getRuntime().addShutdownHook(onInterrupt);
+    Outcome outcome = submission.await(client);
+    Runtime.getRuntime().removeShutdownHook(onInterrupt);
+    submission.report(outcome);
+  }
+
+  private Outcome await(HitlessClient client) {
+    CompletableFuture<Outcome> outcome = client.commit(request);
+    while (outcome.copy().completeOnTimeout(null, PROGRESS_PERIOD_MS, MILLISECONDS).join() == null) {
+      CompletableFuture<String> progress =
+          client.progress(request.getTenant(), request.getRequestId()).handle(Submission::describe);
+      if (CompletableFuture.anyOf(outcome, progress).join() instanceof String line) {
+        show(line);
+      }
+    }
+    show("");
+    return outcome.join();
+  }
+
+  private static String describe(CommitStatus status, @Nullable Throwable failure) {
+    if (failure instanceof CallFailure open && open.problem().getSwitchCount() > 0) {
+      Problem problem = open.problem();
+      return "prepared on "
+          + Words.tally(problem.getSwitchCount(), "switch", problem.getPendingSwitchesList());
+    }
+    if (failure != null) {
+      return "waiting to begin";
+    }
+    return status.getState() == CommitState.COMMITTED
+        ? "committed, in force at "
+            + Words.tally(status.getEdgeCount(), "edge", status.getPendingSwitchesList())
+        : "in force, collecting the older rules";
+  }
+
+  private void show(String line) {
+    if (line.equals(shown)) {
+      return;
+    }
+    shown = line;
+    if (terminal) {
+      command.err().append(ERASE_LINE).append(line).flush();
+    } else if (!line.isEmpty()) {
+      command.err().println(line);
+    }
+  }
+
+  private void report(Outcome outcome) {
+    switch (outcome) {
+      case Outcome.Committed(CommitStatus status) -> {
+        command.print(status, () -> Words.standing(status));
+        if (request.getConfirmWithinMs() > 0) {
+          Instant due = Instant.now().plusMillis(request.getConfirmWithinMs());
+          command
+              .err()
+              .printf(
+                  "It rolls back at about %s unless you run: hitless confirm %s%n",
+                  due.truncatedTo(ChronoUnit.SECONDS), request.getTenant());
+        }
+      }
+      case Outcome.Refused(Problem problem) -> {
+        printForScripts(problem);
+        throw CommandFailure.of(problem);
+      }
+      case Outcome.Unknown(Problem problem) -> {
+        printForScripts(problem);
+        throw new CommandFailure(
+            Exit.UNKNOWN, "unknown: " + problem.getMessage() + "\n" + howToFindOut());
+      }
+    }
+  }
+
+  private void printForScripts(Problem problem) {
+    if (command.wantsJson()) {
+      command.out().println(Json.pretty(problem));
+    }
+  }
+
+  private String howToFindOut() {
+    return "The change takes effect everywhere or nowhere. To settle it, run the same command with"
+        + " --request-id %s, or look: hitless status %s %1$s"
+            .formatted(request.getRequestId(), request.getTenant());
+  }
+}

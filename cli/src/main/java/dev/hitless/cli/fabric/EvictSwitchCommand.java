@@ -1,0 +1,38 @@
+package dev.hitless.cli.fabric;
+
+import dev.hitless.cli.output.Table;
+import dev.hitless.cli.output.Words;
+import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.softswitch.RunSwitchCommand;
+import dev.hitless.wire.api.EvictSwitchRequest;
+import dev.hitless.wire.api.GetSwitchRequest;
+import dev.hitless.wire.api.ListSwitchesRequest;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.SwitchList;
+import dev.hitless.wire.api.SwitchStatus;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "evict",
+    description = {
+      "Stop waiting for a silent switch, and collect the versions that it pins.",
+      "Packets that still enter there may be dropped, but never handled under a mix of versions."
+    },
+    footer = "  hitless switch evict leaf-7")
+final class EvictSwitchCommand extends ClusterCommand implements Runnable {
+  @Parameters(paramLabel = "SWITCH")
+  private String id;
+
+  @Override
+  public void run() {
+    var request = EvictSwitchRequest.newBuilder().setId(id);
+    print(
+        session().call(OperatorGrpc.getEvictSwitchMethod(), request.build()),
+        () -> id + " is evicted. It catches up by itself if it returns.");
+  }
+}

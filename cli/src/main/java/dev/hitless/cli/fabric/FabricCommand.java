@@ -1,0 +1,168 @@
+package dev.hitless.cli.fabric;
+
+import dev.hitless.cli.output.Table;
+import dev.hitless.cli.output.Words;
+import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.TextFiles;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.api.EditFabricRequest;
+import dev.hitless.wire.api.FabricDescription;
+import dev.hitless.wire.api.FabricRevision;
+import dev.hitless.wire.api.LinkSpec;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.PortSpec;
+import dev.hitless.wire.api.PutFabricRequest;
+import dev.hitless.wire.api.SwitchSpec;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "fabric",
+    description = {
+      "Show and change the switches and links.",
+      "A link is named by either of its ends, as SWITCH:PORT."
+    },
+    footer = {
+      "  hitless fabric apply -f fabric.json",
+      "  hitless fabric add spine-3 leaf-1:51=spine-3:1 --capacity 20000",
+      "  hitless fabric drain spine-1 leaf-2:50"
+    })
+public final class FabricCommand extends ClusterCommand {
+  private static final String ITEM = "SWITCH[:PORT]";
+
+  @Command(description = "Show the fabric. With -o json it is a file that apply takes.")
+  void get() {
+    FabricDescription fabric = session().fabricDescription();
+    print(
+        fabric,
+        () ->
+            "Revision %d%n%n%s%n%s"
+                .formatted(
+                    fabric.getRevision(),
+                    Table.of(
+                        "SWITCH CAPACITY STATE",
+                        fabric.getSwitchesList(),
+                        each -> List.of(each.getId(), each.getCapacity(), state(each.getDraining()))),
+                    Table.of(
+                        "LINK PEER STATE",
+                        fabric.getLinksList(),
+                        each ->
+                            List.of(name(each.getA()), name(each.getB()), state(each.getDraining())))));
+  }
+
+  @Command(description = "Replace the whole fabric. Removing what a policy uses is refused.")
+  void apply(
+      @Option(
+              names = {"-f", "--file"},
+              required = true,
+              paramLabel = "FILE",
+              description = "The fabric, in JSON.")
+          Path file) {
+    var fabric = TextFiles.parseJson(file, TextFiles.read(file), PutFabricRequest.newBuilder());
+    report(session().call(OperatorGrpc.getPutFabricMethod(), fabric.build()));
+  }
+
+  @Command(description = "Add switches and links.")
+  void add(
+      @Parameters(arity = "1..*", paramLabel = "SWITCH|SWITCH:PORT=SWITCH:PORT") List<String> items,
+      @Option(names = "--capacity", paramLabel = "RULES", description = "Of each new switch.")
+          int capacity) {
+    var edit = EditFabricRequest.newBuilder();
+    Fabric fabric = session().fabric();
+    for (String item : items) {
+      String[] ends = item.split("=", 2);
+      if (ends.length == 2) {
+        edit.addPutLinks(LinkSpec.newBuilder().setA(port(ends[0])).setB(port(ends[1])));
+      } else if (fabric.find(new SwitchId(item)).isPresent()) {
+        throw CommandFailure.notSent(item + " is in the fabric already");
+      } else if (capacity < 1) {
+        throw CommandFailure.notSent("how many rules does " + item + " hold? Give --capacity");
+      } else {
+        edit.addPutSwitches(SwitchSpec.newBuilder().setId(item).setCapacity(capacity));
+      }
+    }
+    submit(edit);
+  }
+
+  @Command(
+      description = {
+        "Let no new rule use these switches or links.",
+        "A tenant moves off them when its network is next applied."
+      })
+  void drain(@Parameters(arity = "1..*", paramLabel = ITEM) List<String> items) {
+    var edit = EditFabricRequest.newBuilder();
+    sort(items, edit::addDrainSwitches, edit::addDrainLinks);
+    submit(edit);
+  }
+
+  @Command(description = "Let new rules use these switches or links again.")
+  void undrain(@Parameters(arity = "1..*", paramLabel = ITEM) List<String> items) {
+    var edit = EditFabricRequest.newBuilder();
+    sort(items, edit::addUndrainSwitches, edit::addUndrainLinks);
+    submit(edit);
+  }
+
+  @Command(description = "Remove switches, with their links, or links. Refused while in use.")
+  void remove(@Parameters(arity = "1..*", paramLabel = ITEM) List<String> items) {
+    var edit = EditFabricRequest.newBuilder();
+    sort(items, edit::addRemoveSwitches, edit::addRemoveLinks);
+    submit(edit);
+  }
+
+  @Command(description = "Change how many rules a switch may hold.")
+  void capacity(
+      @Parameters(paramLabel = "SWITCH") String id, @Parameters(paramLabel = "RULES") int rules) {
+    Fabric.Switch known = session().fabric().require(new SwitchId(id));
+    submit(
+        EditFabricRequest.newBuilder()
+            .addPutSwitches(
+                SwitchSpec.newBuilder().setId(id).setCapacity(rules).setDraining(known.draining())));
+  }
+
+  private static void sort(List<String> items, Consumer<String> switches, Consumer<PortSpec> links) {
+    for (String item : items) {
+      if (item.contains(":")) {
+        links.accept(port(item));
+      } else {
+        switches.accept(item);
+      }
+    }
+  }
+
+  private static PortSpec port(String text) {
+    if (!text.matches("[^:]+:[0-9]{1,9}")) {
+      throw CommandFailure.notSent(text + " is not a port, such as leaf-1:49");
+    }
+    String[] parts = text.split(":", 2);
+    return PortSpec.newBuilder().setSwitch(parts[0]).setPort(Integer.parseInt(parts[1])).build();
+  }
+
+  private void submit(EditFabricRequest.Builder edit) {
+    report(session().call(OperatorGrpc.getEditFabricMethod(), edit.build()));
+  }
+
+  private void report(FabricRevision fabric) {
+    print(
+        fabric,
+        () ->
+            "The fabric is at revision %d, with %s and %s."
+                .formatted(
+                    fabric.getRevision(),
+                    Words.count(fabric.getSwitchCount(), "switch"),
+                    Words.count(fabric.getLinkCount(), "link")));
+  }
+
+  private static String name(PortSpec port) {
+    return port.getSwitch() + ":" + port.getPort();
+  }
+
+  private static String state(boolean draining) {
+    return draining ? "draining" : "active";
+  }
+}

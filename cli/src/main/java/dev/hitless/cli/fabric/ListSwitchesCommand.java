@@ -1,0 +1,60 @@
+package dev.hitless.cli.fabric;
+
+import dev.hitless.cli.output.Table;
+import dev.hitless.cli.output.Words;
+import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.softswitch.RunSwitchCommand;
+import dev.hitless.wire.api.EvictSwitchRequest;
+import dev.hitless.wire.api.GetSwitchRequest;
+import dev.hitless.wire.api.ListSwitchesRequest;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.SwitchList;
+import dev.hitless.wire.api.SwitchStatus;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "list",
+    description = "List the switches and how full their tables are.",
+    footer = {"  hitless switch list --over 90", "  hitless switch list --unreachable"})
+final class ListSwitchesCommand extends ClusterCommand implements Runnable {
+  @Option(names = "--unreachable", description = "Only those that don't answer.")
+  private boolean unreachable;
+
+  @Option(names = "--over", paramLabel = "PERCENT", description = "Only those at least this full.")
+  private int percent;
+
+  @Override
+  public void run() {
+    List<SwitchStatus> switches =
+        session()
+            .call(OperatorGrpc.getListSwitchesMethod(), ListSwitchesRequest.getDefaultInstance())
+            .getSwitchesList()
+            .stream()
+            .filter(each -> !unreachable || !each.getReachable())
+            .filter(each -> 100L * each.getUsed() >= (long) percent * each.getCapacity())
+            .toList();
+    print(SwitchList.newBuilder().addAllSwitches(switches), () -> table(switches));
+  }
+
+  static Table table(List<SwitchStatus> switches) {
+    return Table.of(
+        "SWITCH STATE EPOCH USED CAPACITY USE",
+        switches,
+        each ->
+            List.of(
+                each.getId(),
+                (each.getReachable() ? "reachable" : "unreachable")
+                    + (each.getDraining() ? ",draining" : "")
+                    + (each.getEvicted() ? ",evicted" : ""),
+                each.getEpoch(),
+                each.getUsed(),
+                each.getCapacity(),
+                Words.percent(each.getUsed(), each.getCapacity())));
+  }
+
+}

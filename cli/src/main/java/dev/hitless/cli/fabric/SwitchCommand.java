@@ -1,0 +1,18 @@
+package dev.hitless.cli.fabric;
+
+import dev.hitless.softswitch.AdminSwitchCommand;
+import dev.hitless.softswitch.RunSwitchCommand;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "switch",
+    description = "List, show and evict switches, or run built-in ones.",
+    mixinStandardHelpOptions = true,
+    subcommands = {
+      ListSwitchesCommand.class,
+      ShowSwitchCommand.class,
+      EvictSwitchCommand.class,
+      RunSwitchCommand.class,
+      AdminSwitchCommand.class
+    })
+public final class SwitchCommand {}

@@ -1,0 +1,2 @@
+/** The commands about switches and links. */
+package dev.hitless.cli.fabric;

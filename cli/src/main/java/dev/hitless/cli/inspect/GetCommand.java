@@ -1,0 +1,109 @@
+package dev.hitless.cli.inspect;
+
+import dev.hitless.cli.output.Table;
+import dev.hitless.cli.output.Words;
+import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.policy.Rule;
+import dev.hitless.protocol.PolicySpecs;
+import dev.hitless.wire.api.ListTenantsRequest;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.RuleSpec;
+import dev.hitless.wire.api.TenantList;
+import dev.hitless.wire.api.TenantPolicy;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "get",
+    description = "List the tenants, or show one's attachments and rules.",
+    footer = {
+      "  hitless get",
+      "  hitless get shop --version 3",
+      "  hitless get shop --source > shop.yaml"
+    })
+public final class GetCommand extends ClusterCommand implements Runnable {
+  @Parameters(arity = "0..1", paramLabel = "TENANT")
+  private @Nullable String tenant;
+
+  @Option(names = "--version", paramLabel = "N", description = "The latest if left out.")
+  private @Nullable Integer version;
+
+  @Option(names = "--source", description = "Print the file that it was compiled from.")
+  private boolean source;
+
+  @Override
+  public void run() {
+    if (tenant == null) {
+      listTenants();
+    } else if (source) {
+      printSource(session().summary(tenant, version));
+    } else {
+      TenantPolicy policy = session().policy(tenant, version);
+      print(policy, () -> describe(policy));
+    }
+  }
+
+  private void listTenants() {
+    var all = TenantList.newBuilder();
+    var request = ListTenantsRequest.newBuilder();
+    do {
+      TenantList page = session().call(OperatorGrpc.getListTenantsMethod(), request.build());
+      all.addAllTenants(page.getTenantsList());
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+    print(
+        all,
+        () ->
+            Table.of(
+                "TENANT VERSION RULES ATTACHMENTS SWITCHES",
+                all.getTenantsList(),
+                each ->
+                    List.of(
+                        each.getTenant(),
+                        each.getVersion(),
+                        each.getRuleCount(),
+                        each.getAttachmentCount(),
+                        each.getSwitchCount())));
+  }
+
+  private void printSource(TenantPolicy policy) {
+    if (policy.getSource().isEmpty()) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "not found: version %d of %s was not compiled from a network file"
+              .formatted(policy.getVersion(), policy.getTenant()));
+    }
+    print(policy, policy::getSource);
+  }
+
+  private static String describe(TenantPolicy policy) {
+    List<RuleSpec> rules =
+        policy.getRulesList().stream()
+            .sorted(
+                Comparator.comparing(RuleSpec::getSwitch)
+                    .thenComparingInt(rule -> -rule.getPriority()))
+            .toList();
+    return "%s, version %d: %s, %s%n%n%s%n%s"
+        .formatted(
+            policy.getTenant(),
+            policy.getVersion(),
+            Words.count(policy.getAttachmentsCount(), "attachment"),
+            Words.count(rules.size(), "rule"),
+            Table.of(
+                "SWITCH PORT VLAN MAC",
+                policy.getAttachmentsList(),
+                at -> List.of(at.getSwitch(), at.getPort(), at.getVlan(), at.getMac())),
+            Table.of("SWITCH PRIORITY ACTION MATCH", rules, GetCommand::cells));
+  }
+
+  private static List<?> cells(RuleSpec spec) {
+    Rule rule = PolicySpecs.rule(spec);
+    return List.of(spec.getSwitch(), rule.priority(), rule.action(), rule.match());
+  }
+}

@@ -1,0 +1,64 @@
+package dev.hitless.cli.output;
+
+import com.google.protobuf.Timestamp;
+import dev.hitless.wire.api.CommitStatus;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The phrases that several commands print. */
+public final class Words {
+  private static final int MOST_NAMES = 5;
+  private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+
+  private Words() {}
+
+  /** A comment is anybody's text, and must not be able to drive the reader's terminal. */
+  public static String printable(String text) {
+    return text.isEmpty() ? "-" : CONTROL.matcher(text).replaceAll(" ");
+  }
+
+  public static String count(long number, String noun) {
+    String ending = number == 1 ? "" : noun.endsWith("ch") ? "es" : "s";
+    return String.format(Locale.ROOT, "%,d %s%s", number, noun, ending);
+  }
+
+  public static String some(List<String> names) {
+    return names.size() <= MOST_NAMES
+        ? String.join(", ", names)
+        : String.join(", ", names.subList(0, MOST_NAMES))
+            + " and "
+            + (names.size() - MOST_NAMES)
+            + " more";
+  }
+
+  public static String percent(long used, long capacity) {
+    return 100 * used / Math.max(1, capacity) + "%";
+  }
+
+  public static String time(Timestamp time) {
+    return Instant.ofEpochSecond(time.getSeconds()).toString();
+  }
+
+  /** As in "3 of 5 edges; waiting for leaf-1, leaf-2". */
+  public static String tally(int total, String noun, List<String> pending) {
+    return (total - pending.size())
+        + " of "
+        + count(total, noun)
+        + (pending.isEmpty() ? "" : "; waiting for " + some(pending));
+  }
+
+  public static String standing(CommitStatus status) {
+    String subject = status.getTenant() + ": version " + status.getVersion();
+    return switch (status.getState()) {
+      case IN_FORCE -> subject + " is in force.";
+      case COLLECTED -> subject + " is in force, and the older versions' rules are gone.";
+      default ->
+          subject
+              + " is committed, and in force at "
+              + tally(status.getEdgeCount(), "edge", status.getPendingSwitchesList())
+              + ".";
+    };
+  }
+}

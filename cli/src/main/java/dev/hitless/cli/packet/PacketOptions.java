@@ -1,0 +1,132 @@
+package dev.hitless.cli.packet;
+
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.network.source.Network.Endpoint;
+import dev.hitless.network.source.NetworkReader;
+import dev.hitless.network.source.Service;
+import dev.hitless.network.source.Spelling;
+import dev.hitless.network.trace.Packet;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.SwitchId;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The packet that trace and probe follow, by the names of endpoints or by addresses. */
+final class PacketOptions {
+  /** A packet, and the attachment where it enters. */
+  record Sending(Port entry, int vlan, Packet packet) {}
+
+  private static final Pattern ATTACHMENT = Pattern.compile("([^:]+):([0-9]{1,5}):([0-9]{1,4})");
+  private static final String ADDRESS = "[0-9]+(\\.[0-9]+){3}";
+  // Set aside for documentation, so no endpoint inside a default route is likely to have it.
+  private static final String SOMEWHERE = "203.0.113.1";
+
+  @Parameters(paramLabel = "TENANT")
+  private String tenant;
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "WHERE",
+      description = "An endpoint, or an attachment as SWITCH:PORT:VLAN.")
+  private String from;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "WHERE",
+      description = "An endpoint or an address.")
+  private String to;
+
+  @Option(
+      names = "--src",
+      paramLabel = "ADDRESS",
+      description = "The source address (default: one of the endpoint's).")
+  private @Nullable String source;
+
+  @Option(
+      names = "--protocol",
+      paramLabel = "NAME",
+      description = "tcp, udp, icmp or a number (default: tcp with a port, else icmp).")
+  private @Nullable String protocol;
+
+  @Option(names = "--port", paramLabel = "N", description = "The destination port.")
+  private int dstPort;
+
+  @Option(names = "--src-port", paramLabel = "N", description = "The source port (default: 49152).")
+  private int srcPort = 49_152;
+
+  String tenant() {
+    return tenant;
+  }
+
+  /** Takes the network file that the tenant's version was compiled from; empty if none. */
+  Sending resolve(String networkFile) {
+    int destination =
+        to.matches(ADDRESS) ? Prefix.parse(to).address() : hostIn(endpoint(to, networkFile));
+    Matcher attachment = ATTACHMENT.matcher(from);
+    if (attachment.matches()) {
+      return new Sending(
+          new Port(new SwitchId(attachment.group(1)), Integer.parseInt(attachment.group(2))),
+          Integer.parseInt(attachment.group(3)),
+          packet(Prefix.parse(SOMEWHERE).address(), destination));
+    }
+    Endpoint sender = endpoint(from, networkFile);
+    return new Sending(
+        new Port(sender.switchId(), sender.attachment().port()),
+        sender.attachment().vlan(),
+        packet(hostIn(sender), destination));
+  }
+
+  private Packet packet(int defaultSource, int destination) {
+    if (Math.min(srcPort, dstPort) < 0 || Math.max(srcPort, dstPort) > 65_535) {
+      throw CommandFailure.notSent("a port must be from 0 to 65535");
+    }
+    String name = protocol != null ? protocol : dstPort == 0 ? "icmp" : "tcp";
+    int number =
+        Service.protocolNamed(name)
+            .orElseThrow(() -> CommandFailure.notSent(name + " is not tcp, udp, icmp or 0 to 255"));
+    boolean hasPorts = number == Match.TCP || number == Match.UDP;
+    return new Packet(
+        source == null ? defaultSource : Prefix.parse(source).address(),
+        destination,
+        number,
+        hasPorts ? srcPort : 0,
+        hasPorts ? dstPort : 0,
+        0);
+  }
+
+  private Endpoint endpoint(String name, String networkFile) {
+    if (networkFile.isEmpty()) {
+      throw CommandFailure.notSent(
+          "this version of %s has no network file to look up %s in. Use --from SWITCH:PORT:VLAN --to ADDRESS"
+              .formatted(tenant, name));
+    }
+    List<Endpoint> endpoints = NetworkReader.read(tenant, networkFile).endpoints();
+    List<String> names = endpoints.stream().map(Endpoint::name).toList();
+    if (!names.contains(name)) {
+      throw CommandFailure.notSent(
+          "%s has no endpoint %s. %s"
+              .formatted(
+                  tenant,
+                  name,
+                  Spelling.didYouMean(name, names).orElse("It has " + String.join(", ", names))));
+    }
+    return endpoints.get(names.indexOf(name));
+  }
+
+  private static int hostIn(Endpoint endpoint) {
+    Prefix prefix = endpoint.address();
+    return switch (prefix.length()) {
+      case 0 -> Prefix.parse(SOMEWHERE).address();
+      case 32 -> prefix.address();
+      default -> prefix.address() + 1;
+    };
+  }
+}

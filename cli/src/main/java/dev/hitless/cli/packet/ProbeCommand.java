@@ -1,0 +1,162 @@
+package dev.hitless.cli.packet;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.agent.pipeline.RuleFlows;
+import dev.hitless.cli.packet.PacketOptions.Sending;
+import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.lab.layout.LabFile;
+import dev.hitless.network.trace.Packet;
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.frame.Ending;
+import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.Hop;
+import dev.hitless.openflow.frame.Probe;
+import dev.hitless.openflow.frame.Trace;
+import dev.hitless.openflow.plane.Feed;
+import dev.hitless.openflow.plane.PlaneClient;
+import dev.hitless.openflow.plane.PlaneListener;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.api.TenantPolicy;
+import io.netty.channel.EventLoopGroup;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "probe",
+    description = {
+      "Send a real frame through a lab's switches, and show the entries that it hit.",
+      "Needs a lab of built-in switches. Exits with 5 if the frame is dropped or lost."
+    },
+    footer = "  hitless probe --lab lab shop --from web-1 --to db --port 5432")
+public final class ProbeCommand extends ClusterCommand implements Callable<Integer> {
+  private static final int PATIENCE_SECONDS = 10;
+  private static final long TRACED_TABLES = 1L << Layout.STAMPS | 1L << Layout.RULES;
+
+  @Mixin private PacketOptions options;
+
+  @Override
+  public Integer call() {
+    LabFile lab =
+        lab()
+            .filter(found -> found.dataplane().equalsIgnoreCase("builtin"))
+            .orElseThrow(
+                () ->
+                    CommandFailure.notSent(
+                        "probe needs --lab, with built-in switches. Elsewhere, use hitless trace"));
+    TenantPolicy tenant = session().summary(options.tenant(), null);
+    Sending sending = options.resolve(tenant.getSource());
+    EventLoopGroup loops = Endpoint.newLoops(1, "probe");
+    try {
+      return route(send(loops, lab, sending), sending, tenant.getTenantNumber()).print(this);
+    } finally {
+      loops.shutdownGracefully(0, 1, SECONDS);
+    }
+  }
+
+  private static Trace send(EventLoopGroup loops, LabFile lab, Sending sending) {
+    Packet packet = sending.packet();
+    var probe =
+        new Probe(
+            ThreadLocalRandom.current().nextLong(),
+            TRACED_TABLES,
+            sending.vlan(),
+            packet.ipSrc(),
+            packet.ipDst(),
+            packet.ipProto(),
+            packet.srcPort(),
+            packet.dstPort());
+    var ended = new CompletableFuture<Trace>();
+    var listener =
+        new PlaneListener() {
+          @Override
+          public void onTrace(Trace trace) {
+            if (trace.probeId() == probe.id()) {
+              ended.complete(trace);
+            }
+          }
+        };
+    String entry = sending.entry().switchId().value();
+    listenEverywhere(loops, lab, listener, entry)
+        .send(entry, sending.entry().number(), probe.toFrame());
+    try {
+      return ended.orTimeout(PATIENCE_SECONDS, SECONDS).join();
+    } catch (CompletionException _) {
+      throw new CommandFailure(Exit.DROPPED, "Lost: a switch on its path is paused or down.");
+    }
+  }
+
+  /** The process where the frame ends is the one that reports it. Gives the entry's process. */
+  private static PlaneClient listenEverywhere(
+      EventLoopGroup loops, LabFile lab, PlaneListener listener, String entry) {
+    var processes = new HashMap<String, CompletableFuture<Optional<PlaneClient>>>();
+    Optional<PlaneClient> entering = Optional.empty();
+    for (LabFile.Switch each : lab.switches()) {
+      CompletableFuture<Optional<PlaneClient>> process =
+          processes.computeIfAbsent(each.frames(), address -> listen(loops, address, listener));
+      entering = each.id().equals(entry) ? process.join() : entering;
+    }
+    processes.values().forEach(CompletableFuture::join);
+    return entering.orElseThrow(() -> CommandFailure.notSent(entry + " isn't running in this lab"));
+  }
+
+  private static CompletableFuture<Optional<PlaneClient>> listen(
+      EventLoopGroup loops, String address, PlaneListener listener) {
+    return PlaneClient.connect(loops, Endpoint.parse(address), listener)
+        .thenCompose(plane -> plane.subscribe(Set.of(Feed.TRACES)).thenApply(_ -> Optional.of(plane)))
+        .orTimeout(PATIENCE_SECONDS, SECONDS)
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  private Route route(Trace trace, Sending sending, int tenantNumber) {
+    Optional<Flow> stamp = trace.hops().stream().findFirst().flatMap(hop -> hit(hop, Layout.STAMPS));
+    if (stamp.isPresent() && Layout.tenantOf(stamp.get().cookie()) != tenantNumber) {
+      throw new CommandFailure(Exit.REFUSED, "refused: that attachment is another tenant's");
+    }
+    Integer version = stamp.map(Layout::versionStampedBy).orElse(null);
+    List<Route.Step> steps = trace.hops().stream().map(hop -> step(hop, version)).toList();
+    boolean delivered = trace.ending() == Ending.LEFT;
+    return new Route(
+        options.tenant(), Route.describe(sending.packet()), steps, delivered, ending(trace));
+  }
+
+  private static Route.Step step(Hop hop, @Nullable Integer version) {
+    return Route.Step.of(
+        new Port(new SwitchId(hop.switchId()), hop.inPort()),
+        version,
+        hit(hop, Layout.RULES).map(RuleFlows::read));
+  }
+
+  private static Optional<Flow> hit(Hop hop, int table) {
+    return hop.hits().stream().filter(flow -> flow.table() == table).findFirst();
+  }
+
+  private static String ending(Trace trace) {
+    String at = trace.switchId();
+    if (trace.ending() == Ending.LEFT) {
+      long vlan = Headers.of(trace.frame()).get(Field.VLAN_VID) & ~Field.VLAN_PRESENT;
+      return "Delivered at %s port %d, VLAN %d.".formatted(at, trace.port(), vlan);
+    }
+    if (trace.ending() == Ending.DROPPED && trace.table() == Layout.RULES) {
+      return "Dropped by a rule on " + at + ".";
+    }
+    String how = trace.ending().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    return "Dropped on %s: %s, in table %d.".formatted(at, how, trace.table());
+  }
+}

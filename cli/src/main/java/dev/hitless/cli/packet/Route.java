@@ -1,0 +1,74 @@
+package dev.hitless.cli.packet;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.hitless.cli.output.Table;
+import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.lab.JsonFiles;
+import dev.hitless.network.trace.Packet;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What trace and probe both report, so that the two can be compared. */
+record Route(String tenant, String packet, List<Step> hops, boolean delivered, String ending) {
+  /** The last three are null where the packet hit no rule. */
+  record Step(
+      @JsonProperty("switch") String switchId,
+      int inPort,
+      @Nullable Integer version,
+      @Nullable Integer priority,
+      @Nullable String match,
+      @Nullable String action) {
+
+    static Step of(Port in, @Nullable Integer version, Optional<Rule> rule) {
+      return new Step(
+          in.switchId().value(),
+          in.number(),
+          version,
+          rule.map(Rule::priority).orElse(null),
+          rule.map(hit -> hit.match().toString()).orElse(null),
+          rule.map(hit -> hit.action().toString()).orElse(null));
+    }
+  }
+
+  static String describe(Packet packet) {
+    return "ipProto=%d %s to %s"
+        .formatted(
+            packet.ipProto(),
+            host(packet.ipSrc(), packet.srcPort()),
+            host(packet.ipDst(), packet.dstPort()));
+  }
+
+  /** Gives the exit code. */
+  int print(ClusterCommand command) {
+    if (command.wantsJson()) {
+      command.out().println(JsonFiles.MAPPER.valueToTree(this).toPrettyString());
+    } else {
+      Table table = Table.of("SWITCH IN VERSION PRIORITY ACTION MATCH", hops, Route::cells);
+      command.out().printf("%s: %s%n%n%s%n%s%n", tenant, packet, table, ending);
+    }
+    return (delivered ? Exit.OK : Exit.DROPPED).code();
+  }
+
+  private static List<?> cells(Step step) {
+    return List.of(
+        step.switchId,
+        step.inPort,
+        orBlank(step.version),
+        orBlank(step.priority),
+        orBlank(step.action),
+        orBlank(step.match));
+  }
+
+  private static Object orBlank(@Nullable Object value) {
+    return value == null ? "" : value;
+  }
+
+  private static String host(int address, int port) {
+    return new Prefix(address, 32).toString().replace("/32", port == 0 ? "" : ":" + port);
+  }
+}

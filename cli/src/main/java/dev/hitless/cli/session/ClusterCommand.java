@@ -1,0 +1,88 @@
+package dev.hitless.cli.session;
+
+import static picocli.CommandLine.ScopeType.INHERIT;
+
+import com.google.protobuf.MessageOrBuilder;
+import dev.hitless.cli.output.Json;
+import dev.hitless.lab.layout.LabFile;
+import java.io.PrintWriter;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** A command, or a group of them, that talks to a cluster. It connects when it first needs to. */
+@Command(
+    abbreviateSynopsis = true,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    footerHeading = "%nExamples:%n")
+public abstract class ClusterCommand implements AutoCloseable {
+  private enum Format {
+    TABLE,
+    JSON
+  }
+
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterOptions cluster;
+
+  @Option(
+      names = {"-o", "--output"},
+      scope = INHERIT,
+      paramLabel = "FORMAT",
+      description = "table (the default) or json.")
+  private Format format = Format.TABLE;
+
+  @Option(
+      names = {"-h", "--help"},
+      scope = INHERIT,
+      usageHelp = true,
+      description = "Show this help.")
+  boolean help;
+
+  private @Nullable Session session;
+
+  public final Session session() {
+    if (session == null) {
+      try {
+        session = Session.open(cluster.settings(System.getenv()));
+      } catch (IllegalArgumentException badSetting) {
+        throw CommandFailure.notSent(String.valueOf(badSetting.getMessage()));
+      }
+    }
+    return session;
+  }
+
+  protected final Optional<LabFile> lab() {
+    return cluster.lab(System.getenv());
+  }
+
+  public final boolean wantsJson() {
+    return format == Format.JSON;
+  }
+
+  /** Prints the answer itself for scripts, or the text for people. */
+  public final void print(MessageOrBuilder answer, Supplier<?> text) {
+    out().println(wantsJson() ? Json.pretty(answer) : text.get().toString().stripTrailing());
+  }
+
+  public final PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+
+  /** For progress and advice, which scripts don't parse. */
+  public final PrintWriter err() {
+    return spec.commandLine().getErr();
+  }
+
+  @Override
+  public final void close() {
+    if (session != null) {
+      session.close();
+    }
+  }
+}

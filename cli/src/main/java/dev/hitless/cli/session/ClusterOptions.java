@@ -1,0 +1,106 @@
+package dev.hitless.cli.session;
+
+import static picocli.CommandLine.ScopeType.INHERIT;
+
+import dev.hitless.client.ClientSettings;
+import dev.hitless.lab.layout.LabFile;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * Finds the cluster. Flags come first, then the environment, then a lab's own file; but with {@code
+ * --lab} the environment is ignored, so that a command meant for a lab never reaches production.
+ */
+final class ClusterOptions {
+  @Option(
+      names = "--controller",
+      scope = INHERIT,
+      paramLabel = "URL,...",
+      description = "The controllers (or HITLESS_CONTROLLERS).")
+  private @Nullable String controllers;
+
+  @Option(
+      names = "--ca",
+      scope = INHERIT,
+      paramLabel = "FILE",
+      description = "The authority to trust (or HITLESS_CA).")
+  private @Nullable Path authority;
+
+  @Option(
+      names = "--token-file",
+      scope = INHERIT,
+      paramLabel = "FILE",
+      description = "Holds your token (or HITLESS_TOKEN_FILE, or HITLESS_TOKEN itself).")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--lab",
+      scope = INHERIT,
+      paramLabel = "DIR",
+      description = "A running lab, in place of those three (or HITLESS_LAB).")
+  private @Nullable Path labFolder;
+
+  Optional<LabFile> lab(Map<String, String> environment) {
+    Optional<Path> folder = Optional.ofNullable(labFolder);
+    if (controllers(environment).isEmpty()) {
+      folder = folder.or(() -> variable(environment, "HITLESS_LAB").map(Path::of));
+    }
+    return folder.map(ClusterOptions::readLab);
+  }
+
+  ClientSettings settings(Map<String, String> environment) {
+    Optional<LabFile> lab = lab(environment);
+    List<String> addresses =
+        controllers(environment)
+            .map(list -> Stream.of(list.split(",")).map(String::strip).toList())
+            .or(() -> lab.map(it -> it.controllers().stream().map(LabFile.Controller::url).toList()))
+            .orElseThrow(
+                () ->
+                    CommandFailure.notSent(
+                        "which cluster? Give --controller or --lab, or set HITLESS_CONTROLLERS or"
+                            + " HITLESS_LAB"));
+    return new ClientSettings(
+        addresses.stream().map(at -> URI.create(at.contains("://") ? at : "https://" + at)).toList(),
+        Optional.ofNullable(authority)
+            .or(() -> variable(environment, "HITLESS_CA").map(Path::of))
+            .or(() -> lab.map(LabFile::ca).map(Path::of)),
+        Optional.ofNullable(tokenFile)
+            .or(() -> variable(environment, "HITLESS_TOKEN_FILE").map(Path::of))
+            .map(TextFiles::read)
+            .or(() -> variable(environment, "HITLESS_TOKEN"))
+            .or(() -> lab.map(LabFile::token))
+            .map(ClusterOptions::checkedToken));
+  }
+
+  private Optional<String> controllers(Map<String, String> environment) {
+    return Optional.ofNullable(controllers).or(() -> variable(environment, "HITLESS_CONTROLLERS"));
+  }
+
+  private Optional<String> variable(Map<String, String> environment, String name) {
+    return Optional.ofNullable(environment.get(name))
+        .filter(value -> labFolder == null && !value.isBlank());
+  }
+
+  private static String checkedToken(String text) {
+    if (!text.strip().matches("\\p{Graph}+")) {
+      throw CommandFailure.notSent("that is not a token: it must be one word on one line");
+    }
+    return text.strip();
+  }
+
+  private static LabFile readLab(Path folder) {
+    Path file = folder.resolve("lab.json");
+    if (!Files.exists(file)) {
+      throw CommandFailure.notSent(
+          "no lab is up in %s. Start one: hitless lab up --dir %<s --workload W".formatted(folder));
+    }
+    return LabFile.read(file);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.hitless.cli.session;
+
+/** The exit codes. Scripts rely on them. */
+public enum Exit {
+  OK(0, "Done. A commit is committed."),
+  NOT_SENT(1, "Nothing was sent: a bad file, or no controller answers."),
+  USAGE(2, "The command line is wrong."),
+  REFUSED(3, "Refused, denied or not found. Nothing has changed."),
+  UNKNOWN(4, "The outcome is unknown. Ask again with the same --request-id."),
+  DROPPED(5, "The packet of a trace or probe was not delivered.");
+
+  private final int code;
+  private final String meaning;
+
+  Exit(int code, String meaning) {
+    this.code = code;
+    this.meaning = meaning;
+  }
+
+  public int code() {
+    return code;
+  }
+
+  public String meaning() {
+    return meaning;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.hitless.cli.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+
+/** The files named on a command line, with errors that name them. */
+public final class TextFiles {
+  private TextFiles() {}
+
+  /** "-" is the standard input. */
+  public static String read(Path file) {
+    try {
+      return file.toString().equals("-")
+          ? new String(System.in.readAllBytes(), UTF_8)
+          : Files.readString(file);
+    } catch (NoSuchFileException _) {
+      throw CommandFailure.notSent("there is no file " + file);
+    } catch (IOException e) {
+      throw CommandFailure.notSent("can't read " + file + ": " + e);
+    }
+  }
+
+  public static void write(Path file, String text) {
+    try {
+      Files.writeString(file, text + "\n");
+    } catch (IOException e) {
+      throw CommandFailure.notSent("can't write " + file + ": " + e);
+    }
+  }
+
+  public static <B extends Message.Builder> B parseJson(Path file, String text, B builder) {
+    try {
+      JsonFormat.parser().merge(text, builder);
+      return builder;
+    } catch (InvalidProtocolBufferException e) {
+      String problem = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+      throw CommandFailure.notSent(file + ": " + problem.replaceAll("[\\w.]+Exception: ", ""));
+    }
+  }
+}
