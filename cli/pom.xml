@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.hitless</groupId>
+      <artifactId>hitless-network</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
       <artifactId>hitless-controller</artifactId>
     </dependency>
     <dependency>
@@ -64,6 +68,11 @@
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
         </configuration>
       </plugin>
       <plugin>

@@ -35,7 +35,8 @@ import picocli.CommandLine.Command;
 /** The entry point of every hitless process. */
 @Command(
     name = "hitless",
-    description = "A network controller whose updates, failovers and upgrades tenants don't notice.",
+    description =
+        "A network controller whose updates, failovers and upgrades tenants don't notice.",
     mixinStandardHelpOptions = true,
     versionProvider = Release.class,
     usageHelpWidth = 100,
@@ -80,7 +81,8 @@ public final class Hitless {
    * processes, and none should pay for reflecting on every operator command.
    */
   static CommandLine commandLine(String... args) {
-    var named = COMMANDS.stream().filter(each -> args.length > 0 && each.getKey().equals(args[0])).toList();
+    var named =
+        COMMANDS.stream().filter(each -> args.length > 0 && each.getKey().equals(args[0])).toList();
     var root = new CommandLine(new Hitless());
     (named.isEmpty() ? COMMANDS : named).forEach(each -> root.addSubcommand(each.getValue()));
     var exitCodes = new LinkedHashMap<String, String>();

@@ -1,6 +1,7 @@
 package dev.hitless.agent.pipeline;
 
 import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.Match;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
@@ -76,6 +77,11 @@ public final class Layout {
   /** The tenant that a cookie names; not positive if it names none. */
   public static int tenantOf(long cookie) {
     return (int) cookie;
+  }
+
+  /** The version that an entry of the stamps table writes into packets. */
+  public static int versionStampedBy(Flow stamp) {
+    return numberIn(Assigned.field(stamp, Field.ETH_SRC, 0));
   }
 
   static long cookie(TenantNumber tenant) {

@@ -20,7 +20,8 @@ public final class BackupCommand extends ClusterCommand implements Runnable {
   @Override
   public void run() {
     Backup backup =
-        session().call(OperatorGrpc.getBackUpMethod(), BackUpRequest.getDefaultInstance(), PATIENCE);
+        session()
+            .call(OperatorGrpc.getBackUpMethod(), BackUpRequest.getDefaultInstance(), PATIENCE);
     print(backup, () -> "Backed up to " + backup.getDirectory() + " on " + backup.getController());
   }
 }

@@ -51,7 +51,8 @@ public final class ControllersCommand extends ClusterCommand {
             .setLedgerAddress(ledger)
             .setPeerAddress(peer)
             .setListener(listener);
-    report(session().call(OperatorGrpc.getAddControllerMethod(), request.build(), TIME_TO_CATCH_UP));
+    report(
+        session().call(OperatorGrpc.getAddControllerMethod(), request.build(), TIME_TO_CATCH_UP));
   }
 
   @Command(description = "Remove a controller for good.")

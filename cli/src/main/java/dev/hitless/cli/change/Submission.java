@@ -48,7 +48,8 @@ final class Submission {
 
   private Outcome await(HitlessClient client) {
     CompletableFuture<Outcome> outcome = client.commit(request);
-    while (outcome.copy().completeOnTimeout(null, PROGRESS_PERIOD_MS, MILLISECONDS).join() == null) {
+    while (outcome.copy().completeOnTimeout(null, PROGRESS_PERIOD_MS, MILLISECONDS).join()
+        == null) {
       CompletableFuture<String> progress =
           client.progress(request.getTenant(), request.getRequestId()).handle(Submission::describe);
       if (CompletableFuture.anyOf(outcome, progress).join() instanceof String line) {

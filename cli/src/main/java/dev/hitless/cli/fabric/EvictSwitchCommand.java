@@ -1,20 +1,9 @@
 package dev.hitless.cli.fabric;
 
-import dev.hitless.cli.output.Table;
-import dev.hitless.cli.output.Words;
 import dev.hitless.cli.session.ClusterCommand;
-import dev.hitless.policy.Fabric;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.softswitch.RunSwitchCommand;
 import dev.hitless.wire.api.EvictSwitchRequest;
-import dev.hitless.wire.api.GetSwitchRequest;
-import dev.hitless.wire.api.ListSwitchesRequest;
 import dev.hitless.wire.api.OperatorGrpc;
-import dev.hitless.wire.api.SwitchList;
-import dev.hitless.wire.api.SwitchStatus;
-import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(

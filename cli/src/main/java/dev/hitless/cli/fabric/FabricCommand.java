@@ -48,12 +48,14 @@ public final class FabricCommand extends ClusterCommand {
                     Table.of(
                         "SWITCH CAPACITY STATE",
                         fabric.getSwitchesList(),
-                        each -> List.of(each.getId(), each.getCapacity(), state(each.getDraining()))),
+                        each ->
+                            List.of(each.getId(), each.getCapacity(), state(each.getDraining()))),
                     Table.of(
                         "LINK PEER STATE",
                         fabric.getLinksList(),
                         each ->
-                            List.of(name(each.getA()), name(each.getB()), state(each.getDraining())))));
+                            List.of(
+                                name(each.getA()), name(each.getB()), state(each.getDraining())))));
   }
 
   @Command(description = "Replace the whole fabric. Removing what a policy uses is refused.")
@@ -122,10 +124,14 @@ public final class FabricCommand extends ClusterCommand {
     submit(
         EditFabricRequest.newBuilder()
             .addPutSwitches(
-                SwitchSpec.newBuilder().setId(id).setCapacity(rules).setDraining(known.draining())));
+                SwitchSpec.newBuilder()
+                    .setId(id)
+                    .setCapacity(rules)
+                    .setDraining(known.draining())));
   }
 
-  private static void sort(List<String> items, Consumer<String> switches, Consumer<PortSpec> links) {
+  private static void sort(
+      List<String> items, Consumer<String> switches, Consumer<PortSpec> links) {
     for (String item : items) {
       if (item.contains(":")) {
         links.accept(port(item));

@@ -1,6 +1,5 @@
 package dev.hitless.cli.inspect;
 
-import com.google.protobuf.MessageOrBuilder;
 import dev.hitless.cli.output.Json;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
@@ -105,7 +104,9 @@ public final class StatusCommand extends ClusterCommand implements Runnable {
     table.row(
         "Controllers",
         reachable(
-            cluster.getControllersList(), ControllerStatus::getReachable, ControllerStatus::getName));
+            cluster.getControllersList(),
+            ControllerStatus::getReachable,
+            ControllerStatus::getName));
     table.row("Leader", cluster.getLeader());
     table.row("Epoch", cluster.getEpoch());
     table.row("Switches", reachable(switches, SwitchStatus::getReachable, SwitchStatus::getId));
@@ -128,6 +129,8 @@ public final class StatusCommand extends ClusterCommand implements Runnable {
     List<String> down = all.stream().filter(isUp.negate()).map(name).toList();
     return "%d of %d reachable%s"
         .formatted(
-            all.size() - down.size(), all.size(), down.isEmpty() ? "" : "; not " + Words.some(down));
+            all.size() - down.size(),
+            all.size(),
+            down.isEmpty() ? "" : "; not " + Words.some(down));
   }
 }

@@ -81,8 +81,7 @@ public final class DifferenceText {
     return switch (entry) {
       case Rule rule -> rule.action().toString();
       case Attachment at when at.mac() == Attachment.NO_MAC -> "any host";
-      case Attachment at ->
-          HexFormat.of().toHexDigits(at.mac(), 12).replaceAll("(..)(?!$)", "$1:");
+      case Attachment at -> HexFormat.of().toHexDigits(at.mac(), 12).replaceAll("(..)(?!$)", "$1:");
     };
   }
 }

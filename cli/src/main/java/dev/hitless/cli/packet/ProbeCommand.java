@@ -119,13 +119,15 @@ public final class ProbeCommand extends ClusterCommand implements Callable<Integ
   private static CompletableFuture<Optional<PlaneClient>> listen(
       EventLoopGroup loops, String address, PlaneListener listener) {
     return PlaneClient.connect(loops, Endpoint.parse(address), listener)
-        .thenCompose(plane -> plane.subscribe(Set.of(Feed.TRACES)).thenApply(_ -> Optional.of(plane)))
+        .thenCompose(
+            plane -> plane.subscribe(Set.of(Feed.TRACES)).thenApply(_ -> Optional.of(plane)))
         .orTimeout(PATIENCE_SECONDS, SECONDS)
         .exceptionally(_ -> Optional.empty());
   }
 
   private Route route(Trace trace, Sending sending, int tenantNumber) {
-    Optional<Flow> stamp = trace.hops().stream().findFirst().flatMap(hop -> hit(hop, Layout.STAMPS));
+    Optional<Flow> stamp =
+        trace.hops().stream().findFirst().flatMap(hop -> hit(hop, Layout.STAMPS));
     if (stamp.isPresent() && Layout.tenantOf(stamp.get().cookie()) != tenantNumber) {
       throw new CommandFailure(Exit.REFUSED, "refused: that attachment is another tenant's");
     }

@@ -39,7 +39,11 @@ public final class TraceCommand extends ClusterCommand implements Callable<Integ
     Sending sending = options.resolve(stored.getSource());
     Journey journey =
         Journey.of(
-            session().fabric(), policyOf(stored), sending.entry(), sending.vlan(), sending.packet());
+            session().fabric(),
+            policyOf(stored),
+            sending.entry(),
+            sending.vlan(),
+            sending.packet());
     if (stored.getInForceVersion() < stored.getVersion()) {
       err().printf("Version %d is not yet in force at every edge.%n", stored.getVersion());
     }

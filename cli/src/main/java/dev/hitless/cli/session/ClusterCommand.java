@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     usageHelpWidth = 100,
     footerHeading = "%nExamples:%n")
-public abstract class ClusterCommand implements AutoCloseable {
+public abstract class ClusterCommand {
   private enum Format {
     TABLE,
     JSON
@@ -77,12 +77,5 @@ public abstract class ClusterCommand implements AutoCloseable {
   /** For progress and advice, which scripts don't parse. */
   public final PrintWriter err() {
     return spec.commandLine().getErr();
-  }
-
-  @Override
-  public final void close() {
-    if (session != null) {
-      session.close();
-    }
   }
 }

@@ -60,14 +60,18 @@ final class ClusterOptions {
     List<String> addresses =
         controllers(environment)
             .map(list -> Stream.of(list.split(",")).map(String::strip).toList())
-            .or(() -> lab.map(it -> it.controllers().stream().map(LabFile.Controller::url).toList()))
+            .or(
+                () ->
+                    lab.map(it -> it.controllers().stream().map(LabFile.Controller::url).toList()))
             .orElseThrow(
                 () ->
                     CommandFailure.notSent(
                         "which cluster? Give --controller or --lab, or set HITLESS_CONTROLLERS or"
                             + " HITLESS_LAB"));
     return new ClientSettings(
-        addresses.stream().map(at -> URI.create(at.contains("://") ? at : "https://" + at)).toList(),
+        addresses.stream()
+            .map(at -> URI.create(at.contains("://") ? at : "https://" + at))
+            .toList(),
         Optional.ofNullable(authority)
             .or(() -> variable(environment, "HITLESS_CA").map(Path::of))
             .or(() -> lab.map(LabFile::ca).map(Path::of)),

@@ -18,8 +18,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** Blocking calls to a cluster, for the length of one command. */
-public final class Session implements AutoCloseable {
+/** Blocking calls to a cluster, for the life of the process. */
+public final class Session {
   private static final int CONTACT_SECONDS = 10;
 
   private final HitlessClient client;
@@ -94,10 +94,5 @@ public final class Session implements AutoCloseable {
   private static GetTenantRequest.Builder request(String tenant, @Nullable Integer version) {
     var request = GetTenantRequest.newBuilder().setTenant(tenant);
     return version == null ? request : request.setVersion(version);
-  }
-
-  @Override
-  public void close() {
-    client.close();
   }
 }
