@@ -1,0 +1,19 @@
+const TOKEN = "hitless-token";
+const PATIENCE_MS = 10_000;
+
+export class SignedOut extends Error {}
+
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+export const signIn = (token) => sessionStorage.setItem(TOKEN, token.trim());
+export const signOut = () => sessionStorage.removeItem(TOKEN);
+
+export async function get(path, query = {}) {
+  const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
+    headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` },
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
+  const body = await response.json();
+  if (response.status === 401) throw new SignedOut(body.message);
+  if (!response.ok) throw new Error(body.message);
+  return body;
+}

@@ -1,0 +1,66 @@
+import { get } from "./api.js";
+import { byId, element, key, quiet, selection, show, switchLink, table, tenantLink } from "./elements.js";
+
+// Tables normally run nearly full, so the steps are finest at the top.
+const HEAT_FROM_PERCENT = [0, 50, 75, 88, 93, 97];
+const FEW = 150;
+const MOST_TIERS = 8;
+const LISTED = 10;
+
+const byName = new Intl.Collator("en", { numeric: true }).compare;
+const percent = ({ used = 0, capacity }) => (100 * used) / capacity;
+const use = (each) => `${Math.floor(percent(each))}%`;
+const states = (each) =>
+  [each.reachable ? "" : "unreachable", each.draining ? "draining" : "", each.evicted ? "evicted" : ""].filter(Boolean);
+
+export function showSwitches(all) {
+  const wanted = byId("switch-filter").value.trim();
+  const switches = all.filter((each) => each.id.includes(wanted)).sort((a, b) => byName(a.id, b.id));
+  byId("heat-map").className = switches.length <= FEW ? "few" : "";
+  show("heat-map", switches.length === 0 ? quiet("No switches.") : [...tiers(switches)].flatMap(([name, members]) => [
+    element("h3", {}, name, element("span", { class: "quiet" }, ` ${census(members)}`)),
+    element("div", { class: "tier" }, members.map(cell)),
+  ]));
+  show("heat-legend",
+    HEAT_FROM_PERCENT.flatMap((from, step) => [key(`heat-${step}`), `from ${from}%`]),
+    key("unreachable"), "unreachable", key("draining"), "draining");
+  show("fullest", table(["Switch", "Use", "Free", "State"], toWatch(switches).map((each) =>
+    [switchLink(each.id), use(each), each.capacity - (each.used ?? 0), element("span", { class: "bad" }, states(each).join(", "))])));
+}
+
+/** Groups leaf-1 with leaf-2. Names that follow no such pattern make one group. */
+function tiers(switches) {
+  const groups = Map.groupBy(switches, (each) => each.id.match(/^[a-z]*/)[0]);
+  return groups.size <= MOST_TIERS ? groups : new Map([["all", switches]]);
+}
+
+function census(members) {
+  const down = members.filter((each) => !each.reachable).length;
+  return `${members.length}${down > 0 ? `, ${down} unreachable` : ""}`;
+}
+
+function cell(each) {
+  const heat = HEAT_FROM_PERCENT.findLastIndex((from) => percent(each) >= from);
+  return element("a", {
+    href: `#switch=${each.id}`,
+    tabindex: -1,
+    class: [`heat-${heat}`, ...states(each)].join(" "),
+    title: [`${each.id}: ${each.used ?? 0} of ${each.capacity}`, use(each), ...states(each)].join(", "),
+  });
+}
+
+/** The unreachable take half the list at most, so that they can't hide the full ones. */
+function toWatch(switches) {
+  const down = switches.filter((each) => !each.reachable).slice(0, LISTED / 2);
+  const fullest = switches.toSorted((a, b) => percent(b) - percent(a));
+  return [...new Set([...down, ...fullest])].slice(0, LISTED);
+}
+
+export async function showSelectedSwitch() {
+  const id = selection().get("switch");
+  if (!id) return show("switch", quiet("Select a switch to see what fills its table."));
+  const status = await get(`switches/${encodeURIComponent(id)}`);
+  show("switch",
+    element("h3", {}, `${id}: ${status.used ?? 0} of ${status.capacity} rules, epoch ${status.epoch ?? 0}`),
+    table(["Tenant", "Rules"], (status.topTenants ?? []).map((each) => [tenantLink(each.tenant), each.ruleCount]), "Its table is empty."));
+}
