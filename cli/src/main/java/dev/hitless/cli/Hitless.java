@@ -2,6 +2,7 @@ package dev.hitless.cli;
 
 import static java.util.Map.entry;
 
+import dev.hitless.agent.process.AgentCommand;
 import dev.hitless.cli.admin.AuditCommand;
 import dev.hitless.cli.admin.BackupCommand;
 import dev.hitless.cli.admin.ControllersCommand;
@@ -22,7 +23,6 @@ import dev.hitless.cli.packet.ProbeCommand;
 import dev.hitless.cli.packet.TraceCommand;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.FailureHandler;
-import dev.hitless.agent.process.AgentCommand;
 import dev.hitless.lab.command.DemoCommand;
 import dev.hitless.lab.command.LabCommand;
 import dev.hitless.trust.CertsCommand;
