@@ -16,6 +16,7 @@ public final class Progress implements AutoCloseable {
   private static final int WIDTH = 100;
 
   private final ProgressBar bar;
+  private volatile String lastLogged = "";
 
   public Progress(String step, long total) {
     var builder =
@@ -28,7 +29,7 @@ public final class Progress implements AutoCloseable {
     if (console == null || !console.isTerminal()) {
       builder
           .setUpdateIntervalMillis(LOG_INTERVAL_MS)
-          .setConsumer(new DelegatingProgressBarConsumer(Progress::logUnlessJustBegun, WIDTH));
+          .setConsumer(new DelegatingProgressBarConsumer(this::log, WIDTH));
     }
     bar = builder.build();
   }
@@ -51,9 +52,11 @@ public final class Progress implements AutoCloseable {
     bar.close();
   }
 
-  private static void logUnlessJustBegun(String line) {
-    if (!line.contains("0:00:00 / ?")) {
+  /** The bar draws itself as it begins and twice as it ends, which would be noise in a log. */
+  private void log(String line) {
+    if (!line.contains("0:00:00 / ?") && !line.equals(lastLogged)) {
       say(line);
     }
+    lastLogged = line;
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.hitless.lab.LabException;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * meanwhile changes nothing, not even for a process that is restarted later. Labs share the copy.
  */
 public record Build(Path dir) {
-  private static final Duration KEPT_UNUSED = Duration.ofHours(6);
+  private static final Duration KEPT_UNUSED = Duration.ofHours(2);
 
   /** The build that this process runs. */
   public static Build current() {
@@ -54,7 +55,7 @@ public record Build(Path dir) {
         Scratch.delete(draft);
         for (int place = 0; place < entries.size(); place++) {
           Path entry = entries.get(place);
-          Scratch.copy(entry, draft.resolve("lib/%03d-%s".formatted(place, entry.getFileName())));
+          keep(entry, draft.resolve("lib/%03d-%s".formatted(place, entry.getFileName())));
         }
         Files.move(draft, dir);
       }
@@ -62,6 +63,16 @@ public record Build(Path dir) {
       return new Build(dir);
     } catch (IOException e) {
       throw new LabException("can't copy the class path to " + builds, e);
+    }
+  }
+
+  /** A rebuild makes new jars and doesn't write into the old, so a link is as good as a copy. */
+  private static void keep(Path entry, Path kept) throws IOException {
+    Files.createDirectories(kept.getParent());
+    try {
+      Files.createLink(kept, entry.toRealPath());
+    } catch (FileSystemException folderOrOtherDisk) {
+      Scratch.copy(entry, kept);
     }
   }
 

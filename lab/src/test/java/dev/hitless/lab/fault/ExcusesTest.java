@@ -1,0 +1,86 @@
+package dev.hitless.lab.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.checker.history.Event;
+import dev.hitless.checker.history.Event.Outage;
+import dev.hitless.lab.fault.FaultLog.Absence;
+import dev.hitless.lab.fault.FaultLog.Damage;
+import dev.hitless.lab.fault.FaultLog.Occurrence;
+import dev.hitless.lab.workload.Fault;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ExcusesTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final List<String> LEAF = List.of("leaf");
+
+  private final FaultLog log = new FaultLog();
+
+  @Test
+  void controllerAndAgentFaultsExcuseNothing() {
+    happen(new Fault.KillAgents(LEAF, Duration.ZERO), 0, 10);
+    happen(new Fault.CutControl(LEAF, Duration.ZERO), 0, 10);
+    happen(new Fault.SlowControl(LEAF, Duration.ZERO, Duration.ZERO), 0, 10);
+    List.of("c1", "c2", "c3").forEach(name -> absent(name, 0, 10));
+
+    assertThat(events()).isEmpty();
+  }
+
+  @Test
+  void rebootedSwitchIsDownForFiveSecondsMoreThoughOneControllerIsAway() {
+    reboot(1, 3);
+    absent("c1", 0, 60);
+    absent("c1", 2, 30);
+
+    assertThat(events()).containsExactly(rebooted(1, 8));
+  }
+
+  @Test
+  void fiveSecondsBeginWhenTheSwitchCanReachAWorkingCluster() {
+    reboot(1, 3);
+    happen(new Fault.CutControl(LEAF, Duration.ZERO), 2, 10);
+    absent("c1", 0, 60);
+    absent("c2", 12, 20);
+
+    assertThat(events()).containsExactly(rebooted(1, 25));
+  }
+
+  @Test
+  void laterOrForeignTroubleDoesNotProlongAReboot() {
+    reboot(1, 3);
+    happen(new Fault.CutControl(List.of("spine"), Duration.ZERO), 2, 10);
+    happen(new Fault.CutControl(LEAF, Duration.ZERO), 9, 20);
+
+    assertThat(events()).containsExactly(rebooted(1, 8));
+  }
+
+  @Test
+  void corruptionExcusesOnlyItsTenantsUntilTheNextReread() {
+    log.damages.add(new Damage("leaf", Set.of(7), new Span(SECOND, 2 * SECOND)));
+
+    assertThat(events()).containsExactly(new Event.Corrupted("leaf", "t7", SECOND, 13 * SECOND));
+  }
+
+  private List<Event> events() {
+    return new Excuses(log, 3, Duration.ofSeconds(10)).events(number -> "t" + number);
+  }
+
+  private void reboot(long from, long until) {
+    happen(new Fault.RebootSwitches(LEAF, Duration.ZERO), from, until);
+  }
+
+  private void happen(Fault.OnSwitches fault, long from, long until) {
+    log.add(new Occurrence(fault, fault.switches(), new Span(from * SECOND, until * SECOND)));
+  }
+
+  private void absent(String controller, long from, long until) {
+    log.absences.add(new Absence(controller, new Span(from * SECOND, until * SECOND)));
+  }
+
+  private static Outage rebooted(long from, long until) {
+    return new Outage("leaf", 0, Outage.Kind.REBOOTED, from * SECOND, until * SECOND);
+  }
+}

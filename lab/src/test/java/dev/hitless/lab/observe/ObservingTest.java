@@ -1,0 +1,123 @@
+package dev.hitless.lab.observe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.checker.history.DiskHistory;
+import dev.hitless.checker.history.Event;
+import dev.hitless.checker.history.History;
+import dev.hitless.checker.model.Attachment;
+import dev.hitless.checker.model.Fabric;
+import dev.hitless.checker.model.Packet;
+import dev.hitless.lab.workload.ProbeLine;
+import dev.hitless.openflow.flow.Action;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.Match;
+import dev.hitless.openflow.plane.Change;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ObservingTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final Fabric FABRIC = new Fabric(Map.of("leaf", 10), List.of());
+  private static final Match OF_TENANT = Match.ANY.with(Field.ETH_DST, 0x0200_0000_0007L);
+
+  private final Activity activity = new Activity();
+
+  @TempDir Path dir;
+
+  @Test
+  void supersededRuleIsUncollectedFromItsPrepareUntilItsRemoval() {
+    try (var recorder = new Recorder(dir, FABRIC)) {
+      var watch = new TableWatch(recorder, activity, FABRIC);
+      watch.follow("leaf", 1);
+      watch.onChange(change(1, List.of(rule(1)), List.of(versioned(1), versioned(2))));
+      watch.onChange(change(3, List.of(versioned(1), versioned(2)), List.of(rule(2))));
+
+      assertThat(watch.uncollected().between(0, 2 * SECOND)).isEqualTo(1);
+      assertThat(watch.uncollected().between(0, 4 * SECOND)).isZero();
+      assertThat(watch.sampleUse()).isEqualTo(new TableWatch.Use(10, 20));
+    }
+  }
+
+  @Test
+  void ruleCountsAsRewrittenOnlyIfNoCommitAsksForIt() {
+    try (var recorder = new Recorder(dir, FABRIC)) {
+      recorder.learn(7, "acme");
+      var watch = new TableWatch(recorder, activity, FABRIC);
+      watch.follow("leaf", 0);
+      activity.settling().enter("acme");
+      watch.onChange(change(1, List.of(), List.of(rule(1))));
+      activity.settling().leave("acme");
+      watch.onChange(change(2, List.of(), List.of(rule(2), rule(3))));
+
+      assertThat(watch.rewritten().between(0, 9 * SECOND)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void newTenantsFlowsAreNamedOnceItsNumberIsKnown() throws IOException {
+    try (var recorder = new Recorder(dir, FABRIC)) {
+      var watch = new TableWatch(recorder, activity, FABRIC);
+      watch.follow("leaf", 0);
+      watch.onChange(change(1, List.of(), List.of(rule(1))));
+      recorder.learn(7, "acme");
+    }
+    History history = DiskHistory.read(dir);
+
+    assertThat(IntStream.range(0, history.parts()).boxed().flatMap(n -> history.part(n).stream()))
+        .extracting(event -> ((Event.TableChanged) event).tenant())
+        .containsExactly("acme");
+  }
+
+  @Test
+  void whatIsLeftOfAnOlderVersionIsStray() {
+    var tables = new FinalTables("leaf");
+    List<Action> onward = List.of(new Action.GotoTable(Flows.RULES));
+    Stream.of(
+            rule(1),
+            new Flow(Flows.VERSIONS, 1, 7, OF_TENANT, onward),
+            new Flow(Flows.VERSIONS, 2, 7, OF_TENANT.with(Field.ETH_SRC, 3), onward),
+            versioned(2),
+            new Flow(Flows.ATTACHMENTS, 1, 7, Match.ANY.with(Field.IN_PORT, 3), List.of()))
+        .forEach(flow -> tables.accept(flow, 0));
+
+    var slice = (Event.FinalTable) tables.events(number -> "t" + number).getFirst();
+    assertThat(slice.tenant()).isEqualTo("t7");
+    assertThat(slice.entries()).hasSize(2);
+    assertThat(slice.strayFlows()).isEqualTo(3);
+  }
+
+  @Test
+  void halfTheProbesGoToBusyTenantsAndTheRestRoundTheList() {
+    var packet = new Packet(1, 2, 17, 3, 4);
+    List<ProbeLine> lines =
+        IntStream.range(0, 100)
+            .mapToObj(n -> new ProbeLine("t" + n, new Attachment("leaf", 1, n), packet))
+            .toList();
+    var choice = new ProbeChoice(lines, activity);
+    activity.settling().enter("t5");
+    List<ProbeLine> sent = Stream.generate(choice::next).limit(200).toList();
+
+    assertThat(sent).containsAll(lines);
+    assertThat(sent).filteredOn(line -> line.tenant().equals("t5")).hasSize(101);
+  }
+
+  private static Change change(long second, List<Flow> removed, List<Flow> added) {
+    return new Change("leaf", second * SECOND, removed, added);
+  }
+
+  private static Flow rule(int priority) {
+    return new Flow(Flows.RULES, priority, 7, OF_TENANT, List.of());
+  }
+
+  private static Flow versioned(int priority) {
+    return new Flow(Flows.RULES, priority, 7, OF_TENANT.with(Field.METADATA, 0, 1), List.of());
+  }
+}
