@@ -99,7 +99,7 @@ public final class Headers {
     // Every fragment, the first too, has ports of zero, so that all of a datagram goes one way.
     boolean whole = (read(frame, ip + 6, 2) & FRAGMENT_BITS) == 0;
     boolean hasPorts =
-        (protocol == Field.IP_PROTO_TCP && transportBytes >= TCP_BYTES)
+        (protocol == Field.IP_PROTO_TCP && tcpHeaderFits(frame, transport, transportBytes))
             || (protocol == Field.IP_PROTO_UDP && transportBytes >= UDP_BYTES);
     if (!whole || !hasPorts) {
       return headers;
@@ -107,5 +107,10 @@ public final class Headers {
     return headers
         .with(Field.SRC_PORT, read(frame, transport, 2))
         .with(Field.DST_PORT, read(frame, transport + 2, 2));
+  }
+
+  private static boolean tcpHeaderFits(byte[] frame, int tcp, long available) {
+    long claimed = available < TCP_BYTES ? 0 : (read(frame, tcp + 12, 1) >> 4) * 4;
+    return claimed >= TCP_BYTES && claimed <= available;
   }
 }

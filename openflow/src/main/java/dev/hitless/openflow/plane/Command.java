@@ -126,7 +126,7 @@ public sealed interface Command {
   }
 
   private static int number(String word) {
-    if (word.isEmpty() || word.length() > 9 || !word.chars().allMatch(c -> c >= '0' && c <= '9')) {
+    if (!word.matches("\\d{1,10}") || Long.parseLong(word) > Integer.MAX_VALUE) {
       throw new IllegalArgumentException("'" + word + "' is not a number");
     }
     return Integer.parseInt(word);

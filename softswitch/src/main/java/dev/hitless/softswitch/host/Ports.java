@@ -27,8 +27,8 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Ports {
   static final int MAX_FRAME_BYTES = 0xffff;
 
-  /** Ends a probe in a loop that doesn't decrement its time to live. Over 1,000 hops. */
-  private static final int MAX_JOURNEY_BYTES = 1 << 20;
+  /** Ends a probe in a loop that doesn't decrement its time to live. Hundreds of hops. */
+  private static final int MAX_JOURNEY_BYTES = 1 << 18;
 
   private final SwitchProcess process;
   private final Map<Integer, Command.Link> links = new HashMap<>();
