@@ -2,7 +2,6 @@ package dev.hitless.lab.drive;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
-import dev.hitless.client.ClientSettings;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.lab.LabException;
 import dev.hitless.lab.Waiting;
@@ -15,12 +14,9 @@ import dev.hitless.wire.api.PutFabricRequest;
 import dev.hitless.wire.api.SwitchStatus;
 import dev.hitless.wire.api.TenantList;
 import dev.hitless.wire.api.TenantSummary;
-import java.net.URI;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** A lab's controllers, as the public API shows them to any operator. */
 public final class Cluster implements AutoCloseable {
@@ -32,12 +28,7 @@ public final class Cluster implements AutoCloseable {
   private volatile String lastLeader;
 
   public Cluster(LabFile lab) {
-    client =
-        HitlessClient.connect(
-            new ClientSettings(
-                lab.controllers().stream().map(one -> URI.create(one.url())).toList(),
-                Optional.of(Path.of(lab.ca())),
-                Optional.of(lab.token())));
+    client = lab.client();
     lastLeader = lab.controllers().getFirst().name();
   }
 

@@ -1,8 +1,12 @@
 package dev.hitless.lab.layout;
 
+import dev.hitless.client.ClientSettings;
+import dev.hitless.client.HitlessClient;
 import dev.hitless.lab.JsonFiles;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,13 @@ public record LabFile(
 
   public static LabFile read(Path file) {
     return JsonFiles.read(file, LabFile.class);
+  }
+
+  /** A new client of the lab's controllers, for the caller to close. */
+  public HitlessClient client() {
+    List<URI> urls = controllers.stream().map(one -> URI.create(one.url())).toList();
+    return HitlessClient.connect(
+        new ClientSettings(urls, Optional.of(Path.of(ca)), Optional.of(token)));
   }
 
   public void write(Path file) {

@@ -1,0 +1,63 @@
+package dev.hitless.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hitless.lab.JsonFiles;
+import dev.hitless.lab.workload.JsonLines;
+import dev.hitless.lab.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every kind of fault, overlapping, under commits and probes, with a process for each switch. */
+class ChaosIT {
+  private static final int KINDS_OF_FAULT = 12;
+  private static final int GENEROUS_TIMEOUT_MS = 120_000;
+
+  /** A run that fails leaves its history here, for {@code hitless lab check}. */
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path scratch;
+
+  @Test
+  void everyPromiseIsKept() throws IOException {
+    try (var lab = new TestLab(scratch, "lab")) {
+      lab.lab("generate chaos --scale 0.001 --seed 1 --seconds 120 --out w").succeeded();
+      allowForASlowMachine(Workload.in(scratch.resolve("w")).commitFile());
+
+      lab.lab(
+              "run --dir DIR --workload w --report report.json --switches-per-process 1"
+                  + " --warm-up-s 3 --min-commits 2000 --min-probes 100000 --min-faults 25")
+          .succeeded();
+
+      assertThat(Set.copyOf(lab.report().get("faults").findValuesAsText("name")))
+          .hasSize(KINDS_OF_FAULT);
+      assertThat(lab.report().at("/repair/rulesRewritten").asLong()).isPositive();
+      assertThat(lab.report().at("/setting/witnessedSwitches").asInt()).isEqualTo(10);
+      assertThat(lab.processes()).isEmpty();
+    }
+  }
+
+  /**
+   * A test asserts nothing about speed, so the commits that must succeed get time to. Those that a
+   * fault may block keep their deadlines, and so still cause aborts.
+   */
+  private static void allowForASlowMachine(JsonLines commits) throws IOException {
+    List<String> lines =
+        commits.parseAll(
+            text -> {
+              var line = (ObjectNode) JsonFiles.MAPPER.readTree(text);
+              if (line.path("expect").asText("commit").equals("commit")) {
+                line.put("timeoutMs", GENEROUS_TIMEOUT_MS);
+              }
+              return line.toString();
+            });
+    Files.delete(commits.file());
+    Files.write(commits.file().resolveSibling("commits.jsonl"), lines);
+  }
+}
