@@ -7,6 +7,33 @@ public record Rule(String switchId, int priority, Match match, Action action) im
     return action.equals(Action.DROP) ? this : new Rule(switchId, priority, match, Action.DROP);
   }
 
+  // Spelt out down to the numbers: records' own methods, nested, took most of a full-size check.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Rule(String otherSwitch, int otherPriority, Match m, Action a)
+        && priority == otherPriority
+        && switchId.equals(otherSwitch)
+        && match.ipDst().address() == m.ipDst().address()
+        && match.ipDst().length() == m.ipDst().length()
+        && match.ipSrc().address() == m.ipSrc().address()
+        && match.ipSrc().length() == m.ipSrc().length()
+        && match.inPort() == m.inPort()
+        && match.ipProto() == m.ipProto()
+        && match.srcPort() == m.srcPort()
+        && match.dstPort() == m.dstPort()
+        && match.dscp() == m.dscp()
+        && action.output() == a.output()
+        && action.vlan() == a.vlan()
+        && action.setDscp() == a.setDscp();
+  }
+
+  @Override
+  public int hashCode() {
+    int addresses = match.ipDst().address() * 0x9E3779B1 + match.ipSrc().address();
+    int ports = (match.dstPort() * 31 + match.srcPort()) * 31 + match.inPort();
+    return ((addresses * 31 + switchId.hashCode()) * 0x9E3779B1 + ports) * 31 + priority;
+  }
+
   @Override
   public String toString() {
     return switchId + " priority " + priority + " " + match + " -> " + action;
