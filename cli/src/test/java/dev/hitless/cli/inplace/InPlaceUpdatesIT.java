@@ -1,0 +1,174 @@
+package dev.hitless.cli.inplace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.checker.history.Event;
+import dev.hitless.checker.model.Change;
+import dev.hitless.checker.model.Json;
+import dev.hitless.checker.verdict.Breach;
+import dev.hitless.checker.verdict.Verdict;
+import dev.hitless.lab.Parallel;
+import dev.hitless.lab.Waiting;
+import dev.hitless.lab.check.CheckCommand;
+import dev.hitless.lab.dataplane.Dataplane;
+import dev.hitless.lab.dataplane.Tap;
+import dev.hitless.lab.deploy.Lab;
+import dev.hitless.lab.deploy.Preparation;
+import dev.hitless.lab.deploy.Routes;
+import dev.hitless.lab.deploy.Teardown;
+import dev.hitless.lab.generate.Generator;
+import dev.hitless.lab.generate.Recipe;
+import dev.hitless.lab.generate.Scenario;
+import dev.hitless.lab.layout.LabDir;
+import dev.hitless.lab.layout.Layout;
+import dev.hitless.lab.layout.Shape;
+import dev.hitless.lab.layout.Site;
+import dev.hitless.lab.observe.Activity;
+import dev.hitless.lab.observe.Observer;
+import dev.hitless.lab.observe.Prober;
+import dev.hitless.lab.observe.Recorder;
+import dev.hitless.lab.observe.TableWatch;
+import dev.hitless.lab.process.Build;
+import dev.hitless.lab.process.Jvm;
+import dev.hitless.lab.process.Supervisor;
+import dev.hitless.lab.workload.JsonLines;
+import dev.hitless.lab.workload.Workload;
+import dev.hitless.openflow.frame.WallClock;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The lab's own probes and checker, against real switches that are updated the usual way. */
+class InPlaceUpdatesIT {
+  private static final int PROBES_PER_SECOND = 2_000;
+  private static final int PROBES_BETWEEN_SWITCHES = 16;
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  @TempDir Path folder;
+
+  private final Activity activity = new Activity();
+  private final Map<String, Integer> versions = new HashMap<>();
+
+  @ParameterizedTest
+  @EnumSource(Dataplane.class)
+  void mixesAndDropsAreCaughtAndOnlyWhileUpdatesAreUnderWay(Dataplane dataplane) {
+    Generator.write(
+        Recipe.of(Scenario.STEADY, 0.0001, 1).lasting(10).atRate(20), folder.resolve("workload"));
+    Workload workload = Workload.in(folder.resolve("workload"));
+    var dir = new LabDir(folder.resolve("lab"));
+    Layout layout =
+        new Shape(1, dataplane.toString(), OptionalInt.empty())
+            .onThisMachine(dir, workload.fabric());
+    Preparation.prepare(dir, layout, workload);
+    var supervisor = new Supervisor(dir.root(), Supervisor.Lifetime.BOUND);
+    var site =
+        new Site(dir, layout, workload.fabric(), supervisor, new Jvm(Build.current(), Map.of()));
+    try (var _ = new Teardown(site)) {
+      Lab lab = Lab.at(site, Routes.DIRECT);
+      lab.switches().start(layout.groups());
+      try (var updater = new InPlaceUpdater(workload.fabric(), lab.switches()::openflow)) {
+        workload
+            .tenantFiles()
+            .forEach(file -> changes(file).forEach(policy -> updater.apply(policy, () -> {})));
+
+        Verdict atRest = probe(lab, workload, updater, List.of());
+        assertThat(atRest.clean()).as(atRest.describe()).isTrue();
+        assertThat(atRest.probesSent()).isGreaterThanOrEqualTo(1_000);
+
+        Verdict updating = probe(lab, workload, updater, changes(workload.commitFile()));
+        System.out.println(updating.describe());
+        assertThat(updating.count(Breach.MIXED)).isPositive();
+        assertThat(updating.count(Breach.DROPPED)).isPositive();
+      }
+    }
+  }
+
+  private Verdict probe(Lab lab, Workload workload, InPlaceUpdater updater, List<Change> commits) {
+    Path history = lab.site().dir().history();
+    try (var recorder = new Recorder(history, workload.fabric())) {
+      for (JsonLines file : workload.tenantFiles()) {
+        for (Change policy : changes(file)) {
+          recorder.learn(updater.number(policy.tenant()), policy.tenant());
+          recorder.record(new Event.Loaded(policy));
+          versions.put(policy.tenant(), 1);
+        }
+      }
+      var prober = new Prober(workload.probes(), activity, recorder, PROBES_PER_SECOND, PATIENCE);
+      var tables = new TableWatch(recorder, activity, workload.fabric());
+      try (var observer = new Observer(lab.describe(), recorder, prober, tables)) {
+        var tap = new CountingTap(observer.tap());
+        Runnable update =
+            () -> {
+              tap.awaitMore(1_000);
+              commits.forEach(change -> commit(change, updater, recorder, tap));
+              prober.stop();
+            };
+        Parallel.run(() -> prober.run(tap), update);
+      }
+    }
+    return CheckCommand.check(history);
+  }
+
+  private void commit(Change change, InPlaceUpdater updater, Recorder recorder, CountingTap tap) {
+    String tenant = change.tenant();
+    int version = versions.merge(tenant, 1, Integer::sum);
+    String id = "r-" + version;
+    recorder.learn(updater.number(tenant), tenant);
+    recorder.record(
+        new Event.Submitted(
+            id, WallClock.nanos(), change, Event.Expectation.COMMIT, Event.Submitted.NO_BASE));
+    activity.landing().enter(tenant);
+    updater.apply(change, () -> tap.awaitMore(PROBES_BETWEEN_SWITCHES));
+    activity.landing().leave(tenant);
+    recorder.record(
+        new Event.Answered(tenant, id, WallClock.nanos(), Event.Outcome.IN_FORCE, version, ""));
+  }
+
+  private static List<Change> changes(JsonLines file) {
+    return file.parseAll(Json::change);
+  }
+
+  /** Lets the test wait for probes rather than for time, so that a slow machine shows the same. */
+  private static final class CountingTap implements Tap {
+    private final Tap tap;
+    private final AtomicLong sent = new AtomicLong();
+
+    CountingTap(Tap tap) {
+      this.tap = tap;
+    }
+
+    void awaitMore(int probes) {
+      long enough = sent.get() + probes;
+      Waiting.require(PATIENCE, () -> sent.get() >= enough, () -> "no probes are being sent");
+    }
+
+    @Override
+    public boolean send(String switchId, int port, byte[] frame) {
+      sent.incrementAndGet();
+      return tap.send(switchId, port, frame);
+    }
+
+    @Override
+    public boolean tracesHops() {
+      return tap.tracesHops();
+    }
+
+    @Override
+    public void awaitListening(Collection<String> switchIds) {
+      tap.awaitListening(switchIds);
+    }
+
+    @Override
+    public void close() {
+      tap.close();
+    }
+  }
+}
