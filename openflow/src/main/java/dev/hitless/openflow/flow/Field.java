@@ -10,7 +10,7 @@ public enum Field {
   ETH_SRC(2, 0, 48),
   ETH_TYPE(1, 48, 16),
   /** {@link #VLAN_PRESENT} and the id, or 0 for an untagged frame. */
-  VLAN_VID(4, 46, 13),
+  VLAN_VID(4, 48, 13),
   IP_DSCP(4, 40, 6),
   IP_PROTO(4, 32, 8),
   IPV4_SRC(3, 32, 32),

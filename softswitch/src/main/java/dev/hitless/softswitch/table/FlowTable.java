@@ -4,7 +4,6 @@ import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.Match;
-import dev.hitless.softswitch.table.Shapes.Shape;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.Objects;
@@ -12,10 +11,9 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table. An entry is a slot in parallel arrays, found in two ways: by the hash of its whole
- * match, and in its {@link Groups group}. A lookup either scans the packet's group or probes the
- * hash once for each {@link Shapes shape}, whichever is fewer steps. So neither one huge group nor
- * a great variety of masks is slow by itself.
+ * One table. An entry is a slot in parallel arrays, found in two ways: by the hash of its match
+ * under its {@link Shapes#coarse coarse masks}, and in its {@link Groups group}. A lookup either
+ * scans the packet's group or probes the hash once for each coarse shape, whichever is fewer steps.
  */
 final class FlowTable {
   static final int NONE = Chains.END;
@@ -24,6 +22,7 @@ final class FlowTable {
 
   private final int id;
   private final Shapes shapes = new Shapes();
+  private final Shapes coarseShapes = new Shapes();
   private final ActionLists actionLists = new ActionLists();
 
   /** By slot. Sparse, because most entries of a large table are never hit. */
@@ -35,7 +34,7 @@ final class FlowTable {
   private int[] actions = new int[FIRST_SLOTS];
 
   /** Null in a free slot. */
-  private @Nullable Shape[] shapeOf = new Shape[FIRST_SLOTS];
+  private @Nullable Bits[] shapeOf = new Bits[FIRST_SLOTS];
 
   /** The next slot of the same bucket, or the next free one. */
   private int[] chain = new int[FIRST_SLOTS];
@@ -71,7 +70,7 @@ final class FlowTable {
 
   /** The slot of the entry with exactly this identity. */
   int find(int priority, Match match) {
-    for (int slot = buckets[bucket(match.values(), match.masks())];
+    for (int slot = buckets[bucket(match.values(), Shapes.coarse(match.masks()))];
         slot != NONE;
         slot = chain[slot]) {
       if (priorities[slot] == priority
@@ -87,15 +86,14 @@ final class FlowTable {
   int lookUp(Bits headers) {
     int group = groups.of(headers);
     int best = NONE;
-    if (groups.size(group) <= shapes.inUse().size()) {
+    if (groups.size(group) <= coarseShapes.inUse().size()) {
       for (int slot = groups.first(group); slot != NONE; slot = groups.after(slot)) {
         best = better(best, slot, headers);
       }
       return best;
     }
-    for (Shape shape : shapes.inUse()) {
-      int bucket = bucket(headers.and(shape.masks), shape.masks);
-      for (int slot = buckets[bucket]; slot != NONE; slot = chain[slot]) {
+    for (Bits coarse : coarseShapes.inUse()) {
+      for (int slot = buckets[bucket(headers, coarse)]; slot != NONE; slot = chain[slot]) {
         best = better(best, slot, headers);
       }
     }
@@ -125,6 +123,7 @@ final class FlowTable {
     int slot = allocate(limit);
     flow.match().values().write(values, slot * Bits.WORDS);
     shapeOf[slot] = shapes.acquire(masks);
+    coarseShapes.acquire(Shapes.coarse(masks));
     priorities[slot] = (char) flow.priority();
     cookies[slot] = flow.cookie();
     actions[slot] = actionLists.acquire(flow.actions());
@@ -146,7 +145,8 @@ final class FlowTable {
     Chains.unlink(buckets, bucket(slot), chain, slot);
     groups.remove(groups.of(values(slot)), slot);
     actionLists.release(actions[slot]);
-    shapes.release(shape(slot));
+    shapes.release(masks(slot));
+    coarseShapes.release(Shapes.coarse(masks(slot)));
     shapeOf[slot] = null;
     packets.remove(slot);
     chain[slot] = firstFree;
@@ -190,11 +190,11 @@ final class FlowTable {
   }
 
   private int bucket(int slot) {
-    return bucket(values(slot), masks(slot));
+    return bucket(values(slot), Shapes.coarse(masks(slot)));
   }
 
-  private int bucket(Bits values, Bits masks) {
-    return 31 * values.hashCode() + masks.hashCode() & buckets.length - 1;
+  private int bucket(Bits bits, Bits coarse) {
+    return 31 * bits.and(coarse).hashCode() + coarse.hashCode() & buckets.length - 1;
   }
 
   private Match match(int slot) {
@@ -206,10 +206,6 @@ final class FlowTable {
   }
 
   private Bits masks(int slot) {
-    return shape(slot).masks;
-  }
-
-  private Shape shape(int slot) {
     return Objects.requireNonNull(shapeOf[slot], "the slot is free");
   }
 }

@@ -1,51 +1,57 @@
 package dev.hitless.softswitch.table;
 
 import dev.hitless.openflow.flow.Bits;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 
-/** The distinct sets of masks in one table, so that entries share them and lookups can try each. */
+/** Distinct sets of masks, each kept once for as long as some entry uses it. */
 final class Shapes {
-  static final class Shape {
+  private static final long LOWEST_BIT_OF_EACH_NIBBLE = 0x1111111111111111L;
+
+  private static final class Shape {
     final Bits masks;
-    private int users;
-    private int position;
+    int users;
 
-    private Shape(Bits masks, int position) {
+    Shape(Bits masks) {
       this.masks = masks;
-      this.position = position;
     }
   }
 
-  private final Map<Bits, Shape> byMasks = new HashMap<>();
-  private final List<Shape> inUse = new ArrayList<>();
+  private final Map<Bits, Shape> shapes = new LinkedHashMap<>();
 
-  Shape acquire(Bits masks) {
-    Shape shape = byMasks.get(masks);
-    if (shape == null) {
-      shape = new Shape(masks, inUse.size());
-      byMasks.put(masks, shape);
-      inUse.add(shape);
-    }
+  /**
+   * The masks less every nibble that they cover only in part. Hashing under these makes one shape
+   * of four prefix lengths, and so one of sixteen pairs of them, for slightly longer chains.
+   */
+  static Bits coarse(Bits masks) {
+    return new Bits(
+        wholeNibbles(masks.word0()),
+        wholeNibbles(masks.word1()),
+        wholeNibbles(masks.word2()),
+        wholeNibbles(masks.word3()),
+        wholeNibbles(masks.word4()));
+  }
+
+  /** Returns the one object that stands for these masks. */
+  Bits acquire(Bits masks) {
+    Shape shape = shapes.computeIfAbsent(masks, Shape::new);
     shape.users++;
-    return shape;
+    return shape.masks;
   }
 
-  void release(Shape shape) {
-    if (--shape.users > 0) {
-      return;
-    }
-    byMasks.remove(shape.masks);
-    Shape last = inUse.removeLast();
-    if (last != shape) {
-      last.position = shape.position;
-      inUse.set(last.position, last);
+  void release(Bits masks) {
+    if (--Objects.requireNonNull(shapes.get(masks), "not in use").users == 0) {
+      shapes.remove(masks);
     }
   }
 
-  List<Shape> inUse() {
-    return inUse;
+  Collection<Bits> inUse() {
+    return shapes.keySet();
+  }
+
+  private static long wholeNibbles(long mask) {
+    return (mask & mask >>> 1 & mask >>> 2 & mask >>> 3 & LOWEST_BIT_OF_EACH_NIBBLE) * 0xf;
   }
 }
