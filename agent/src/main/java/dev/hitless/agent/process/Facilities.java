@@ -3,11 +3,18 @@ package dev.hitless.agent.process;
 import dev.hitless.agent.disk.Witness;
 import dev.hitless.agent.link.Redialer;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
  * What the agents of one process share.
  *
  * @param disk runs the calls that wait for the disk. Each agent has one under way at most
+ * @param rehearsed completes after the {@link Rehearsal}
  */
-record Facilities(Executor disk, Redialer redialer, Witness witness, Duration rereadPeriod) {}
+record Facilities(
+    Executor disk,
+    Redialer redialer,
+    Witness witness,
+    Duration rereadPeriod,
+    CompletableFuture<Void> rehearsed) {}

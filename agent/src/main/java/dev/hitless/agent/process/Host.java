@@ -44,7 +44,8 @@ final class Host implements AutoCloseable {
         Executors.newFixedThreadPool(
             Math.min(MOST_DISK_THREADS, assignments.size()),
             new DefaultThreadFactory("disk", true));
-    facilities = new Facilities(disk, new Redialer(loops), witness, rereadPeriod);
+    var rehearsed = CompletableFuture.runAsync(Rehearsal::run, disk);
+    facilities = new Facilities(disk, new Redialer(loops), witness, rereadPeriod, rehearsed);
     List<Turnstile> turnstiles =
         Stream.generate(() -> new Turnstile(loops.next())).limit(threads).toList();
     for (Assignment assignment : assignments) {

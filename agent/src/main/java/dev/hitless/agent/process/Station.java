@@ -85,10 +85,8 @@ final class Station {
       var fresh = new Session(assignment, facilities, loop, agent, device);
       session = fresh;
       fresh.ended().thenAccept(end -> ended(fresh, end));
-      fresh
-          .links()
-          .tried()
-          .orTimeout(LINK_WAIT_MS, TimeUnit.MILLISECONDS)
+      var linked = fresh.links().tried().orTimeout(LINK_WAIT_MS, TimeUnit.MILLISECONDS);
+      CompletableFuture.allOf(linked, facilities.rehearsed())
           .whenCompleteAsync((_, _) -> turnstile.enter(() -> takeOver(fresh)), loop);
     }
   }

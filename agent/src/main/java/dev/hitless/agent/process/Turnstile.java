@@ -15,6 +15,9 @@ final class Turnstile {
   /** After this the next goes ahead anyway, so that a frozen switch holds up no other. */
   private static final long TURN_LIMIT_MS = 1_000;
 
+  /** The next waits this long, while the controllers survey the switch and catch up on writes. */
+  private static final long SPACING_MS = 10;
+
   private final EventLoop loop;
   private final Deque<Supplier<CompletableFuture<Void>>> waiting = new ArrayDeque<>();
   private boolean busy;
@@ -43,7 +46,8 @@ final class Turnstile {
           .get()
           .copy()
           .orTimeout(TURN_LIMIT_MS, TimeUnit.MILLISECONDS)
-          .whenCompleteAsync((_, _) -> admitNext(), loop);
+          .whenComplete(
+              (_, _) -> loop.schedule(this::admitNext, SPACING_MS, TimeUnit.MILLISECONDS));
     }
   }
 }

@@ -1,0 +1,141 @@
+package dev.hitless.agent;
+
+import dev.hitless.openflow.frame.Probe;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Entry;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.SliceWrites;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Survey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Slices and orders for tests. Port 49 is a link, and the low ports are edge ports. */
+public final class Examples {
+  public static final int LINK = 49;
+  public static final int SHARDS = 4;
+
+  private Examples() {}
+
+  /** Sends what is addressed to 10.0.0.0 plus {@code host} onto the link. */
+  public static Rule forward(int host) {
+    return rule(host, new Action.Output(LINK, Action.Output.NO_VLAN, Action.Output.KEEP_DSCP));
+  }
+
+  public static Rule deliver(int host, int port, int vlan) {
+    return rule(host, new Action.Output(port, vlan, Action.Output.KEEP_DSCP));
+  }
+
+  public static Rule rule(int host, Action action) {
+    int any = Match.ANY;
+    var to = new Prefix(address(host), 32);
+    return new Rule(100, new Match(any, Prefix.ANY, to, any, any, any, any), action);
+  }
+
+  public static int address(int host) {
+    return 10 << 24 | host;
+  }
+
+  public static Attachment attachment(int port, int vlan) {
+    return new Attachment(port, vlan, Attachment.NO_MAC);
+  }
+
+  public static Slice forwarding(int firstHost, int count) {
+    return Slice.of(
+        IntStream.range(firstHost, firstHost + count).mapToObj(Examples::forward).toList());
+  }
+
+  /** The slices are those of versions 1, 2 and so on, and the last is open-ended. */
+  public static LiveSlice live(int stamp, Slice... slices) {
+    List<LiveSlice.Row> rows =
+        IntStream.range(0, slices.length)
+            .mapToObj(i -> new LiveSlice.Row(new Version(i + 1), slices[i]))
+            .toList();
+    return new LiveSlice(rows, true, new Version(stamp));
+  }
+
+  public static LiveSlice settled(int version, Slice slice) {
+    var stamp = new Version(slice.attachmentCount() > 0 ? version : 0);
+    return new LiveSlice(List.of(new LiveSlice.Row(new Version(version), slice)), true, stamp);
+  }
+
+  public static Order.Builder write(long epoch, int tenant, LiveSlice desired, Slice... held) {
+    return Order.newBuilder()
+        .setEpoch(epoch)
+        .setWrite(SliceWrites.describe(new TenantNumber(tenant), desired, List.of(held)));
+  }
+
+  public static Order.Builder survey(long epoch, int capacity) {
+    var survey = Survey.newBuilder().setShardCount(SHARDS).setFabricRevision(1).addLinkPorts(LINK);
+    return Order.newBuilder().setEpoch(epoch).setSurvey(survey.setCapacity(capacity));
+  }
+
+  public static byte[] frame(int vlan, int host) {
+    return new Probe(1, 0, vlan, address(0xffff), address(host), Match.UDP, 1, 2).toFrame();
+  }
+
+  /** Few enough distinct entries that the slices of one tenant share many. */
+  public static LiveSlice randomLive(Random random, int tenant, List<Slice> reusable) {
+    var rows = new ArrayList<LiveSlice.Row>();
+    int version = 0;
+    for (int count = random.nextInt(10) == 0 ? LiveSlice.MOST_ROWS : random.nextInt(4);
+        count > 0;
+        count--) {
+      version += 1 + random.nextInt(2);
+      boolean reuse = !reusable.isEmpty() && random.nextInt(3) > 0 && count < 5;
+      Slice slice = reuse ? pick(random, reusable) : randomSlice(random, tenant);
+      rows.add(new LiveSlice.Row(new Version(version), slice));
+    }
+    if (rows.isEmpty()) {
+      return LiveSlice.ABSENT;
+    }
+    LiveSlice.Row stamped = pick(random, rows);
+    Version stamp = stamped.slice().attachmentCount() > 0 ? stamped.version() : Version.NONE;
+    return new LiveSlice(rows, random.nextInt(4) > 0, stamp);
+  }
+
+  private static Slice randomSlice(Random random, int tenant) {
+    var entries = new ArrayList<Entry>(List.of(forward(0), everyField()));
+    for (int host = 1; host < 8; host++) {
+      switch (random.nextInt(5)) {
+        case 0 -> entries.add(rule(host, Action.DROP));
+        case 1 -> entries.add(rule(host, new Action.Output(1 + host % 2, tenant, host)));
+        case 2 -> entries.add(forward(host));
+        default -> {}
+      }
+    }
+    for (int port = 1; port <= 2; port++) {
+      if (random.nextInt(3) > 0) {
+        long mac = pick(random, List.of(Attachment.NO_MAC, 0L, 0x0200_0000_00aaL, (1L << 48) - 1));
+        entries.add(new Attachment(port, tenant, mac));
+      }
+    }
+    return Slice.of(entries);
+  }
+
+  private static Rule everyField() {
+    var match =
+        new Match(
+            3,
+            Prefix.parse("192.168.0.0/17"),
+            Prefix.parse("128.0.0.0/1"),
+            Match.TCP,
+            0,
+            65_535,
+            0);
+    return new Rule(Rule.HIGHEST_PRIORITY, match, new Action.Output(LINK, 0, 0));
+  }
+
+  private static <T> T pick(Random random, List<T> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+}

@@ -1,0 +1,126 @@
+package dev.hitless.agent.process;
+
+import dev.hitless.agent.link.ControllerAddress;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.Reports;
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** The controller's end of the agent stream, over real TLS, with the orders left to a test. */
+final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implements AutoCloseable {
+  private final Server server;
+  private final Set<Peer> open = ConcurrentHashMap.newKeySet();
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final Consumer<Peer> onHello;
+
+  FakeController(Path certificates, int port, Consumer<Peer> onHello) throws IOException {
+    this.onHello = onHello;
+    var credentials = Credentials.load(certificates, Identity.controller("c1"));
+    server =
+        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", port))
+            .sslContext(credentials.forAccepting(Identity.Kind.AGENT))
+            .directExecutor()
+            .addService(this)
+            .build()
+            .start();
+    timer.scheduleWithFixedDelay(
+        () -> open.forEach(peer -> peer.send(Orders.getDefaultInstance())),
+        0,
+        500,
+        TimeUnit.MILLISECONDS);
+  }
+
+  ControllerAddress address() {
+    return new ControllerAddress("127.0.0.1", server.getPort());
+  }
+
+  @Override
+  public StreamObserver<Reports> connect(StreamObserver<Orders> orders) {
+    var peer = new Peer(orders);
+    open.add(peer);
+    return peer;
+  }
+
+  @Override
+  public void close() throws InterruptedException {
+    timer.shutdownNow();
+    server.shutdownNow().awaitTermination();
+  }
+
+  /** One stream. */
+  final class Peer implements StreamObserver<Reports> {
+    final CompletableFuture<Void> ended = new CompletableFuture<>();
+    final CompletableFuture<Void> drifted = new CompletableFuture<>();
+    volatile Hello hello = Hello.getDefaultInstance();
+    private final StreamObserver<Orders> orders;
+    private final Map<Long, CompletableFuture<Report>> unanswered = new ConcurrentHashMap<>();
+    private final AtomicLong ids = new AtomicLong();
+
+    Peer(StreamObserver<Orders> orders) {
+      this.orders = orders;
+    }
+
+    CompletableFuture<Report> ask(Order.Builder order) {
+      var answer = new CompletableFuture<Report>();
+      order.setId(ids.incrementAndGet());
+      unanswered.put(order.getId(), answer);
+      send(Orders.newBuilder().addOrders(order).build());
+      return answer.orTimeout(2, TimeUnit.MINUTES);
+    }
+
+    synchronized void send(Orders batch) {
+      if (!ended.isDone()) {
+        try {
+          orders.onNext(batch);
+        } catch (io.grpc.StatusRuntimeException cancelled) {
+          onCompleted();
+        }
+      }
+    }
+
+    @Override
+    public void onNext(Reports reports) {
+      for (Report report : reports.getReportsList()) {
+        if (report.hasHello()) {
+          hello = report.getHello();
+          onHello.accept(this);
+        } else if (report.hasDrifted()) {
+          drifted.complete(null);
+        } else {
+          Objects.requireNonNull(unanswered.remove(report.getId())).complete(report);
+        }
+      }
+    }
+
+    @Override
+    public void onError(Throwable cause) {
+      onCompleted();
+    }
+
+    @Override
+    public void onCompleted() {
+      open.remove(this);
+      ended.complete(null);
+    }
+  }
+}
