@@ -56,7 +56,7 @@ final class Takeover {
 
   void start() {
     unread.set(0, Part.COUNT);
-    readUnread(this::chooseGeneration);
+    chooseGeneration();
   }
 
   private void readUnread(Runnable then) {
@@ -128,20 +128,6 @@ final class Takeover {
     outbox.ask(
         new Effect.ReadDisk(),
         Event.DiskRead.class,
-        disk ->
-            outbox.ask(
-                new Effect.ReadFlows(ROWS_AND_STAMPS),
-                Event.FlowsRead.class,
-                read -> {
-                  markChanged(fingerprintsOf(read.flows()));
-                  readUnread(() -> done.accept(new Effect.Serving(generation, disk.epoch())));
-                }));
-  }
-
-  /** What looked damaged may only have been read in the middle of a write. */
-  private void markChanged(long[] current) {
-    for (int part = 0; part < Part.COUNT; part++) {
-      unread.set(part, current[part] != fingerprints[part] || damaged.get(part));
-    }
+        disk -> readUnread(() -> done.accept(new Effect.Serving(generation, disk.epoch()))));
   }
 }
