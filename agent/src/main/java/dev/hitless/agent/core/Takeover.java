@@ -56,7 +56,7 @@ final class Takeover {
 
   void start() {
     unread.set(0, Part.COUNT);
-    chooseGeneration();
+    readUnread(this::chooseGeneration);
   }
 
   private void readUnread(Runnable then) {
@@ -128,6 +128,20 @@ final class Takeover {
     outbox.ask(
         new Effect.ReadDisk(),
         Event.DiskRead.class,
-        disk -> readUnread(() -> done.accept(new Effect.Serving(generation, disk.epoch()))));
+        disk ->
+            outbox.ask(
+                new Effect.ReadFlows(ROWS_AND_STAMPS),
+                Event.FlowsRead.class,
+                read -> {
+                  markChanged(fingerprintsOf(read.flows()));
+                  readUnread(() -> done.accept(new Effect.Serving(generation, disk.epoch())));
+                }));
+  }
+
+  /** What looked damaged may only have been read in the middle of a write. */
+  private void markChanged(long[] current) {
+    for (int part = 0; part < Part.COUNT; part++) {
+      unread.set(part, current[part] != fingerprints[part] || damaged.get(part));
+    }
   }
 }
