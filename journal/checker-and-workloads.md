@@ -1,0 +1,61 @@
+# Judging a run: whole traces against a second model
+
+## The problem
+
+"No probe saw a mix" is only worth saying if the check could have failed. At full size it must also get through 40
+million rules and 6 million probes on the machine that has just run the lab.
+
+## What counts as one version
+
+Three ways were weighed, and only the last was built.
+
+| option | why not |
+|---|---|
+| Compare the version tag at each hop | The tag is written once, at the edge, so it always agrees. A switch that maps it to the wrong rules passes |
+| Compare only the arrival | Needed on Open vSwitch, and kept for it. It misses a new first half joined to an old second half that reach the same port |
+| Compare every rule hit, and the ending, with a replay of the clients' commits | Chosen |
+
+The model is written from the formats and shares nothing with `policy`, so a misreading has to be made twice to go
+unseen. It scans every rule of a slice, and is fast only because it remembers answers.
+
+Versions often treat a probe alike, so a probe has a *set* of versions. For "never backwards at an edge" each probe gets
+the oldest version of its set that those before it allow. That leaves the most room for later ones, so a failure of this
+choice is a failure of all. Probes near a fault are left out of that order: a rebooted edge that admits nothing looks
+just like a later version that deleted the attachment.
+
+A lost probe is given up on 10 s or more after it was sent. Taking all that time as "under way" would let any fault in
+the next 10 s excuse it, which in `chaos` is most of the run. So only faults within 1 s of its sending count.
+
+**It fails when it should.** `InPlaceUpdatesIT` rewrites ten real switches in place, one bundle each. One run of 200
+commits and 25,999 probes gave 49 `mixed` and 1,322 `dropped`; the same switches at rest gave none. The updater waits for
+16 probes between switches, so these counts say nothing about a real updater's window.
+
+## Fitting it into memory
+
+Events are spread over 251 files by tenant as they are recorded, so nothing is sorted and no rule needs packing. Tenants
+aren't quite independent, though: a probe belongs to whoever holds its attachment at the time. A first pass finds the few
+tenants that ever share one, and those are judged together at the end.
+
+Measured on histories that the model itself made from full-size workloads (600 MB each), on a shared 32-core machine
+with a load of about 40:
+
+| history | heap, threads | wall | CPU |
+|---|---|---|---|
+| 5,959 commits, 6.4 M probes, first version (`b87b469`) | 4 GiB, 32 | 41 s | 890 s |
+| the same, with `Rule.equals` and `hashCode` written by hand | 4 GiB, 32 | 14 to 17 s | 240 to 270 s |
+| 148,520 commits, 6.5 M probes | 4 GiB, 32 | 26 s | 274 s |
+| the same | 1.5 GiB, 8 | 40 s | 228 s |
+
+I had expected inflating and decoding every file twice to dominate. They were under a tenth of the samples; about 70% were
+in the generated `equals` and `hashCode` of records nested three deep.
+
+## Workloads that can't blame the system wrongly
+
+Close commits of a tenant may land in either order, and under faults some never land. A generator that tracks "the
+current policy" and edits it would then produce invalid changes, and report them as wrong refusals. Instead every change
+belongs to a *feature* with two shapes, and states one shape outright. Any subset in any order leaves a valid policy of a
+known greatest size, from which the capacities follow. The price is that policies never drift.
+
+The first rule for `either` in `chaos` (blocked for over half of the deadline, with a fault every 4 s) excused 60% of the
+commits at 48 switches, and all of them in a 20 s run at 12 switches, which a test caught. Now a commit must get through
+if it has any clear 2.5 s, and faults are a little sparser; 39% remain `either`.
