@@ -3,7 +3,6 @@ package dev.hitless.softswitch.table;
 import dev.hitless.openflow.flow.Action;
 import dev.hitless.openflow.flow.Field;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -12,34 +11,32 @@ import java.util.List;
  * its first cell.
  */
 final class ActionLists {
-  private static final int EMPTY = 0;
-  private static final int FIRST_CELLS = 8;
+  private static final int EMPTY = Rows.NONE;
   private static final Field[] FIELDS = Field.values();
 
-  private static final byte OUTPUT = 0;
-  private static final byte PUSH_VLAN = 1;
-  private static final byte POP_VLAN = 2;
-  private static final byte DECREMENT_TTL = 3;
-  private static final byte GOTO_TABLE = 4;
-  private static final byte METADATA_VALUE = 5;
+  private static final int OUTPUT = 0;
+  private static final int PUSH_VLAN = 1;
+  private static final int POP_VLAN = 2;
+  private static final int DECREMENT_TTL = 3;
+  private static final int GOTO_TABLE = 4;
+  private static final int METADATA_VALUE = 5;
 
   /** Always the cell after a {@link #METADATA_VALUE}. */
-  private static final byte METADATA_MASK = 6;
+  private static final int METADATA_MASK = 6;
 
   /** Plus the field's ordinal. */
-  private static final byte SET_FIELD = 7;
+  private static final int SET_FIELD = 7;
 
-  private byte[] kinds = new byte[FIRST_CELLS];
-  private long[] operands = new long[FIRST_CELLS];
-  private int[] rests = new int[FIRST_CELLS];
-  private int[] users = new int[FIRST_CELLS];
+  // A cell is one long and four ints.
+  private static final int OPERAND_COLUMN = 0;
+  private static final int KIND = 2;
+  private static final int REST = 3;
+  private static final int USERS = 4;
+  private static final int NEXT_IN_BUCKET = 5;
+  private static final int WIDTH = 3;
 
-  /** The next cell of the same bucket, or the next free one. */
-  private int[] chain = new int[FIRST_CELLS];
-
-  private int[] buckets = new int[FIRST_CELLS];
-  private int firstFree = EMPTY;
-  private int firstUnused = EMPTY + 1;
+  private final Rows cells = new Rows(WIDTH);
+  private Chains index = new Chains(cells, NEXT_IN_BUCKET);
 
   int acquire(List<Action> actions) {
     int list = EMPTY;
@@ -54,29 +51,31 @@ final class ActionLists {
             case Action.WriteMetadata(long value, long mask) ->
                 prepend(METADATA_VALUE, value, prepend(METADATA_MASK, mask, list));
             case Action.SetField(Field field, long value) ->
-                prepend((byte) (SET_FIELD + field.ordinal()), value, list);
+                prepend(SET_FIELD + field.ordinal(), value, list);
           };
     }
     return list;
   }
 
   void release(int list) {
-    for (int cell = list; cell != EMPTY && --users[cell] == 0; cell = rests[cell]) {
-      Chains.unlink(buckets, bucket(kinds[cell], operands[cell], rests[cell]), chain, cell);
-      chain[cell] = firstFree;
-      firstFree = cell;
+    int cell = list;
+    while (cell != EMPTY && addUsers(cell, -1) == 0) {
+      int rest = rest(cell);
+      index.remove(hash(cell), cell);
+      cells.free(cell);
+      cell = rest;
     }
   }
 
   List<Action> get(int list) {
     int count = 0;
-    for (int cell = list; cell != EMPTY; cell = rests[cell]) {
-      count += kinds[cell] == METADATA_MASK ? 0 : 1;
+    for (int cell = list; cell != EMPTY; cell = rest(cell)) {
+      count += kind(cell) == METADATA_MASK ? 0 : 1;
     }
     Action[] actions = new Action[count];
     int next = 0;
-    for (int cell = list; cell != EMPTY; cell = rests[cell]) {
-      if (kinds[cell] != METADATA_MASK) {
+    for (int cell = list; cell != EMPTY; cell = rest(cell)) {
+      if (kind(cell) != METADATA_MASK) {
         actions[next++] = action(cell);
       }
     }
@@ -84,66 +83,71 @@ final class ActionLists {
   }
 
   private Action action(int cell) {
-    long operand = operands[cell];
-    return switch (kinds[cell]) {
+    long operand = operand(cell);
+    return switch (kind(cell)) {
       case OUTPUT -> new Action.Output((int) operand);
       case PUSH_VLAN -> new Action.PushVlan();
       case POP_VLAN -> new Action.PopVlan();
       case DECREMENT_TTL -> new Action.DecrementTtl();
       case GOTO_TABLE -> new Action.GotoTable((int) operand);
-      case METADATA_VALUE -> new Action.WriteMetadata(operand, operands[rests[cell]]);
-      default -> new Action.SetField(FIELDS[kinds[cell] - SET_FIELD], operand);
+      case METADATA_VALUE -> new Action.WriteMetadata(operand, operand(rest(cell)));
+      default -> new Action.SetField(FIELDS[kind(cell) - SET_FIELD], operand);
     };
   }
 
   /** Trades the caller's use of {@code rest} for a use of the longer list. */
-  private int prepend(byte kind, long operand, int rest) {
-    for (int cell = buckets[bucket(kind, operand, rest)]; cell != EMPTY; cell = chain[cell]) {
-      if (kinds[cell] == kind && operands[cell] == operand && rests[cell] == rest) {
-        users[cell]++;
+  private int prepend(int kind, long operand, int rest) {
+    int hash = hash(kind, operand, rest);
+    for (int cell = index.first(hash); cell != EMPTY; cell = index.after(cell)) {
+      if (kind(cell) == kind && operand(cell) == operand && rest(cell) == rest) {
+        addUsers(cell, 1);
         release(rest);
         return cell;
       }
     }
-    int cell = allocate();
-    kinds[cell] = kind;
-    operands[cell] = operand;
-    rests[cell] = rest;
-    users[cell] = 1;
-    index(cell);
+    int cell = cells.allocate();
+    cells.set(cell, OPERAND_COLUMN, operand);
+    cells.setInt(cell, KIND, kind);
+    cells.setInt(cell, REST, rest);
+    addUsers(cell, 1);
+    index.add(hash, cell);
+    if (index.outgrown()) {
+      reindex();
+    }
     return cell;
   }
 
-  private int allocate() {
-    if (firstFree != EMPTY) {
-      int cell = firstFree;
-      firstFree = chain[cell];
-      return cell;
-    }
-    if (firstUnused == kinds.length) {
-      grow(firstUnused + firstUnused / 2);
-    }
-    return firstUnused++;
-  }
-
-  private void grow(int cells) {
-    kinds = Arrays.copyOf(kinds, cells);
-    operands = Arrays.copyOf(operands, cells);
-    rests = Arrays.copyOf(rests, cells);
-    users = Arrays.copyOf(users, cells);
-    chain = new int[cells];
-    buckets = new int[Integer.highestOneBit(cells)];
-    for (int cell = EMPTY + 1; cell < firstUnused; cell++) {
-      index(cell);
+  /** The rows have just grown, which they do only when none is free. */
+  private void reindex() {
+    index = new Chains(cells, NEXT_IN_BUCKET);
+    for (int cell = EMPTY + 1; cell < cells.end(); cell++) {
+      index.add(hash(cell), cell);
     }
   }
 
-  private void index(int cell) {
-    Chains.link(buckets, bucket(kinds[cell], operands[cell], rests[cell]), chain, cell);
+  private int addUsers(int cell, int more) {
+    int users = cells.getInt(cell, USERS) + more;
+    cells.setInt(cell, USERS, users);
+    return users;
   }
 
-  private int bucket(byte kind, long operand, int rest) {
-    long hash = HashCommon.mix(HashCommon.mix(operand) + ((long) rest << Byte.SIZE | kind));
-    return (int) hash & buckets.length - 1;
+  private int kind(int cell) {
+    return cells.getInt(cell, KIND);
+  }
+
+  private long operand(int cell) {
+    return cells.get(cell, OPERAND_COLUMN);
+  }
+
+  private int rest(int cell) {
+    return cells.getInt(cell, REST);
+  }
+
+  private int hash(int cell) {
+    return hash(kind(cell), operand(cell), rest(cell));
+  }
+
+  private static int hash(int kind, long operand, int rest) {
+    return (int) HashCommon.mix(HashCommon.mix(operand) + ((long) rest << Byte.SIZE | kind));
   }
 }

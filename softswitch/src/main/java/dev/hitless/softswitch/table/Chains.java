@@ -1,28 +1,48 @@
 package dev.hitless.softswitch.table;
 
-/** Hash buckets as singly linked lists of array indexes, which start at 1 so that 0 is the end. */
+/** A hash index of {@link Rows}, each of which holds the number of the next in its bucket. */
 final class Chains {
-  static final int END = 0;
+  private final Rows rows;
+  private final int nextHalf;
+  private final int[] heads;
 
-  private Chains() {}
-
-  static void link(int[] heads, int bucket, int[] next, int item) {
-    next[item] = heads[bucket];
-    heads[bucket] = item;
+  /** An empty index, of a size to suit as many rows as there are. */
+  Chains(Rows rows, int nextHalf) {
+    this.rows = rows;
+    this.nextHalf = nextHalf;
+    heads = new int[Integer.highestOneBit(rows.end())];
   }
 
-  static void unlink(int[] heads, int bucket, int[] next, int item) {
-    int before = heads[bucket];
-    if (before == item) {
-      heads[bucket] = next[item];
+  /** Whether the rows have doubled, so that it is time for a new index. */
+  boolean outgrown() {
+    return rows.end() >= 2 * heads.length;
+  }
+
+  int first(int hash) {
+    return heads[hash & heads.length - 1];
+  }
+
+  int after(int row) {
+    return rows.getInt(row, nextHalf);
+  }
+
+  void add(int hash, int row) {
+    rows.setInt(row, nextHalf, first(hash));
+    heads[hash & heads.length - 1] = row;
+  }
+
+  void remove(int hash, int row) {
+    int before = first(hash);
+    if (before == row) {
+      heads[hash & heads.length - 1] = after(row);
       return;
     }
-    while (next[before] != item) {
-      if (before == END) {
-        throw new IllegalStateException("item " + item + " is missing from its bucket");
+    while (after(before) != row) {
+      if (before == Rows.NONE) {
+        throw new IllegalStateException("row " + row + " is missing from its bucket");
       }
-      before = next[before];
+      before = after(before);
     }
-    next[before] = next[item];
+    rows.setInt(before, nextHalf, after(row));
   }
 }

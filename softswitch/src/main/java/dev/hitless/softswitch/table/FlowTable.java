@@ -1,48 +1,45 @@
 package dev.hitless.softswitch.table;
 
+import dev.hitless.openflow.flow.Action;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.Match;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.Arrays;
-import java.util.Objects;
+import java.util.List;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One table. An entry is a slot in parallel arrays, found in two ways: by the hash of its match
- * under its {@link Shapes#coarse coarse masks}, and in its {@link Groups group}. A lookup either
- * scans the packet's group or probes the hash once for each coarse shape, whichever is fewer steps.
+ * One table. An entry is a row of nine longs, found in two ways: by the hash of its match under its
+ * {@link Shapes#coarse coarse masks}, and in its {@link Groups group}. A lookup either scans the
+ * packet's group or probes the hash once for each coarse shape, whichever is fewer steps.
  */
 final class FlowTable {
-  static final int NONE = Chains.END;
+  static final int NONE = Rows.NONE;
 
-  private static final int FIRST_SLOTS = 4;
+  // The match's values come first, then two longs, then four ints.
+  private static final int COOKIE_COLUMN = Bits.WORDS;
+  private static final int GROUP_COLUMN = COOKIE_COLUMN + 1;
+  private static final int PRIORITY = 2 * (GROUP_COLUMN + 1);
+  private static final int ACTIONS = PRIORITY + 1;
+  private static final int NEXT_IN_BUCKET = ACTIONS + 1;
+
+  /** Zero in a free row. */
+  private static final int SHAPE = NEXT_IN_BUCKET + 1;
+
+  private static final int WIDTH = SHAPE / 2 + 1;
 
   private final int id;
+  private final Rows rows = new Rows(WIDTH);
   private final Shapes shapes = new Shapes();
   private final Shapes coarseShapes = new Shapes();
   private final ActionLists actionLists = new ActionLists();
 
-  /** By slot. Sparse, because most entries of a large table are never hit. */
-  private final Int2LongOpenHashMap packets = new Int2LongOpenHashMap(FIRST_SLOTS);
+  /** By row. Sparse, because most entries of a large table are never hit. */
+  private final Int2LongOpenHashMap packets = new Int2LongOpenHashMap(1);
 
-  private long[] values = new long[FIRST_SLOTS * Bits.WORDS];
-  private long[] cookies = new long[FIRST_SLOTS];
-  private char[] priorities = new char[FIRST_SLOTS];
-  private int[] actions = new int[FIRST_SLOTS];
-
-  /** Null in a free slot. */
-  private @Nullable Bits[] shapeOf = new Bits[FIRST_SLOTS];
-
-  /** The next slot of the same bucket, or the next free one. */
-  private int[] chain = new int[FIRST_SLOTS];
-
-  private int[] buckets = new int[FIRST_SLOTS];
-  private Groups groups = new Groups(Bits.ZERO, FIRST_SLOTS);
-  private int firstFree = NONE;
-  private int firstUnused = NONE + 1;
+  private Chains index = new Chains(rows, NEXT_IN_BUCKET);
+  private Groups groups = new Groups(Bits.ZERO, rows, GROUP_COLUMN);
   private int size;
 
   FlowTable(int id) {
@@ -53,159 +50,138 @@ final class FlowTable {
     return size;
   }
 
-  Flow flow(int slot) {
-    return new Flow(
-        id, priorities[slot], cookies[slot], match(slot), actionLists.get(actions[slot]));
+  Flow flow(int row) {
+    List<Action> actions = actionLists.get(rows.getInt(row, ACTIONS));
+    return new Flow(id, priority(row), rows.get(row, COOKIE_COLUMN), match(row), actions);
   }
 
-  long packets(int slot) {
-    return packets.get(slot);
+  long packets(int row) {
+    return packets.get(row);
   }
 
-  void count(int slot, long morePackets) {
+  void count(int row, long morePackets) {
     if (morePackets != 0) {
-      packets.addTo(slot, morePackets);
+      packets.addTo(row, morePackets);
     }
   }
 
-  /** The slot of the entry with exactly this identity. */
+  /** The row of the entry with exactly this identity. */
   int find(int priority, Match match) {
-    for (int slot = buckets[bucket(match.values(), Shapes.coarse(match.masks()))];
-        slot != NONE;
-        slot = chain[slot]) {
-      if (priorities[slot] == priority
-          && values(slot).equals(match.values())
-          && masks(slot).equals(match.masks())) {
-        return slot;
+    int hash = hash(match.values(), Shapes.coarse(match.masks()));
+    for (int row = index.first(hash); row != NONE; row = index.after(row)) {
+      if (priority(row) == priority
+          && values(row).equals(match.values())
+          && masks(row).equals(match.masks())) {
+        return row;
       }
     }
     return NONE;
   }
 
-  /** The slot of the matching entry of highest priority. */
+  /** The row of the matching entry of highest priority. */
   int lookUp(Bits headers) {
     int group = groups.of(headers);
     int best = NONE;
     if (groups.size(group) <= coarseShapes.inUse().size()) {
-      for (int slot = groups.first(group); slot != NONE; slot = groups.after(slot)) {
-        best = better(best, slot, headers);
+      for (int row = groups.first(group); row != NONE; row = groups.after(row)) {
+        best = better(best, row, headers);
       }
       return best;
     }
     for (Bits coarse : coarseShapes.inUse()) {
-      for (int slot = buckets[bucket(headers, coarse)]; slot != NONE; slot = chain[slot]) {
-        best = better(best, slot, headers);
+      for (int row = index.first(hash(headers, coarse)); row != NONE; row = index.after(row)) {
+        best = better(best, row, headers);
       }
     }
     return best;
   }
 
-  /** Visits the slots that the filter accepts. The visitor may replace or remove the one it has. */
+  /** Visits the rows that the filter accepts. The visitor may replace or remove the one it has. */
   void select(FlowFilter filter, IntConsumer visitor) {
     boolean anyMatch = filter.match().masks().equals(Bits.ZERO);
     boolean anyPort = filter.outPort() == FlowFilter.ANY_PORT;
-    for (int slot = NONE + 1; slot < firstUnused; slot++) {
-      if (filter.acceptsCookie(cookies[slot])
-          && shapeOf[slot] != null
-          && (anyMatch || filter.match().includes(match(slot)))
-          && (anyPort || filter.accepts(flow(slot)))) {
-        visitor.accept(slot);
+    for (int row = NONE + 1; row < rows.end(); row++) {
+      if (filter.acceptsCookie(rows.get(row, COOKIE_COLUMN))
+          && rows.getInt(row, SHAPE) != 0
+          && (anyMatch || filter.match().includes(match(row)))
+          && (anyPort || filter.accepts(flow(row)))) {
+        visitor.accept(row);
       }
     }
   }
 
-  /** Adds an entry whose identity is new. The arrays grow no further than the limit needs. */
-  int insert(Flow flow, int limit) {
+  /** Adds an entry whose identity is new. */
+  int insert(Flow flow) {
     Bits masks = flow.match().masks();
-    if (size == 0 ? !masks.equals(groups.sharedMasks) : !masks.covers(groups.sharedMasks)) {
-      regroup(size == 0 ? masks : masks.and(groups.sharedMasks));
+    int row = rows.allocate();
+    Bits sharedMasks = size == 0 ? masks : masks.and(groups.sharedMasks);
+    if (index.outgrown() || !sharedMasks.equals(groups.sharedMasks)) {
+      reindex(sharedMasks);
     }
-    int slot = allocate(limit);
-    flow.match().values().write(values, slot * Bits.WORDS);
-    shapeOf[slot] = shapes.acquire(masks);
+    flow.match().values().write(rows.page(row), rows.offset(row));
+    rows.setInt(row, SHAPE, shapes.acquire(masks));
     coarseShapes.acquire(Shapes.coarse(masks));
-    priorities[slot] = (char) flow.priority();
-    cookies[slot] = flow.cookie();
-    actions[slot] = actionLists.acquire(flow.actions());
-    Chains.link(buckets, bucket(slot), chain, slot);
-    groups.add(groups.of(values(slot)), slot);
+    rows.setInt(row, PRIORITY, flow.priority());
+    replace(row, flow);
+    addToIndexes(row);
     size++;
-    return slot;
+    return row;
   }
 
   /** Gives an entry the cookie and actions of another with the same identity. */
-  void replace(int slot, Flow flow) {
-    int before = actions[slot];
-    cookies[slot] = flow.cookie();
-    actions[slot] = actionLists.acquire(flow.actions());
+  void replace(int row, Flow flow) {
+    int before = rows.getInt(row, ACTIONS);
+    rows.set(row, COOKIE_COLUMN, flow.cookie());
+    rows.setInt(row, ACTIONS, actionLists.acquire(flow.actions()));
     actionLists.release(before);
   }
 
-  void remove(int slot) {
-    Chains.unlink(buckets, bucket(slot), chain, slot);
-    groups.remove(groups.of(values(slot)), slot);
-    actionLists.release(actions[slot]);
-    shapes.release(masks(slot));
-    coarseShapes.release(Shapes.coarse(masks(slot)));
-    shapeOf[slot] = null;
-    packets.remove(slot);
-    chain[slot] = firstFree;
-    firstFree = slot;
+  void remove(int row) {
+    Bits masks = masks(row);
+    index.remove(hash(values(row), Shapes.coarse(masks)), row);
+    groups.remove(groups.of(values(row)), row);
+    actionLists.release(rows.getInt(row, ACTIONS));
+    shapes.release(masks);
+    coarseShapes.release(Shapes.coarse(masks));
+    packets.remove(row);
+    rows.free(row);
     size--;
   }
 
-  private int better(int best, int slot, Bits headers) {
-    boolean outranks = best == NONE || priorities[slot] > priorities[best];
-    return outranks && headers.and(masks(slot)).equals(values(slot)) ? slot : best;
+  private int better(int best, int row, Bits headers) {
+    boolean outranks = best == NONE || priority(row) > priority(best);
+    return outranks && headers.and(masks(row)).equals(values(row)) ? row : best;
   }
 
-  private int allocate(int limit) {
-    if (firstFree != NONE) {
-      int slot = firstFree;
-      firstFree = chain[slot];
-      return slot;
-    }
-    if (firstUnused == cookies.length) {
-      grow(1 + Math.min(limit, firstUnused + firstUnused / 2));
-    }
-    return firstUnused++;
+  /** Rare: the rows must double, or the shared masks lose a bit, which they don't get back. */
+  private void reindex(Bits sharedMasks) {
+    index = new Chains(rows, NEXT_IN_BUCKET);
+    groups = new Groups(sharedMasks, rows, GROUP_COLUMN);
+    select(FlowFilter.ALL, this::addToIndexes);
   }
 
-  private void grow(int slots) {
-    values = Arrays.copyOf(values, slots * Bits.WORDS);
-    cookies = Arrays.copyOf(cookies, slots);
-    priorities = Arrays.copyOf(priorities, slots);
-    actions = Arrays.copyOf(actions, slots);
-    shapeOf = Arrays.copyOf(shapeOf, slots);
-    chain = new int[slots];
-    buckets = new int[Integer.highestOneBit(slots)];
-    select(FlowFilter.ALL, slot -> Chains.link(buckets, bucket(slot), chain, slot));
-    regroup(groups.sharedMasks);
+  private void addToIndexes(int row) {
+    index.add(hash(values(row), Shapes.coarse(masks(row))), row);
+    groups.add(groups.of(values(row)), row);
   }
 
-  /** Rare, since the shared masks only lose bits for as long as the table holds anything. */
-  private void regroup(Bits sharedMasks) {
-    groups = new Groups(sharedMasks, cookies.length);
-    select(FlowFilter.ALL, slot -> groups.add(groups.of(values(slot)), slot));
+  private static int hash(Bits bits, Bits coarse) {
+    return 31 * bits.and(coarse).hashCode() + coarse.hashCode();
   }
 
-  private int bucket(int slot) {
-    return bucket(values(slot), Shapes.coarse(masks(slot)));
+  private int priority(int row) {
+    return rows.getInt(row, PRIORITY);
   }
 
-  private int bucket(Bits bits, Bits coarse) {
-    return 31 * bits.and(coarse).hashCode() + coarse.hashCode() & buckets.length - 1;
+  private Match match(int row) {
+    return new Match(values(row), masks(row));
   }
 
-  private Match match(int slot) {
-    return new Match(values(slot), masks(slot));
+  private Bits values(int row) {
+    return Bits.read(rows.page(row), rows.offset(row));
   }
 
-  private Bits values(int slot) {
-    return Bits.read(values, slot * Bits.WORDS);
-  }
-
-  private Bits masks(int slot) {
-    return Objects.requireNonNull(shapeOf[slot], "the slot is free");
+  private Bits masks(int row) {
+    return shapes.get(rows.getInt(row, SHAPE));
   }
 }

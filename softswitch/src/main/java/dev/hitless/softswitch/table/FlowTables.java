@@ -79,16 +79,16 @@ public final class FlowTables {
     if (entries == null) {
       return null;
     }
-    int slot = entries.lookUp(headers);
-    if (slot == FlowTable.NONE) {
+    int row = entries.lookUp(headers);
+    if (row == FlowTable.NONE) {
       return null;
     }
-    entries.count(slot, 1);
-    return entries.flow(slot);
+    entries.count(row, 1);
+    return entries.flow(row);
   }
 
   public void forEach(FlowFilter filter, FlowSink sink) {
-    select(filter, (table, slot) -> sink.accept(table.flow(slot), table.packets(slot)));
+    select(filter, (table, row) -> sink.accept(table.flow(row), table.packets(row)));
   }
 
   public List<Flow> flows(FlowFilter filter) {
@@ -113,33 +113,33 @@ public final class FlowTables {
 
   private boolean add(Flow flow, List<Step> steps) {
     FlowTable table = table(flow.table());
-    int slot = table.find(flow.priority(), flow.match());
-    if (slot != FlowTable.NONE) {
-      steps.add(new Step(table.flow(slot), 0, flow));
-      table.replace(slot, flow);
+    int row = table.find(flow.priority(), flow.match());
+    if (row != FlowTable.NONE) {
+      steps.add(new Step(table.flow(row), 0, flow));
+      table.replace(row, flow);
       return true;
     }
     if (table.size() >= limits[flow.table()]) {
       return false;
     }
-    table.insert(flow, limits[flow.table()]);
+    table.insert(flow);
     steps.add(new Step(null, 0, flow));
     return true;
   }
 
   private static ObjIntConsumer<FlowTable> modifier(List<Action> actions, List<Step> steps) {
-    return (table, slot) -> {
-      Flow before = table.flow(slot);
+    return (table, row) -> {
+      Flow before = table.flow(row);
       Flow after = before.withActions(actions);
       steps.add(new Step(before, 0, after));
-      table.replace(slot, after);
+      table.replace(row, after);
     };
   }
 
   private static ObjIntConsumer<FlowTable> remover(List<Step> steps) {
-    return (table, slot) -> {
-      steps.add(new Step(table.flow(slot), table.packets(slot), null));
-      table.remove(slot);
+    return (table, row) -> {
+      steps.add(new Step(table.flow(row), table.packets(row), null));
+      table.remove(row);
     };
   }
 
@@ -147,27 +147,27 @@ public final class FlowTables {
     Flow before = step.before();
     Flow entry = before != null ? before : Objects.requireNonNull(step.after());
     FlowTable table = table(entry.table());
-    int slot = table.find(entry.priority(), entry.match());
+    int row = table.find(entry.priority(), entry.match());
     if (before == null) {
-      table.remove(slot);
-    } else if (slot == FlowTable.NONE) {
-      table.count(table.insert(before, limits[before.table()]), step.packetsBefore());
+      table.remove(row);
+    } else if (row == FlowTable.NONE) {
+      table.count(table.insert(before), step.packetsBefore());
     } else {
-      table.replace(slot, before);
+      table.replace(row, before);
     }
   }
 
   private void select(FlowFilter filter, ObjIntConsumer<FlowTable> visitor) {
-    forTables(filter, table -> table.select(filter, slot -> visitor.accept(table, slot)));
+    forTables(filter, table -> table.select(filter, row -> visitor.accept(table, row)));
   }
 
   private void select(FlowFilter filter, int priority, ObjIntConsumer<FlowTable> visitor) {
     forTables(
         filter,
         table -> {
-          int slot = table.find(priority, filter.match());
-          if (slot != FlowTable.NONE && filter.accepts(table.flow(slot))) {
-            visitor.accept(table, slot);
+          int row = table.find(priority, filter.match());
+          if (row != FlowTable.NONE && filter.accepts(table.flow(row))) {
+            visitor.accept(table, row);
           }
         });
   }

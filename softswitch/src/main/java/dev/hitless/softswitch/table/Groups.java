@@ -5,23 +5,25 @@ import dev.hitless.openflow.flow.Bits;
 /**
  * Sorts a table's entries by the header bits that all of them match on. Only one group can hold
  * entries that match a given packet. A group may be as large as the table, so its list is linked
- * both ways.
+ * both ways, through one column of the rows.
  */
 final class Groups {
-  private static final int SLOTS_PER_BUCKET = 4;
+  private static final int ROWS_PER_BUCKET = 4;
 
   final Bits sharedMasks;
+  private final Rows rows;
+  private final int nextHalf;
+  private final int previousHalf;
   private final int[] heads;
   private final int[] sizes;
-  private final int[] next;
-  private final int[] previous;
 
-  Groups(Bits sharedMasks, int slots) {
+  Groups(Bits sharedMasks, Rows rows, int column) {
     this.sharedMasks = sharedMasks;
-    heads = new int[Math.max(1, Integer.highestOneBit(slots) / SLOTS_PER_BUCKET)];
+    this.rows = rows;
+    nextHalf = 2 * column;
+    previousHalf = 2 * column + 1;
+    heads = new int[Math.max(1, Integer.highestOneBit(rows.end()) / ROWS_PER_BUCKET)];
     sizes = new int[heads.length];
-    next = new int[slots];
-    previous = new int[slots];
   }
 
   /** The group of an entry's values or of a packet's headers. */
@@ -37,22 +39,24 @@ final class Groups {
     return heads[group];
   }
 
-  int after(int slot) {
-    return next[slot];
+  int after(int row) {
+    return rows.getInt(row, nextHalf);
   }
 
-  void add(int group, int slot) {
-    previous[heads[group]] = slot;
-    Chains.link(heads, group, next, slot);
+  void add(int group, int row) {
+    rows.setInt(heads[group], previousHalf, row);
+    rows.setInt(row, nextHalf, heads[group]);
+    heads[group] = row;
     sizes[group]++;
   }
 
-  void remove(int group, int slot) {
-    if (heads[group] == slot) {
-      heads[group] = next[slot];
+  void remove(int group, int row) {
+    if (heads[group] == row) {
+      heads[group] = after(row);
     } else {
-      next[previous[slot]] = next[slot];
-      previous[next[slot]] = previous[slot];
+      int previous = rows.getInt(row, previousHalf);
+      rows.setInt(previous, nextHalf, after(row));
+      rows.setInt(after(row), previousHalf, previous);
     }
     sizes[group]--;
   }
