@@ -7,6 +7,9 @@
     </encoder>
   </appender>
   <logger name="dev.hitless" level="${HITLESS_LOG:-INFO}"/>
+  <logger name="controller" level="${HITLESS_LOG:-INFO}"/>
+  <logger name="controller.rehearsal-a" level="OFF"/>
+  <logger name="controller.rehearsal-b" level="OFF"/>
   <logger name="org.apache.ratis" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>

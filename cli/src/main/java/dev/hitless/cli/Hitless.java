@@ -23,6 +23,7 @@ import dev.hitless.cli.packet.ProbeCommand;
 import dev.hitless.cli.packet.TraceCommand;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.FailureHandler;
+import dev.hitless.controller.node.ControllerCommand;
 import dev.hitless.lab.command.DemoCommand;
 import dev.hitless.lab.command.LabCommand;
 import dev.hitless.trust.CertsCommand;
@@ -65,6 +66,7 @@ public final class Hitless {
           entry("backup", BackupCommand.class),
           entry("restore", RestoreCommand.class),
           entry("certs", CertsCommand.class),
+          entry("controller", ControllerCommand.class),
           entry("agent", AgentCommand.class),
           entry("demo", DemoCommand.class),
           entry("lab", LabCommand.class),

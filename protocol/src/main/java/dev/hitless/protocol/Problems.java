@@ -9,9 +9,10 @@ import java.util.Optional;
 
 /** How a {@link Problem} travels over gRPC. */
 public final class Problems {
+  public static final String TRAILER_NAME = "hitless-problem-bin";
+
   private static final Metadata.Key<Problem> TRAILER =
-      Metadata.Key.of(
-          "hitless-problem-bin", ProtoUtils.metadataMarshaller(Problem.getDefaultInstance()));
+      Metadata.Key.of(TRAILER_NAME, ProtoUtils.metadataMarshaller(Problem.getDefaultInstance()));
 
   private Problems() {}
 

@@ -5,10 +5,15 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.SimpleKeyManagerFactory;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.ManagerFactoryParameters;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -40,6 +45,22 @@ public final class Credentials {
 
   public X509ExtendedKeyManager keys() {
     return keys;
+  }
+
+  /** The same keys, for servers that take no manager. */
+  public KeyManagerFactory keyFactory() {
+    return new SimpleKeyManagerFactory() {
+      @Override
+      protected void engineInit(KeyStore store, char[] password) {}
+
+      @Override
+      protected void engineInit(ManagerFactoryParameters parameters) {}
+
+      @Override
+      protected KeyManager[] engineGetKeyManagers() {
+        return new KeyManager[] {keys};
+      }
+    };
   }
 
   public X509ExtendedTrustManager trusting(Identity.Kind kind) {

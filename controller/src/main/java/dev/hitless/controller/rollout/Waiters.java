@@ -123,6 +123,7 @@ final class Waiters {
         Standing.newBuilder()
             .setVersion(version.value())
             .setStage(stage)
+            .setTenantNumber(tenant.number().value())
             .setInForceVersion(inForce.value());
     delivery.edgesBehind(version).forEach(edge -> standing.addPendingSwitches(edge.value()));
     standing.setEdgeCount(

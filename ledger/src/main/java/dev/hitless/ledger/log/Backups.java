@@ -2,16 +2,18 @@ package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.store.RocksStore;
+import dev.hitless.ledger.store.Store;
 import dev.hitless.ledger.store.StoreFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /** Turns a backup into the first snapshot of a new cluster. */
 final class Backups {
   private Backups() {}
 
-  static void seed(Path backup, Path directory) throws IOException {
+  static void seed(Path backup, Path directory, Consumer<Store> amend) throws IOException {
     if (!Folders.list(directory).isEmpty()) {
       throw new IOException(directory + " is not empty: a backup starts a new cluster only");
     }
@@ -23,6 +25,7 @@ final class Backups {
     Folders.copyStore(backup, copy);
     try (var store = RocksStore.open(copy)) {
       store.verify();
+      amend.accept(store);
       var unpacker = new Unpacker(store);
       // The new cluster counts its terms from 1 again, and a log's terms must never fall.
       var position = new LogPosition(1, Math.max(1, unpacker.position().index()));

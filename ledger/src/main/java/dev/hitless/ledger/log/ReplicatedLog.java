@@ -1,6 +1,7 @@
 package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.gate.StartGate;
+import dev.hitless.ledger.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,9 +46,12 @@ public final class ReplicatedLog implements AutoCloseable {
     }
   }
 
-  /** Fills an empty data folder from a backup, so that a new cluster starts with that state. */
-  public static void seed(Path backup, Path directory) throws IOException {
-    Backups.seed(backup, directory.toAbsolutePath());
+  /**
+   * Fills an empty data folder from a backup, so that a new cluster starts with that state, as
+   * amended. Every founder must amend it alike.
+   */
+  public static void seed(Path backup, Path directory, Consumer<Store> amend) throws IOException {
+    Backups.seed(backup, directory.toAbsolutePath(), amend);
   }
 
   /**

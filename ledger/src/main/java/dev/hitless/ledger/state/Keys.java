@@ -17,6 +17,7 @@ final class Keys {
   static final byte[] ADMIN = {'a'};
   static final byte[] FABRIC = {'f'};
   static final byte[] LAST_TRIM = {'l'};
+  static final byte[] COMMIT_COUNT = {'n'};
   static final byte[] SETTINGS = {'k'};
   static final byte[] TENANTS = {'t'};
 

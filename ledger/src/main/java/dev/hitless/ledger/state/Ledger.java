@@ -33,6 +33,7 @@ import java.util.function.Predicate;
 public final class Ledger {
   private final Store store;
   private final Archive archive;
+  private final RecentCommits recentCommits;
   private final Administration administration;
   private final Tenants tenants;
   private Ownership ownership;
@@ -41,6 +42,7 @@ public final class Ledger {
   public Ledger(Store store) {
     this.store = store;
     archive = new Archive(store);
+    recentCommits = new RecentCommits(store);
     administration = new Administration(store);
     byte[] map = store.get(Keys.OWNERSHIP);
     ownership =
@@ -143,6 +145,11 @@ public final class Ledger {
 
   public Ownership ownership() {
     return ownership;
+  }
+
+  /** A live view. */
+  public RecentCommits recentCommits() {
+    return recentCommits;
   }
 
   public Archive archive() {

@@ -78,6 +78,7 @@ final class Transition {
     for (Step step : wave.steps()) {
       version = version.plus(1);
       ledger.archive().add(tenant.number(), version, step, timeMs);
+      ledger.recentCommits().add(tenant.id(), version);
       decide(tenant, step.getRequestId(), Outcome.newBuilder().setVersion(version.value()).build());
     }
     tenants.saveSlices(tenant.id(), wave);

@@ -93,17 +93,17 @@ class SnapshotTest {
           .hasMessageContaining("is not empty");
     }
     try (var fresh = new Cluster(root, "x", "y", "z")) {
-      ReplicatedLog.seed(backup, fresh.disk("y"));
+      ReplicatedLog.seed(backup, fresh.disk("y"), _ -> {});
       fresh.startAll().node("x").commit("new");
 
       for (Node node : fresh.nodes()) {
         assertThat(node.read()).containsExactly("saved", "new");
       }
-      assertThatThrownBy(() -> ReplicatedLog.seed(backup, fresh.disk("x")))
+      assertThatThrownBy(() -> ReplicatedLog.seed(backup, fresh.disk("x"), _ -> {}))
           .hasMessageContaining("is not empty");
     }
     try (var alone = new Cluster(root, "only")) {
-      ReplicatedLog.seed(backup, alone.disk("only"));
+      ReplicatedLog.seed(backup, alone.disk("only"), _ -> {});
       assertThat(alone.start("only").read()).containsExactly("saved");
     }
   }

@@ -1,0 +1,107 @@
+package dev.hitless.controller.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.util.JsonFormat;
+import dev.hitless.wire.api.AuditEntry;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Audit entries on disk, a line of JSON each. A full file is set aside, and a few are kept. */
+final class AuditFile {
+  private static final int KEPT_FILES = 8;
+  private static final int TAIL_BYTES_PER_ENTRY = 2_500;
+  private static final JsonFormat.Printer PRINTER =
+      JsonFormat.printer().omittingInsignificantWhitespace();
+
+  private final Path file;
+  private final long fullBytes;
+
+  AuditFile(Path file, long fullBytes) {
+    this.file = file;
+    this.fullBytes = fullBytes;
+  }
+
+  /** Durable when it returns. One thread at a time. */
+  void append(List<AuditEntry> entries) throws IOException {
+    var text = new StringBuilder();
+    for (AuditEntry entry : entries) {
+      text.append(PRINTER.print(entry)).append('\n');
+    }
+    if (Files.exists(file) && Files.size(file) >= fullBytes) {
+      setAside();
+    }
+    try (var channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      for (ByteBuffer bytes = UTF_8.encode(text.toString()); bytes.hasRemaining(); ) {
+        channel.write(bytes);
+      }
+      channel.force(false);
+    }
+  }
+
+  private void setAside() throws IOException {
+    for (int age = KEPT_FILES - 1; age > 0; age--) {
+      if (Files.exists(aged(age - 1))) {
+        Files.move(aged(age - 1), aged(age), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+  }
+
+  private Path aged(int age) {
+    return age == 0 ? file : file.resolveSibling(file.getFileName() + "." + age);
+  }
+
+  /** The last entries, newest first. */
+  List<AuditEntry> latest(int limit) throws IOException {
+    var entries = new ArrayList<AuditEntry>();
+    for (int age = 0; age < KEPT_FILES && entries.size() < limit; age++) {
+      if (Files.exists(aged(age))) {
+        for (String line : lastLines(aged(age), limit - entries.size()).reversed()) {
+          parse(line).ifPresent(entries::add);
+        }
+      }
+    }
+    return entries;
+  }
+
+  private static ArrayDeque<String> lastLines(Path file, int count) throws IOException {
+    var lines = new ArrayDeque<String>();
+    try (var channel = FileChannel.open(file)) {
+      channel.position(Math.max(0, channel.size() - (long) count * TAIL_BYTES_PER_ENTRY));
+      var reader =
+          new BufferedReader(new InputStreamReader(Channels.newInputStream(channel), UTF_8));
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        lines.add(line);
+        if (lines.size() > count) {
+          lines.remove();
+        }
+      }
+    }
+    return lines;
+  }
+
+  /** Empty for a line that a crash, or the place where reading began, has cut short. */
+  private static Optional<AuditEntry> parse(String line) {
+    try {
+      var entry = AuditEntry.newBuilder();
+      JsonFormat.parser().ignoringUnknownFields().merge(line, entry);
+      return Optional.of(entry.build());
+    } catch (InvalidProtocolBufferException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.hitless.controller.access;
+
+import dev.hitless.wire.api.Role;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The holder of a token.
+ *
+ * @param tenants of an operator: names, or prefixes that end in a star
+ */
+public record Principal(String name, Role role, List<String> tenants) {
+  public static final Principal NOBODY = new Principal("", Role.ROLE_UNSPECIFIED, List.of());
+
+  /** The holder of the token that was made with the certificates. */
+  public static final Principal FIRST_ADMIN = new Principal("admin", Role.ADMIN, List.of());
+
+  public boolean may(Permission permission, String tenant) {
+    return switch (permission) {
+      case NONE -> true;
+      case READ -> role == Role.OPERATOR || seesAll();
+      case READ_TENANT -> sees(tenant);
+      case CHANGE_TENANT -> role == Role.ADMIN || operates(tenant);
+      case INSPECT, ADMINISTER -> role == Role.ADMIN;
+    };
+  }
+
+  public boolean sees(String tenant) {
+    return seesAll() || operates(tenant);
+  }
+
+  private boolean seesAll() {
+    return role == Role.ADMIN || role == Role.VIEWER;
+  }
+
+  private boolean operates(String tenant) {
+    return role == Role.OPERATOR && tenants.stream().anyMatch(pattern -> covers(pattern, tenant));
+  }
+
+  private static boolean covers(String pattern, String tenant) {
+    return pattern.endsWith("*")
+        ? tenant.regionMatches(0, pattern, 0, pattern.length() - 1)
+        : tenant.equals(pattern);
+  }
+
+  @Override
+  public String toString() {
+    return "the " + role.name().toLowerCase(Locale.ROOT) + " token " + name;
+  }
+}

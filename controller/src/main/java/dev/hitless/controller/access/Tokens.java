@@ -1,0 +1,56 @@
+package dev.hitless.controller.access;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.hitless.trust.AdminToken;
+import dev.hitless.trust.Secrets;
+import dev.hitless.wire.api.TokenInfo;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/**
+ * The valid tokens, as this replica of the ledger has them. Each is a setting whose key holds the
+ * hash of its secret; the secret itself is stored nowhere. Any thread may look one up.
+ */
+public final class Tokens {
+  private static final String PREFIX = "token/";
+
+  private final AdminToken firstAdmin;
+  private volatile Map<String, TokenInfo> byKey = Map.of();
+
+  public Tokens(AdminToken firstAdmin) {
+    this.firstAdmin = firstAdmin;
+  }
+
+  public static String keyOf(String secret) {
+    return PREFIX + Secrets.hash(secret);
+  }
+
+  /** The tokens among the ledger's settings, by key. */
+  public static Map<String, TokenInfo> in(SortedMap<String, ByteString> settings) {
+    var tokens = new HashMap<String, TokenInfo>();
+    for (var setting : settings.subMap(PREFIX, PREFIX + Character.MAX_VALUE).entrySet()) {
+      try {
+        tokens.put(setting.getKey(), TokenInfo.parseFrom(setting.getValue()));
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException("the ledger holds a damaged token", e);
+      }
+    }
+    return tokens;
+  }
+
+  public void follow(SortedMap<String, ByteString> settings) {
+    byKey = in(settings);
+  }
+
+  public Optional<Principal> find(String secret) {
+    String hash = Secrets.hash(secret);
+    if (firstAdmin.hasHash(hash)) {
+      return Optional.of(Principal.FIRST_ADMIN);
+    }
+    return Optional.ofNullable(byKey.get(PREFIX + hash))
+        .map(token -> new Principal(token.getName(), token.getRole(), token.getTenantsList()));
+  }
+}

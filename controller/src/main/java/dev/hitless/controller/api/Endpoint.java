@@ -1,0 +1,75 @@
+package dev.hitless.controller.api;
+
+import com.google.api.AnnotationsProto;
+import com.google.api.HttpRule;
+import com.google.protobuf.Descriptors;
+import com.google.protobuf.Message;
+import com.linecorp.armeria.common.HttpMethod;
+import dev.hitless.controller.access.Permission;
+import dev.hitless.controller.access.Principal;
+import io.grpc.MethodDescriptor;
+import io.grpc.MethodDescriptor.PrototypeMarshaller;
+import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
+import java.util.Objects;
+import java.util.function.BiFunction;
+
+/**
+ * One call of the API: its shape, from the {@code .proto} file, who may make it, and what it does.
+ *
+ * @param handler may block, and fails with a {@link ProblemException}
+ * @param needsCluster false for the few calls that a controller answers even when it isn't serving
+ */
+public record Endpoint<Q extends Message, A extends Message>(
+    MethodDescriptor<Q, A> method,
+    Permission permission,
+    BiFunction<Principal, Q, A> handler,
+    boolean needsCluster) {
+
+  public Endpoint(
+      MethodDescriptor<Q, A> method, Permission permission, BiFunction<Principal, Q, A> handler) {
+    this(method, permission, handler, true);
+  }
+
+  public Endpoint<Q, A> evenWithoutCluster() {
+    return new Endpoint<>(method, permission, handler, false);
+  }
+
+  String name() {
+    return descriptor().getName();
+  }
+
+  Descriptors.MethodDescriptor descriptor() {
+    var schema = (ProtoMethodDescriptorSupplier) method.getSchemaDescriptor();
+    return Objects.requireNonNull(schema).getMethodDescriptor();
+  }
+
+  Q emptyRequest() {
+    var marshaller = (PrototypeMarshaller<Q>) method.getRequestMarshaller();
+    return Objects.requireNonNull(marshaller.getMessagePrototype());
+  }
+
+  /** The request is of this endpoint's type, having been built from {@link #emptyRequest}. */
+  @SuppressWarnings("unchecked")
+  A handle(Principal caller, Message request) {
+    return handler.apply(caller, (Q) request);
+  }
+
+  HttpMethod httpMethod() {
+    return HttpMethod.valueOf(rule().getPatternCase().name());
+  }
+
+  String httpPath() {
+    HttpRule rule = rule();
+    return (String)
+        rule.getField(
+            HttpRule.getDescriptor().findFieldByNumber(rule.getPatternCase().getNumber()));
+  }
+
+  boolean takesBody() {
+    return !rule().getBody().isEmpty();
+  }
+
+  private HttpRule rule() {
+    return descriptor().getOptions().getExtension(AnnotationsProto.http);
+  }
+}

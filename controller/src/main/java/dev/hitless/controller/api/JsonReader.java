@@ -1,0 +1,117 @@
+package dev.hitless.controller.api;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import dev.hitless.wire.api.CommitRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a request in protobuf's JSON mapping. Protobuf's own parser accepts text that isn't JSON,
+ * builds a tree of the whole body first, and doesn't say which of 200,000 rules is at fault.
+ */
+final class JsonReader {
+  private static final JsonFactory JSON =
+      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  /** So that a line of a workload's commits.jsonl can be posted as it is. */
+  private static final Set<String> WORKLOAD_FIELDS = Set.of("atMs", "class", "expect");
+
+  private final JsonParser parser;
+  private int listItems;
+
+  private JsonReader(JsonParser parser) {
+    this.parser = parser;
+  }
+
+  static void read(InputStream body, Message.Builder into) {
+    try (JsonParser parser = JSON.createParser(body)) {
+      parser.nextToken();
+      new JsonReader(parser).readObject(into);
+      if (parser.nextToken() != null) {
+        throw ProblemException.invalid("there is more after the body's JSON object");
+      }
+    } catch (JsonProcessingException e) {
+      throw ProblemException.invalid(
+          "the body is not valid JSON%s: %.200s"
+              .formatted(
+                  place(e.getLocation()), e.getOriginalMessage().replaceAll(" \\(.*Source.*", "")));
+    } catch (IOException e) {
+      throw ProblemException.invalid("the body is not valid JSON: " + e.getMessage());
+    }
+  }
+
+  private static String place(@Nullable JsonLocation at) {
+    return at == null ? "" : " at line %d, column %d".formatted(at.getLineNr(), at.getColumnNr());
+  }
+
+  private Message.Builder readObject(Message.Builder into) throws IOException {
+    require(parser.hasToken(JsonToken.START_OBJECT), "must be a JSON object");
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      JsonToken value = parser.nextToken();
+      if (into instanceof CommitRequest.Builder && WORKLOAD_FIELDS.contains(name)) {
+        parser.skipChildren();
+        continue;
+      }
+      FieldDescriptor field =
+          Fields.named(into.getDescriptorForType(), name)
+              .orElseThrow(() -> invalid(Fields.unknownIn(into.getDescriptorForType())));
+      if (value == JsonToken.VALUE_NULL) {
+        continue;
+      }
+      if (field.isRepeated()) {
+        readList(into, field);
+      } else {
+        into.setField(field, readValue(into, field));
+      }
+    }
+    return into;
+  }
+
+  private void readList(Message.Builder into, FieldDescriptor field) throws IOException {
+    require(parser.hasToken(JsonToken.START_ARRAY), "must be a list");
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      Limits.requireListItems(++listItems);
+      into.addRepeatedField(field, readValue(into, field));
+    }
+  }
+
+  private Object readValue(Message.Builder owner, FieldDescriptor field) throws IOException {
+    JsonToken token = parser.currentToken();
+    return switch (field.getJavaType()) {
+      case MESSAGE -> readObject(owner.newBuilderForField(field)).build();
+      case STRING -> {
+        require(token == JsonToken.VALUE_STRING, "must be a string");
+        yield parser.getText();
+      }
+      default ->
+          Fields.scalar(field, parser.getText()).orElseThrow(() -> invalid(Fields.wanted(field)));
+    };
+  }
+
+  private void require(boolean condition, String complaint) {
+    if (!condition) {
+      throw invalid(complaint);
+    }
+  }
+
+  private ProblemException invalid(String complaint) {
+    String path =
+        parser
+            .getParsingContext()
+            .pathAsPointer()
+            .toString()
+            .replaceAll("/(\\d+)(?=/|$)", "[$1]")
+            .replace('/', '.');
+    return ProblemException.invalid(
+        "%.200s %s".formatted(path.isEmpty() ? "the body" : path.substring(1), complaint));
+  }
+}

@@ -1,0 +1,114 @@
+package dev.hitless.controller.decider;
+
+import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.event.Event;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one thread that runs the core: it takes what has arrived, flushes, and hands on the effects.
+ *
+ * <p>The inbox never refuses, because the log's records can't be dropped. It is bounded at each
+ * source instead: streams by their windows, calls by the gateway, records by the log.
+ */
+public final class Decider implements Executor, AutoCloseable {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Under a flood, effects still go out this often. */
+  private static final long LONGEST_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** Carries out effects on the deciding thread, without blocking. */
+  public interface Outside {
+    void carryOut(List<Effect> effects, long beganNanos);
+  }
+
+  private final LinkedBlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
+  private final long startMs = System.currentTimeMillis();
+  private final long startNanos = System.nanoTime();
+  private final Controller core;
+  private final Thread thread;
+  private volatile boolean closed;
+  private @Nullable Outside outside;
+
+  /** After a failure the core's state can't be trusted, so {@code onFailure} ends the process. */
+  public Decider(Controller core, Consumer<Throwable> onFailure) {
+    this.core = core;
+    thread =
+        Thread.ofPlatform()
+            .name("decider")
+            .daemon()
+            .uncaughtExceptionHandler((_, failure) -> onFailure.accept(failure))
+            .start(this::run);
+  }
+
+  /** Until this is called the core only follows the log: it decides nothing and says nothing. */
+  public void connect(Outside to) {
+    execute(() -> outside = to);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    inbox.add(task);
+  }
+
+  public void post(Event event) {
+    execute(() -> deliver(event));
+  }
+
+  /** On the deciding thread only. */
+  public void deliver(Event event) {
+    core().on(event, nowMs());
+  }
+
+  /** On the deciding thread only. */
+  public Controller core() {
+    if (Thread.currentThread() != thread) {
+      throw new IllegalStateException("the core was touched by " + Thread.currentThread());
+    }
+    return core;
+  }
+
+  public int backlog() {
+    return inbox.size();
+  }
+
+  private void run() {
+    try {
+      while (!closed) {
+        runBatch(inbox.poll(TICK_NANOS, TimeUnit.NANOSECONDS));
+      }
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("nobody may interrupt the deciding thread", e);
+    }
+  }
+
+  private void runBatch(@Nullable Runnable first) {
+    long began = System.nanoTime();
+    for (Runnable task = first; task != null; ) {
+      task.run();
+      task = System.nanoTime() - began < LONGEST_BATCH_NANOS ? inbox.poll() : null;
+    }
+    if (outside != null) {
+      outside.carryOut(core.flush(nowMs()), began);
+    }
+  }
+
+  private long nowMs() {
+    return startMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  /** Stops the core deciding. The log's tasks still run, so that the log can be closed. */
+  public void disconnect() {
+    execute(() -> outside = null);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,94 @@
+package dev.hitless.controller.decider;
+
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.event.Event;
+import dev.hitless.ledger.log.ReplicatedLog;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.wire.peer.Answer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/**
+ * Where other threads bring their questions for the core, and wait. A query runs on the deciding
+ * thread, so it must be quick and return only what is immutable.
+ */
+public final class Desk {
+  private static final Duration READ_PATIENCE = Duration.ofSeconds(5);
+
+  private final Decider decider;
+  private final ReplicatedLog log;
+  private final AtomicLong lastCall = new AtomicLong();
+  private final Map<CallId, CompletableFuture<Answer>> waiting = new ConcurrentHashMap<>();
+
+  public Desk(Decider decider, ReplicatedLog log) {
+    this.decider = decider;
+    this.log = log;
+  }
+
+  /** Sends an event that the core answers. */
+  public Answer ask(Function<CallId, Event> question, Duration patience) {
+    var id = new CallId(lastCall.incrementAndGet());
+    var answer = new CompletableFuture<Answer>();
+    waiting.put(id, answer);
+    try {
+      decider.post(question.apply(id));
+      return await(answer, patience);
+    } finally {
+      waiting.remove(id);
+    }
+  }
+
+  /** Sees everything that was committed before the call. */
+  public <T> T read(Function<Ledger, T> query) {
+    return query(log::read, core -> query.apply(core.ledger()));
+  }
+
+  /** Sees this replica as it is, which may be behind. */
+  public <T> T peek(Function<Controller, T> query) {
+    return query(decider, query);
+  }
+
+  private <T> T query(Executor when, Function<Controller, T> query) {
+    return await(
+        CompletableFuture.supplyAsync(() -> query.apply(decider.core()), when), READ_PATIENCE);
+  }
+
+  public void deliver(Effect.Reply reply) {
+    CompletableFuture<Answer> answer = waiting.get(reply.id());
+    if (answer != null) {
+      answer.complete(reply.answer());
+    }
+  }
+
+  /** Tells everybody who still waits that the outcome is unknown. */
+  public void abandonAll() {
+    var stopping = ProblemException.askElsewhere("this controller is stopping");
+    waiting.values().forEach(answer -> answer.completeExceptionally(stopping));
+  }
+
+  /** Throws what the future failed with, or that the outcome is unknown if it takes too long. */
+  public static <T> T await(CompletableFuture<T> future, Duration patience) {
+    try {
+      return future.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    } catch (TimeoutException _) {
+      throw ProblemException.askElsewhere(
+          "the cluster didn't answer within " + patience.toMillis() + " ms");
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw ProblemException.askElsewhere("this controller is stopping");
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package dev.hitless.controller.link;
+
+import dev.hitless.controller.event.Event;
+import dev.hitless.controller.event.StreamId;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.Reports;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One stream from an agent, whose certificate names its switch. Any thread may call. */
+public final class AgentLink implements StreamObserver<Reports> {
+  /** Orders from here up are the API's own questions, and their answers bypass the core. */
+  private static final long FIRST_QUESTION = 1L << 62;
+
+  /** Many times what it takes to fill a switch. */
+  private static final long MOST_QUEUED_BYTES = 32 << 20;
+
+  private static final int MOST_SILENT_CHECKS = 4;
+
+  private final AgentPort port;
+  private final StreamId id;
+  private final SwitchId switchId;
+  private final Inflow inflow;
+  private final Outflow<Orders> outflow;
+  private final AtomicLong lastQuestion = new AtomicLong(FIRST_QUESTION);
+  private final Map<Long, CompletableFuture<Optional<Report>>> questions =
+      new ConcurrentHashMap<>();
+  private boolean greeted;
+  private boolean ended;
+
+  AgentLink(
+      AgentPort port, StreamId id, SwitchId switchId, ServerCallStreamObserver<Orders> stream) {
+    this.port = port;
+    this.id = id;
+    this.switchId = switchId;
+    stream.setOnCancelHandler(() -> end(Status.CANCELLED));
+    inflow = new Inflow(stream, port.decider());
+    outflow = new Outflow<>(stream, MOST_QUEUED_BYTES);
+    outflow.send(Orders.getDefaultInstance());
+  }
+
+  public SwitchId switchId() {
+    return switchId;
+  }
+
+  StreamId id() {
+    return id;
+  }
+
+  /** Sends an order that changes nothing. Completes empty if no answer comes in time. */
+  public CompletableFuture<Optional<Report>> ask(Order.Builder order, Duration patience) {
+    long number = lastQuestion.incrementAndGet();
+    var answer = new CompletableFuture<Optional<Report>>();
+    questions.put(number, answer);
+    answer
+        .completeOnTimeout(Optional.empty(), patience.toNanos(), TimeUnit.NANOSECONDS)
+        .whenComplete((_, _) -> questions.remove(number));
+    send(Orders.newBuilder().addOrders(order.setId(number)).build());
+    return answer;
+  }
+
+  void send(Orders orders) {
+    if (!outflow.send(orders)) {
+      end(Status.RESOURCE_EXHAUSTED.withDescription("the agent doesn't keep up"));
+    }
+  }
+
+  @Override
+  public synchronized void onNext(Reports reports) {
+    List<Event.AgentSaid> events = new ArrayList<>(reports.getReportsCount());
+    for (Report report : reports.getReportsList()) {
+      if (ended || !isInTurn(report)) {
+        return;
+      }
+      if (report.getId() < FIRST_QUESTION) {
+        events.add(new Event.AgentSaid(id, report));
+      } else {
+        Optional.ofNullable(questions.get(report.getId()))
+            .ifPresent(answer -> answer.complete(Optional.of(report)));
+      }
+    }
+    if (events.isEmpty()) {
+      inflow.skip();
+    } else {
+      inflow.handOn(() -> events.forEach(port::deliver));
+    }
+  }
+
+  /** There is one hello, it comes first, and it names the certificate's switch. */
+  private boolean isInTurn(Report report) {
+    if (report.hasHello() == greeted || (!greeted && report.getId() != 0)) {
+      end(Status.INVALID_ARGUMENT.withDescription("a stream has one hello, at its start"));
+    } else if (!greeted && !report.getHello().getSwitch().equals(switchId.value())) {
+      end(
+          Status.PERMISSION_DENIED.withDescription(
+              "the certificate is for %s, not %.80s"
+                  .formatted(switchId, report.getHello().getSwitch())));
+    } else if (!greeted) {
+      greeted = true;
+      port.greeted(this);
+    }
+    return !ended;
+  }
+
+  /** Called every {@link AgentPort#CHECK_PERIOD}. */
+  synchronized void check() {
+    if (inflow.checkSilence() > MOST_SILENT_CHECKS) {
+      end(Status.DEADLINE_EXCEEDED.withDescription("the agent has fallen silent"));
+    } else {
+      outflow.keepAlive(Orders.getDefaultInstance());
+    }
+  }
+
+  @Override
+  public void onError(Throwable failure) {
+    end(Status.CANCELLED);
+  }
+
+  @Override
+  public void onCompleted() {
+    end(Status.CANCELLED);
+  }
+
+  synchronized void end(Status why) {
+    if (!ended) {
+      ended = true;
+      outflow.end(why.asRuntimeException());
+      questions.values().forEach(answer -> answer.complete(Optional.empty()));
+      port.ended(this, why);
+    }
+  }
+}

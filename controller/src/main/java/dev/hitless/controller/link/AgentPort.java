@@ -1,0 +1,200 @@
+package dev.hitless.controller.link;
+
+import dev.hitless.controller.decider.Decider;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.event.Event;
+import dev.hitless.controller.event.StreamId;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Reports;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The streams of all agents. */
+public final class AgentPort implements AutoCloseable {
+  static final Duration CHECK_PERIOD = Duration.ofMillis(500);
+
+  /** The streams are checked a part at a time, so that their signs of life come in no burst. */
+  public static final Duration PART_PERIOD = Duration.ofMillis(25);
+
+  private static final Logger LOG = LoggerFactory.getLogger(AgentPort.class);
+  private static final long PARTS = CHECK_PERIOD.dividedBy(PART_PERIOD);
+  private static final int THREADS = 4;
+  private static final int BATCH_BYTES = 1 << 20;
+
+  private final Decider decider;
+  private final MeterRegistry meters;
+  private final AtomicLong lastStream = new AtomicLong();
+  private final Map<StreamId, AgentLink> streams = new ConcurrentHashMap<>();
+  private final Map<SwitchId, AgentLink> bySwitch = new ConcurrentHashMap<>();
+  private volatile List<String> controllers = List.of();
+  private volatile @Nullable MembersPort port;
+  private long checkedParts;
+
+  // Confined to the deciding thread.
+  private final Set<StreamId> knownToCore = new HashSet<>();
+  private final Map<StreamId, Batch> batches = new LinkedHashMap<>();
+  private boolean held;
+
+  private static final class Batch {
+    final Orders.Builder orders = Orders.newBuilder();
+    int bytes;
+  }
+
+  public AgentPort(Decider decider, MeterRegistry meters) {
+    this.decider = decider;
+    this.meters = meters;
+  }
+
+  public void listen(InetSocketAddress address, Credentials credentials) throws IOException {
+    var service =
+        new AgentStreamGrpc.AgentStreamImplBase() {
+          @Override
+          public StreamObserver<Reports> connect(StreamObserver<Orders> orders) {
+            return accept((ServerCallStreamObserver<Orders>) orders);
+          }
+        };
+    port = new MembersPort(address, credentials, Identity.Kind.AGENT, THREADS, service);
+  }
+
+  private AgentLink accept(ServerCallStreamObserver<Orders> orders) {
+    var id = new StreamId(lastStream.incrementAndGet());
+    var link = new AgentLink(this, id, new SwitchId(MembersPort.caller()), orders);
+    streams.put(id, link);
+    return link;
+  }
+
+  /** The stream on which that switch's agent said hello last. */
+  public Optional<AgentLink> find(SwitchId switchId) {
+    return Optional.ofNullable(bySwitch.get(switchId));
+  }
+
+  public List<AgentLink> all() {
+    return List.copyOf(bySwitch.values());
+  }
+
+  /** Tells agents, now and whenever one connects, which controllers to keep streams to. */
+  public void announce(List<String> addresses) {
+    if (!addresses.equals(controllers)) {
+      controllers = addresses;
+      bySwitch.values().forEach(this::announceTo);
+    }
+  }
+
+  private void announceTo(AgentLink link) {
+    if (!controllers.isEmpty()) {
+      link.send(Orders.newBuilder().addAllControllers(controllers).build());
+    }
+  }
+
+  /** Called every {@link #PART_PERIOD}, by one thread. */
+  public void checkPart() {
+    long part = checkedParts++ % PARTS;
+    for (AgentLink link : streams.values()) {
+      if (link.id().value() % PARTS == part) {
+        link.check();
+      }
+    }
+  }
+
+  /**
+   * While agents are held the core doesn't hear of them, so it can write to no switch. On the
+   * deciding thread.
+   */
+  public void hold(boolean hold) {
+    if (hold != held) {
+      held = hold;
+      Status again = Status.UNAVAILABLE.withDescription("say hello again");
+      streams.values().forEach(link -> link.end(again));
+    }
+  }
+
+  /** On the deciding thread. The order goes out at the next {@link #flush}, or before. */
+  public void tell(Effect.TellAgent effect) {
+    Batch batch = batches.computeIfAbsent(effect.stream(), _ -> new Batch());
+    batch.orders.addOrders(effect.order());
+    batch.bytes += effect.order().getSerializedSize();
+    if (batch.bytes > BATCH_BYTES) {
+      send(effect.stream(), batch);
+      batches.remove(effect.stream());
+    }
+  }
+
+  /** On the deciding thread. */
+  public void flush() {
+    if (!batches.isEmpty()) {
+      batches.forEach(this::send);
+      batches.clear();
+    }
+  }
+
+  private void send(StreamId stream, Batch batch) {
+    AgentLink link = streams.get(stream);
+    if (link != null) {
+      link.send(batch.orders.build());
+    }
+  }
+
+  public void supersede(StreamId stream) {
+    Optional.ofNullable(streams.get(stream))
+        .ifPresent(link -> link.end(Status.ABORTED.withDescription("a newer stream has come")));
+  }
+
+  Decider decider() {
+    return decider;
+  }
+
+  void greeted(AgentLink link) {
+    bySwitch.put(link.switchId(), link);
+    announceTo(link);
+  }
+
+  /** On the deciding thread. The core hears a stream from its hello to its end, or not at all. */
+  void deliver(Event.AgentSaid said) {
+    if (said.report().hasHello() && !held) {
+      knownToCore.add(said.stream());
+    }
+    if (knownToCore.contains(said.stream())) {
+      decider.deliver(said);
+    }
+  }
+
+  void ended(AgentLink link, Status why) {
+    streams.remove(link.id());
+    bySwitch.remove(link.switchId(), link);
+    meters.counter("hitless.agent.streams.ended", "status", why.getCode().name()).increment();
+    if (why.getCode() == Status.Code.PERMISSION_DENIED) {
+      LOG.warn("refused an agent: {}", why.getDescription());
+    }
+    decider.execute(
+        () -> {
+          if (knownToCore.remove(link.id())) {
+            decider.deliver(new Event.AgentLost(link.id()));
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    Optional.ofNullable(port).ifPresent(MembersPort::close);
+  }
+}

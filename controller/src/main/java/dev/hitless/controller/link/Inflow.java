@@ -1,0 +1,57 @@
+package dev.hitless.controller.link;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * What comes in on one stream. Only a window of messages may wait for the deciding thread; the
+ * sender is held back beyond that. It also notices silence.
+ */
+final class Inflow {
+  private static final int WINDOW = 32;
+
+  private final ServerCallStreamObserver<?> stream;
+  private final Executor decider;
+  private final AtomicInteger waiting = new AtomicInteger();
+  private final AtomicInteger handled = new AtomicInteger();
+  private final AtomicInteger silentChecks = new AtomicInteger();
+
+  Inflow(ServerCallStreamObserver<?> stream, Executor decider) {
+    this.stream = stream;
+    this.decider = decider;
+    stream.disableAutoRequest();
+    stream.request(WINDOW);
+  }
+
+  /** A message that the deciding thread need not see. */
+  void skip() {
+    silentChecks.set(0);
+    widen();
+  }
+
+  void handOn(Runnable delivery) {
+    silentChecks.set(0);
+    waiting.incrementAndGet();
+    decider.execute(
+        () -> {
+          delivery.run();
+          waiting.decrementAndGet();
+          widen();
+        });
+  }
+
+  private void widen() {
+    if (handled.incrementAndGet() % (WINDOW / 2) == 0) {
+      stream.request(WINDOW / 2);
+    }
+  }
+
+  /**
+   * How many calls in a row have found that nothing came. Counting checks rather than time means
+   * that a pause of this process, or its own backlog, is never blamed on the sender.
+   */
+  int checkSilence() {
+    return waiting.get() > 0 ? 0 : silentChecks.incrementAndGet();
+  }
+}

@@ -1,0 +1,107 @@
+package dev.hitless.controller.link;
+
+import com.linecorp.armeria.common.util.EventLoopGroups;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import io.grpc.BindableService;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallExecutorSupplier;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A gRPC port for holders of one kind of certificate. Calls run on the network's threads, and
+ * handshakes on two threads apart, so a crowd that reconnects can't delay those who are connected.
+ */
+final class MembersPort implements AutoCloseable {
+  static final int MOST_MESSAGE_BYTES = 64 << 20;
+
+  private static final Context.Key<Identity> CALLER = Context.key("caller");
+  private static final int HANDSHAKE_THREADS = 2;
+  private static final int MOST_CALLS_PER_CONNECTION = 64;
+
+  private final EventLoopGroup loops;
+  private final ExecutorService handshakes;
+  private final Server server;
+
+  MembersPort(
+      InetSocketAddress address,
+      Credentials credentials,
+      Identity.Kind kind,
+      int threads,
+      BindableService... services)
+      throws IOException {
+    loops = EventLoopGroups.newEventLoopGroup(threads, kind + "-port", true);
+    handshakes =
+        Executors.newFixedThreadPool(
+            HANDSHAKE_THREADS, Thread.ofPlatform().name(kind + "-tls-", 1).daemon().factory());
+    var builder =
+        NettyServerBuilder.forAddress(address)
+            .channelType(EventLoopGroups.serverChannelType(loops))
+            .bossEventLoopGroup(loops)
+            .workerEventLoopGroup(loops)
+            .sslContext(credentials.forAccepting(kind))
+            .executor(handshakes)
+            .callExecutor(new OnNetworkThread())
+            .intercept(new NameCaller())
+            .maxInboundMessageSize(MOST_MESSAGE_BYTES)
+            .maxConcurrentCallsPerConnection(MOST_CALLS_PER_CONNECTION)
+            .permitKeepAliveTime(1, TimeUnit.NANOSECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            // These free the connections, and what is queued on them, of streams that were ended.
+            .maxConnectionIdle(30, TimeUnit.SECONDS)
+            .keepAliveTime(10, TimeUnit.SECONDS);
+    for (BindableService service : services) {
+      builder.addService(service);
+    }
+    server = builder.build().start();
+  }
+
+  /** The name in the certificate of the call that is being started. */
+  static String caller() {
+    return CALLER.get().name();
+  }
+
+  EventLoopGroup loops() {
+    return loops;
+  }
+
+  @Override
+  public void close() {
+    server.shutdownNow();
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    handshakes.shutdown();
+  }
+
+  private static final class OnNetworkThread implements ServerCallExecutorSupplier {
+    @Override
+    public <Q, A> Executor getExecutor(ServerCall<Q, A> call, Metadata headers) {
+      return Runnable::run;
+    }
+  }
+
+  private static final class NameCaller implements ServerInterceptor {
+    @Override
+    public <Q, A> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+      var session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
+      Identity caller = Identity.ofPeer(Objects.requireNonNull(session)).orElseThrow();
+      return Contexts.interceptCall(
+          Context.current().withValue(CALLER, caller), call, headers, next);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.hitless.controller.link;
+
+import com.google.protobuf.Message;
+import io.grpc.stub.CallStreamObserver;
+
+/** What goes out on one stream. gRPC would queue any amount for a slow reader; this won't. */
+final class Outflow<T extends Message> {
+  private final CallStreamObserver<T> stream;
+  private final long mostQueuedBytes;
+  private long queuedBytes;
+  private boolean idle = true;
+  private boolean ended;
+
+  Outflow(CallStreamObserver<T> stream, long mostQueuedBytes) {
+    this.stream = stream;
+    this.mostQueuedBytes = mostQueuedBytes;
+  }
+
+  /** False if the reader is too far behind, or the stream has ended. Nothing is sent then. */
+  synchronized boolean send(T message) {
+    if (stream.isReady()) {
+      queuedBytes = 0;
+    }
+    if (ended || queuedBytes > mostQueuedBytes) {
+      return false;
+    }
+    queuedBytes += message.getSerializedSize();
+    idle = false;
+    stream.onNext(message);
+    return true;
+  }
+
+  /** Sends the message unless something else has gone since the last call. */
+  synchronized void keepAlive(T empty) {
+    if (idle && !ended && stream.isReady()) {
+      stream.onNext(empty);
+    }
+    idle = true;
+  }
+
+  synchronized void end(Throwable why) {
+    if (!ended) {
+      ended = true;
+      stream.onError(why);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.hitless.controller.link;
+
+import dev.hitless.wire.peer.PeerMessages;
+import dev.hitless.wire.peer.PeerStreamGrpc;
+import io.grpc.Channel;
+import io.grpc.ManagedChannel;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientResponseObserver;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to another controller, dialled again whenever it breaks or falls silent. The other
+ * end sends nothing on it but signs of life. What is sent while it is down is dropped.
+ */
+final class PeerLane implements AutoCloseable {
+  private static final long MOST_QUEUED_BYTES = 128 << 20;
+
+  /** In units of {@link PeerPort#CHECK_PERIOD}. */
+  private static final int MOST_SILENT_CHECKS = 30;
+
+  private final Supplier<ManagedChannel> dial;
+  private volatile @Nullable Attempt attempt;
+
+  PeerLane(Supplier<ManagedChannel> dial) {
+    this.dial = dial;
+  }
+
+  void send(PeerMessages messages) {
+    established().ifPresent(open -> open.send(messages));
+  }
+
+  Optional<Channel> channel() {
+    return established().map(open -> open.channel);
+  }
+
+  private Optional<Attempt> established() {
+    return Optional.ofNullable(attempt).filter(each -> each.heard && !each.failed);
+  }
+
+  /** Called every {@link PeerPort#CHECK_PERIOD}. */
+  synchronized void check() {
+    Attempt last = attempt;
+    if (last == null || last.failed || last.silentChecks.incrementAndGet() > MOST_SILENT_CHECKS) {
+      close();
+      var next = new Attempt(dial.get());
+      PeerStreamGrpc.newStub(next.channel).send(next);
+      attempt = next;
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    Optional.ofNullable(attempt).ifPresent(last -> last.channel.shutdownNow());
+  }
+
+  private static final class Attempt implements ClientResponseObserver<PeerMessages, PeerMessages> {
+    final ManagedChannel channel;
+    final AtomicInteger silentChecks = new AtomicInteger();
+    volatile @Nullable Outflow<PeerMessages> outflow;
+    volatile boolean heard;
+    volatile boolean failed;
+
+    Attempt(ManagedChannel channel) {
+      this.channel = channel;
+    }
+
+    void send(PeerMessages messages) {
+      Optional.ofNullable(outflow).ifPresent(out -> out.send(messages));
+    }
+
+    @Override
+    public void beforeStart(ClientCallStreamObserver<PeerMessages> stream) {
+      outflow = new Outflow<>(stream, MOST_QUEUED_BYTES);
+    }
+
+    @Override
+    public void onNext(PeerMessages signOfLife) {
+      silentChecks.set(0);
+      heard = true;
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+      failed = true;
+    }
+
+    @Override
+    public void onCompleted() {
+      failed = true;
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package dev.hitless.controller.link;
+
+import com.linecorp.armeria.common.util.EventLoopGroups;
+import dev.hitless.controller.decider.Decider;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.event.Event;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import dev.hitless.wire.peer.PeerMessages;
+import dev.hitless.wire.peer.PeerStreamGrpc;
+import io.grpc.BindableService;
+import io.grpc.Channel;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The streams between controllers. Each sends on connections that it has dialled, two to every
+ * other: one for large messages, so that no heartbeat or small commit waits behind a huge change.
+ */
+public final class PeerPort implements AutoCloseable {
+  public static final Duration CHECK_PERIOD = Duration.ofMillis(50);
+
+  private static final int THREADS = 3;
+  private static final int CHECKS_PER_SIGN_OF_LIFE = 5;
+  private static final int LARGE_BYTES = 64 << 10;
+  private static final int MOST_BATCHED = 256;
+
+  private record Peer(String address, PeerLane quick, PeerLane bulk) {
+    void close() {
+      quick.close();
+      bulk.close();
+    }
+  }
+
+  private final Decider decider;
+  private final Credentials credentials;
+  private final SslContext dialing;
+  private final Map<ControllerId, Peer> peers = new ConcurrentHashMap<>();
+  private final Set<Incoming> incoming = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable MembersPort port;
+  private long checks;
+
+  // Confined to the deciding thread.
+  private final Map<Peer, PeerMessages.Builder> batches = new HashMap<>();
+
+  public PeerPort(Decider decider, Credentials credentials) {
+    this.decider = decider;
+    this.credentials = credentials;
+    dialing = credentials.forDialingControllers();
+  }
+
+  public void listen(InetSocketAddress address, BindableService queries) throws IOException {
+    var service =
+        new PeerStreamGrpc.PeerStreamImplBase() {
+          @Override
+          public StreamObserver<PeerMessages> send(StreamObserver<PeerMessages> back) {
+            return new Incoming((ServerCallStreamObserver<PeerMessages>) back);
+          }
+        };
+    port =
+        new MembersPort(address, credentials, Identity.Kind.CONTROLLER, THREADS, service, queries);
+  }
+
+  /** Keeps connections to exactly these, by HOST:PORT. On the thread that calls {@link #check}. */
+  public void connectTo(Map<ControllerId, String> addresses) {
+    peers.forEach(
+        (id, peer) -> {
+          if (!peer.address.equals(addresses.get(id))) {
+            peers.remove(id);
+            peer.close();
+          }
+        });
+    addresses.forEach((id, address) -> peers.computeIfAbsent(id, _ -> peerAt(address)));
+  }
+
+  private Peer peerAt(String address) {
+    return new Peer(address, new PeerLane(() -> dial(address)), new PeerLane(() -> dial(address)));
+  }
+
+  private ManagedChannel dial(String address) {
+    EventLoopGroup loops = Objects.requireNonNull(port).loops();
+    return NettyChannelBuilder.forTarget("dns:///" + address)
+        .eventLoopGroup(loops)
+        .channelType(EventLoopGroups.socketChannelType(loops))
+        .sslContext(dialing)
+        .proxyDetector(_ -> null)
+        .directExecutor()
+        .disableRetry()
+        .maxInboundMessageSize(MembersPort.MOST_MESSAGE_BYTES)
+        .build();
+  }
+
+  /** Called every {@link #CHECK_PERIOD}, by one thread. */
+  public void check() {
+    for (Peer peer : peers.values()) {
+      peer.quick.check();
+      peer.bulk.check();
+    }
+    if (checks++ % CHECKS_PER_SIGN_OF_LIFE == 0) {
+      incoming.forEach(each -> each.back.keepAlive(PeerMessages.getDefaultInstance()));
+    }
+  }
+
+  /** Whether messages would get to every other controller, and back. */
+  public boolean isMeshed() {
+    return peers.entrySet().stream()
+        .allMatch(
+            peer ->
+                peer.getValue().quick.channel().isPresent()
+                    && incoming.stream().filter(in -> in.from.equals(peer.getKey())).count() >= 2);
+  }
+
+  public Set<ControllerId> others() {
+    return Set.copyOf(peers.keySet());
+  }
+
+  /** For queries. Empty while that controller can't be reached. */
+  public Optional<Channel> channelTo(ControllerId id) {
+    return Optional.ofNullable(peers.get(id)).flatMap(peer -> peer.bulk.channel());
+  }
+
+  /** On the deciding thread. The message goes out at the next {@link #flush}, or before. */
+  public void tell(Effect.TellPeer effect) {
+    Peer peer = peers.get(effect.to());
+    if (peer == null) {
+      return;
+    }
+    if (effect.message().getSerializedSize() > LARGE_BYTES) {
+      peer.bulk.send(PeerMessages.newBuilder().addMessages(effect.message()).build());
+      return;
+    }
+    var batch = batches.computeIfAbsent(peer, _ -> PeerMessages.newBuilder());
+    if (batch.addMessages(effect.message()).getMessagesCount() == MOST_BATCHED) {
+      flush();
+    }
+  }
+
+  /** On the deciding thread. */
+  public void flush() {
+    batches.forEach((peer, batch) -> peer.quick.send(batch.build()));
+    batches.clear();
+  }
+
+  @Override
+  public void close() {
+    connectTo(Map.of());
+    Optional.ofNullable(port).ifPresent(MembersPort::close);
+  }
+
+  /** A stream that another controller has dialled. */
+  private final class Incoming implements StreamObserver<PeerMessages> {
+    private final ControllerId from = new ControllerId(MembersPort.caller());
+    private final Inflow inflow;
+    private final Outflow<PeerMessages> back;
+
+    Incoming(ServerCallStreamObserver<PeerMessages> stream) {
+      stream.setOnCancelHandler(() -> incoming.remove(this));
+      inflow = new Inflow(stream, decider);
+      back = new Outflow<>(stream, 0);
+      back.send(PeerMessages.getDefaultInstance());
+      incoming.add(this);
+    }
+
+    /** A controller that has been removed still has its certificate, and is not listened to. */
+    @Override
+    public void onNext(PeerMessages batch) {
+      if (peers.containsKey(from)) {
+        inflow.handOn(
+            () ->
+                batch
+                    .getMessagesList()
+                    .forEach(each -> decider.deliver(new Event.PeerSaid(from, each))));
+      } else {
+        inflow.skip();
+      }
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+      incoming.remove(this);
+    }
+
+    @Override
+    public void onCompleted() {
+      incoming.remove(this);
+      back.end(Status.CANCELLED.asRuntimeException());
+    }
+  }
+}

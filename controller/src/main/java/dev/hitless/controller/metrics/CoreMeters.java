@@ -1,0 +1,130 @@
+package dev.hitless.controller.metrics;
+
+import dev.hitless.controller.core.Activity;
+import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.event.Counters;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Fabric;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The core's numbers, as of the last {@link #sample}. None is labelled by tenant or switch. */
+public final class CoreMeters {
+  private record Sample(
+      Activity activity,
+      Map<Counters.Name, Long> counts,
+      long epoch,
+      int shards,
+      int tenants,
+      List<Tenant> unfinished,
+      int switches,
+      int evicted,
+      long rules,
+      double fullest) {}
+
+  private final ControllerId self;
+  private final MeterRegistry meters;
+  private volatile @Nullable Sample latest;
+
+  public CoreMeters(ControllerId self, MeterRegistry meters) {
+    this.self = self;
+    this.meters = meters;
+    for (Counters.Name name : Counters.Name.values()) {
+      FunctionCounter.builder(
+              "hitless." + CommitTimes.label(name),
+              this,
+              _ -> value(sample -> sample.counts.getOrDefault(name, 0L)))
+          .register(meters);
+    }
+    addLedger();
+    addActivity();
+  }
+
+  private void addLedger() {
+    gauge("epoch", "The version of the ownership map", Sample::epoch);
+    gauge("shards.owned", "Shards that this controller owns", Sample::shards);
+    gauge("tenants", "Tenants in the ledger", Sample::tenants);
+    gauge("rules", "Committed rules on all switches", Sample::rules);
+    gauge("switches", "Switches in the fabric", Sample::switches);
+    gauge("switches.evicted", "Switches that are evicted", Sample::evicted);
+    gauge("table.use.max.ratio", "The fullest rule table, all live versions", Sample::fullest);
+    gauge(
+        "versions.uncollected",
+        "Old versions that are still live",
+        sample -> sample.unfinished.stream().mapToInt(tenant -> tenant.live().size() - 1).sum());
+    gauge(
+        "pins",
+        "Pairs of a tenant and a silent edge that keeps old versions live",
+        sample -> sample.unfinished.stream().mapToInt(tenant -> tenant.pins().size()).sum());
+  }
+
+  private void addActivity() {
+    busy("calls.open", "Requests under way here", Activity::calls);
+    busy("repairs.queued", "Slices that wait to be put right", Activity::repairsQueued);
+    busy("switches.reachable", "Switches that it can write to", Activity::reachableSwitches);
+    busy("switches.unreconciled", "Switches not known to be right", Activity::unreconciledSwitches);
+    busy("alarm", "1 if the ledger is behind the fabric", now -> now.alarmed() ? 1 : 0);
+    Map.<String, ToDoubleFunction<Activity>>of(
+            "queue", Activity::queued,
+            "begin", Activity::beginning,
+            "prepare", Activity::preparing,
+            "commit", Activity::committing,
+            "flip", Activity::flipping,
+            "collect", Activity::collecting)
+        .forEach(
+            (step, count) ->
+                Gauge.builder(
+                        "hitless.tenants.in.step",
+                        () -> value(sample -> count.applyAsDouble(sample.activity)))
+                    .tag("step", step)
+                    .description("This controller's tenants, by the step of their newest commit")
+                    .register(meters));
+  }
+
+  /** On the deciding thread. */
+  public void sample(Controller core) {
+    Ledger ledger = core.ledger();
+    Collection<Fabric.Switch> switches = ledger.fabric().switches();
+    long rules = 0;
+    double fullest = 0;
+    for (Fabric.Switch each : switches) {
+      var use = ledger.use(each.id());
+      rules += use.committedRules();
+      fullest = Math.max(fullest, use.heldRules() / (double) each.capacity());
+    }
+    latest =
+        new Sample(
+            core.activity(),
+            core.counters().snapshot(),
+            ledger.ownership().epoch().value(),
+            Collections.frequency(ledger.ownership().owners(), self),
+            ledger.tenants().size(),
+            List.copyOf(ledger.unfinishedTenants()),
+            switches.size(),
+            ledger.evicted().size(),
+            rules,
+            fullest);
+  }
+
+  private void busy(String name, String meaning, ToDoubleFunction<Activity> part) {
+    gauge(name, meaning, sample -> part.applyAsDouble(sample.activity));
+  }
+
+  private void gauge(String name, String meaning, ToDoubleFunction<Sample> part) {
+    Gauge.builder("hitless." + name, () -> value(part)).description(meaning).register(meters);
+  }
+
+  private double value(ToDoubleFunction<Sample> part) {
+    Sample sample = latest;
+    return sample == null ? 0 : part.applyAsDouble(sample);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.hitless.controller.node;
+
+import dev.hitless.controller.event.Tuning;
+import dev.hitless.controller.link.ControllerAddresses;
+import dev.hitless.ledger.state.ControllerId;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** A controller's settings, from flags or the config file. */
+final class ControllerOptions {
+  @Option(names = "--name", required = true, description = "As in its certificate.")
+  private String name;
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "For its replica of the ledger, its audit trail and backups.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--certificates",
+      required = true,
+      paramLabel = "DIR",
+      description = "With ca.pem, NAME.pem, NAME.key and admin.sha256.")
+  private Path certificates;
+
+  @Option(
+      names = "--member",
+      required = true,
+      paramLabel = "NAME=LEDGER,PEER[,AGENT]",
+      description = "Each controller, this one too, and the HOST:PORTs that others dial.")
+  private List<String> members;
+
+  @Option(names = "--join", description = "It is no founder, and waits to be added.")
+  private boolean joining;
+
+  @Option(
+      names = "--api-listen",
+      paramLabel = "HOST:PORT",
+      description = "For operators (default: ${DEFAULT-VALUE}).")
+  private String api = "0.0.0.0:7100";
+
+  @Option(
+      names = "--agent-listen",
+      paramLabel = "HOST:PORT",
+      description = "For agents (default: ${DEFAULT-VALUE}).")
+  private String agents = "0.0.0.0:7101";
+
+  @Option(
+      names = "--peer-listen",
+      paramLabel = "HOST:PORT",
+      description = "For other controllers (default: ${DEFAULT-VALUE}).")
+  private String peers = "0.0.0.0:7102";
+
+  @Option(
+      names = "--ledger-listen",
+      paramLabel = "HOST:PORT",
+      description = "For the ledger's replication (default: ${DEFAULT-VALUE}).")
+  private String ledger = "0.0.0.0:7103";
+
+  @Option(
+      names = "--warm-up-ms",
+      paramLabel = "MS",
+      description = "How long it rehearses commits before it serves (default: ${DEFAULT-VALUE}).")
+  private int warmUpMs = 3_000;
+
+  @Option(
+      names = "--election-timeout-ms",
+      paramLabel = "MS",
+      description = "The leader's silence that causes an election (default: ${DEFAULT-VALUE}).")
+  private long electionTimeoutMs =
+      dev.hitless.ledger.log.Tuning.DEFAULT.electionTimeout().toMillis();
+
+  @Option(
+      names = "--silence-ms",
+      paramLabel = "MS",
+      description = "A controller's silence that moves its shards (default: ${DEFAULT-VALUE}).")
+  private long silenceMs = Tuning.DEFAULT.silenceMs();
+
+  @Option(
+      names = "--grace-ms",
+      paramLabel = "MS",
+      description = "How long old rules stay for packets in flight (default: ${DEFAULT-VALUE}).")
+  private long graceMs = Tuning.DEFAULT.graceMs();
+
+  @Option(
+      names = "--repair-rate",
+      paramLabel = "N",
+      description = "Entries a second for putting switches right (default: ${DEFAULT-VALUE}).")
+  private int repairRate = Tuning.DEFAULT.repairEntriesPerSecond();
+
+  /** Throws IllegalArgumentException, naming the setting, if one makes no sense. */
+  NodeSettings settings() {
+    requireAtLeast("warm-up-ms", warmUpMs, 0);
+    requireAtLeast("election-timeout-ms", electionTimeoutMs, 50);
+    requireAtLeast("silence-ms", silenceMs, 100);
+    requireAtLeast("grace-ms", graceMs, 0);
+    requireAtLeast("repair-rate", repairRate, 1);
+    if (Stream.of(api, agents, peers, ledger).distinct().count() < 4) {
+      throw new IllegalArgumentException("the four addresses to listen on must differ");
+    }
+    Tuning usual = Tuning.DEFAULT;
+    return new NodeSettings(
+        new ControllerId(name),
+        dataDirectory,
+        certificates,
+        new NodeSettings.Listening(resolve(api), resolve(agents), resolve(peers), resolve(ledger)),
+        members.stream().map(ControllerAddresses::parse).toList(),
+        joining,
+        Duration.ofMillis(electionTimeoutMs),
+        new Tuning(
+            usual.shardCount(),
+            usual.spreadShards(),
+            silenceMs,
+            graceMs,
+            repairRate,
+            usual.mostCalls(),
+            usual.mostCallsPerTenant()));
+  }
+
+  Duration warmUp() {
+    return Duration.ofMillis(warmUpMs);
+  }
+
+  private static void requireAtLeast(String setting, long value, long least) {
+    if (value < least) {
+      throw new IllegalArgumentException(setting + " must be at least " + least);
+    }
+  }
+
+  private static InetSocketAddress resolve(String text) {
+    InetSocketAddress parts = ControllerAddresses.split(text);
+    var address = new InetSocketAddress(parts.getHostString(), parts.getPort());
+    if (address.isUnresolved()) {
+      throw new IllegalArgumentException("the host of " + text + " is not known");
+    }
+    return address;
+  }
+}

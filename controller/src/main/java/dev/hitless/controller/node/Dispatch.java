@@ -1,0 +1,79 @@
+package dev.hitless.controller.node;
+
+import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.decider.Decider;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.event.Event;
+import dev.hitless.controller.metrics.CommitTimes;
+import dev.hitless.controller.service.Parts;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.policy.Epoch;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+
+/** Carries out the core's effects, with one message to each stream for each batch. */
+final class Dispatch implements Decider.Outside {
+  private final Decider decider;
+  private final Parts parts;
+  private final Logger logger;
+  private final Timer batches;
+  private Epoch epoch = Epoch.NONE;
+
+  Dispatch(Decider decider, Parts parts, MeterRegistry meters, Logger logger) {
+    this.decider = decider;
+    this.parts = parts;
+    this.logger = logger;
+    batches =
+        CommitTimes.histogram("hitless.decider.batch")
+            .description("How long the deciding thread was busy at a stretch")
+            .register(meters);
+  }
+
+  @Override
+  public void carryOut(List<Effect> effects, long beganNanos) {
+    effects.forEach(this::carryOut);
+    parts.peers().flush();
+    parts.agents().flush();
+    observe(decider.core());
+    batches.record(System.nanoTime() - beganNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void carryOut(Effect effect) {
+    switch (effect) {
+      // A record that the log has no room for is proposed again by the core.
+      case Effect.Append append -> parts.log().append(append.record().toByteArray());
+      case Effect.ReadLedger(long id) ->
+          parts.log().read(() -> decider.deliver(new Event.LedgerRead(id)));
+      case Effect.TellAgent order -> parts.agents().tell(order);
+      case Effect.CloseStream close -> parts.agents().supersede(close.stream());
+      case Effect.TellPeer message -> parts.peers().tell(message);
+      case Effect.Reply reply -> parts.desk().deliver(reply);
+      case Effect.Timed step -> parts.times().record(step);
+      case Effect.Alarm(String message) -> {
+        logger.error("{}", message);
+        parts.health().setAlarm(Optional.of(message));
+      }
+    }
+  }
+
+  private void observe(Controller core) {
+    parts.health().setInTouch(core.isReady());
+    Ownership map = core.ledger().ownership();
+    if (!map.epoch().equals(epoch)) {
+      if (!epoch.equals(Epoch.NONE)) {
+        parts.times().epochChanged(map.epoch().value());
+      }
+      epoch = map.epoch();
+      logger.info(
+          "epoch {}: this controller owns {} of {} shards",
+          epoch,
+          Collections.frequency(map.owners(), parts.self()),
+          map.shardCount());
+    }
+  }
+}

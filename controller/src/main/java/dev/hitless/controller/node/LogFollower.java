@@ -1,0 +1,77 @@
+package dev.hitless.controller.node;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.hitless.controller.access.Tokens;
+import dev.hitless.controller.decider.Decider;
+import dev.hitless.controller.event.Event;
+import dev.hitless.controller.link.AgentPort;
+import dev.hitless.controller.service.Health;
+import dev.hitless.controller.service.Restoration;
+import dev.hitless.ledger.log.Replica;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.store.Store;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+
+/** Hands what the log delivers to the core, and keeps up what other threads need of the ledger. */
+final class LogFollower implements Replica {
+  private final Decider decider;
+  private final Tokens tokens;
+  private final AgentPort agents;
+  private final Health health;
+  private final Logger logger;
+  private final CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
+  private long adminRevision;
+
+  LogFollower(Decider decider, Tokens tokens, AgentPort agents, Health health, Logger logger) {
+    this.decider = decider;
+    this.tokens = tokens;
+    this.agents = agents;
+    this.health = health;
+    this.logger = logger;
+  }
+
+  CompletableFuture<?> whenCaughtUp() {
+    return caughtUp;
+  }
+
+  @Override
+  public void restore(Store store) {
+    decider.deliver(new Event.Restored(store));
+    followSettings();
+  }
+
+  @Override
+  public void apply(byte[] record) {
+    decider.deliver(new Event.Recorded(UnsafeByteOperations.unsafeWrap(record)));
+    if (decider.core().ledger().adminRevision() != adminRevision) {
+      followSettings();
+    }
+  }
+
+  @Override
+  public void caughtUp() {
+    caughtUp.complete(true);
+    followSettings();
+  }
+
+  /** An old disk may hold tokens that have since been revoked, so none counts until caught up. */
+  private void followSettings() {
+    Ledger ledger = decider.core().ledger();
+    adminRevision = ledger.adminRevision();
+    if (caughtUp.isDone()) {
+      tokens.follow(ledger.settings());
+    }
+    agents.hold(Restoration.isHeld(ledger));
+    health.setRestoring(Restoration.isHeld(ledger));
+  }
+
+  @Override
+  public void leaderChanged(Optional<String> leader) {
+    logger.info("the ledger's leader is {}", leader.orElse("not known"));
+    health.setHasLeader(leader.isPresent());
+    decider.deliver(new Event.LeaderChanged(leader.map(ControllerId::new)));
+  }
+}

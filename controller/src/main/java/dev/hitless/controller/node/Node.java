@@ -1,0 +1,232 @@
+package dev.hitless.controller.node;
+
+import dev.hitless.controller.access.AuditLog;
+import dev.hitless.controller.access.Tokens;
+import dev.hitless.controller.api.ApiServer;
+import dev.hitless.controller.api.Gateway;
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.decider.Decider;
+import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.link.AgentPort;
+import dev.hitless.controller.link.PeerPort;
+import dev.hitless.controller.metrics.CommitTimes;
+import dev.hitless.controller.metrics.Scrapes;
+import dev.hitless.controller.service.Health;
+import dev.hitless.controller.service.OperatorApi;
+import dev.hitless.controller.service.OwnPart;
+import dev.hitless.controller.service.Parts;
+import dev.hitless.ledger.log.LogFailure;
+import dev.hitless.ledger.log.ReplicatedLog;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.trust.AdminToken;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running controller: the core, with its log, its three ports and its threads around it. */
+public final class Node implements AutoCloseable {
+  private static final Duration MESH_PATIENCE = Duration.ofMillis(400);
+  private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(3);
+
+  private final NodeSettings settings;
+  private final Consumer<Throwable> onFatal;
+  private final Logger logger;
+  private final Credentials credentials;
+  private final Health health = new Health();
+  private final Decider decider;
+  private final Scrapes scrapes;
+  private final AuditLog audit;
+  private final LogFollower follower;
+  private final Parts parts;
+  private final Gateway gateway;
+  private final ApiServer api;
+  private final ScheduledExecutorService timers =
+      Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer-", 1).daemon().factory());
+  private boolean joined;
+  private boolean closed;
+
+  /**
+   * Starts following the log and answering health checks. It takes no other part until {@link
+   * #joinWhenCaughtUp}.
+   *
+   * @param onFatal told, on any thread, of a failure after which the node must not carry on
+   */
+  public Node(NodeSettings settings, Consumer<Throwable> onFatal) throws IOException, LogFailure {
+    this.settings = settings;
+    this.onFatal = onFatal;
+    String name = settings.name().value();
+    logger = LoggerFactory.getLogger("controller." + name);
+    credentials = Credentials.load(settings.certificates(), Identity.controller(name));
+    long incarnation = new SecureRandom().nextLong();
+    decider = new Decider(new Controller(settings.name(), incarnation, settings.tuning()), onFatal);
+    scrapes = new Scrapes(settings.name(), decider);
+    audit = new AuditLog(settings.dataDirectory().resolve("audit"), name);
+    var tokens = new Tokens(new AdminToken(settings.certificates()));
+    var agents = new AgentPort(decider, scrapes.meters());
+    follower = new LogFollower(decider, tokens, agents, health, logger);
+    var log = ReplicatedLog.start(settings.forLog(credentials), follower, decider, onFatal::accept);
+    var desk = new Desk(decider, log);
+    var times = new CommitTimes(scrapes.meters());
+    parts =
+        new Parts(
+            settings.name(),
+            desk,
+            log,
+            agents,
+            new PeerPort(decider, credentials),
+            new OwnPart(desk, log, audit, times),
+            health,
+            times,
+            settings.dataDirectory().resolve("backups"));
+    health.startingUp(this::waitingFor);
+    gateway = new Gateway(health::whyNotServing, audit, scrapes.meters());
+    addGauges(scrapes, parts, credentials, audit);
+    var content =
+        new ApiServer.Content(
+            OperatorApi.endpoints(parts),
+            gateway,
+            tokens,
+            this::catchUp,
+            health::whyNotReady,
+            scrapes::text);
+    api = new ApiServer(settings.listening().api(), credentials, content);
+  }
+
+  private static void addGauges(Scrapes scrapes, Parts parts, Credentials own, AuditLog audit) {
+    Health health = parts.health();
+    Optional<String> self = Optional.of(parts.self().value());
+    scrapes.flag("ready", "It should be sent requests", () -> health.whyNotReady().isEmpty());
+    scrapes.flag("has.leader", "It knows a leader of the ledger", health::hasLeader);
+    scrapes.flag("is.leader", "It leads", () -> parts.log().status().leader().equals(self));
+    scrapes.flag("restoring", "A restore waits to be confirmed", health::isRestoring);
+    scrapes.gauge("audit.lost", "Audit entries that were not written", audit::lostCount);
+    scrapes.gauge(
+        "certificate.expiry.timestamp.seconds",
+        "When its certificate expires",
+        () -> own.expiry().getEpochSecond());
+  }
+
+  private String waitingFor() {
+    if (follower.whenCaughtUp().isDone()) {
+      return "it is warming up";
+    }
+    String gate = parts.log().status().waitingFor();
+    return gate.isEmpty() ? "it is loading the ledger" : "it is waiting for " + gate;
+  }
+
+  private void catchUp() {
+    health
+        .whyNotServing()
+        .ifPresent(
+            why -> {
+              throw ProblemException.askElsewhere(why);
+            });
+    parts.desk().read(Ledger::adminRevision);
+  }
+
+  /** Once it has caught up with the log, it takes its place in the cluster. Returns at once. */
+  public void joinWhenCaughtUp() {
+    follower
+        .whenCaughtUp()
+        .thenRun(() -> Thread.ofPlatform().name("join").daemon().start(guarded(this::join)));
+  }
+
+  private synchronized void join() throws IOException, InterruptedException {
+    if (closed) {
+      return;
+    }
+    scrapes.includeCore();
+    parts.peers().listen(settings.listening().peers(), parts.own());
+    var roster = new Roster(decider, parts, settings.members());
+    roster.check();
+    every(
+        PeerPort.CHECK_PERIOD,
+        () -> {
+          roster.check();
+          parts.peers().check();
+        });
+    // An answer that is sent before the others have dialled back is lost, and costs a retry.
+    long deadline = System.nanoTime() + MESH_PATIENCE.toNanos();
+    while (!parts.peers().isMeshed() && System.nanoTime() - deadline < 0) {
+      Thread.sleep(10);
+    }
+    parts.agents().listen(settings.listening().agents(), credentials);
+    every(AgentPort.PART_PERIOD, parts.agents()::checkPart);
+    decider.connect(new Dispatch(decider, parts, scrapes.meters(), logger));
+    health.started();
+    joined = true;
+    logger.info("serving on port {}", settings.listening().api().getPort());
+  }
+
+  /** A fixed delay, not a fixed rate: after a pause, checks in a burst would find all silent. */
+  private void every(Duration period, Chore check) {
+    timers.scheduleWithFixedDelay(guarded(check), 0, period.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private interface Chore {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private Runnable guarded(Chore chore) {
+    return () -> {
+      try {
+        chore.run();
+      } catch (IOException | InterruptedException | RuntimeException | Error e) {
+        onFatal.accept(e);
+      }
+    };
+  }
+
+  public boolean isReady() {
+    return health.whyNotReady().isEmpty();
+  }
+
+  /** Hands over shards and leadership while it still serves, so that no commit need notice. */
+  public synchronized void leave() throws InterruptedException {
+    health.leave();
+    if (joined && !closed && !parts.peers().others().isEmpty()) {
+      try {
+        parts.own().handOver();
+      } catch (ProblemException e) {
+        logger.warn("stopping without a full handover: {}", e.getMessage());
+      }
+    }
+    health.close();
+    gateway.drain(DRAIN_PATIENCE);
+    parts.desk().abandonAll();
+    gateway.drain(Duration.ofMillis(500));
+    close();
+    logger.info("stopped");
+  }
+
+  /** Stops at once. To the others it is a crash. */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    health.leave();
+    health.close();
+    decider.disconnect();
+    parts.desk().abandonAll();
+    timers.close();
+    api.close();
+    parts.agents().close();
+    parts.peers().close();
+    parts.log().close();
+    decider.close();
+    audit.close();
+    scrapes.close();
+  }
+}

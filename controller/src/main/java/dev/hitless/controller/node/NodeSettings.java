@@ -1,0 +1,52 @@
+package dev.hitless.controller.node;
+
+import dev.hitless.controller.event.Tuning;
+import dev.hitless.controller.link.ControllerAddresses;
+import dev.hitless.ledger.log.LogSettings;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.trust.Credentials;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * All that one controller is started with.
+ *
+ * @param members on an empty disk, the founders. Later the ledger says who the members are, and
+ *     those that are listed here are dialled at these addresses
+ */
+public record NodeSettings(
+    ControllerId name,
+    Path dataDirectory,
+    Path certificates,
+    Listening listening,
+    List<ControllerAddresses> members,
+    boolean joining,
+    Duration electionTimeout,
+    Tuning tuning) {
+
+  /** The addresses to bind, which may differ from those that others dial. */
+  public record Listening(
+      InetSocketAddress api,
+      InetSocketAddress agents,
+      InetSocketAddress peers,
+      InetSocketAddress ledger) {}
+
+  Path ledgerDirectory() {
+    return dataDirectory.resolve("ledger");
+  }
+
+  /** Throws IllegalArgumentException if the members make no sense. */
+  LogSettings forLog(Credentials credentials) {
+    return new LogSettings(
+        name.value(),
+        ledgerDirectory(),
+        listening.ledger(),
+        members.stream().map(ControllerAddresses::toMember).toList(),
+        joining,
+        Optional.of(credentials),
+        dev.hitless.ledger.log.Tuning.DEFAULT.withElectionTimeout(electionTimeout));
+  }
+}

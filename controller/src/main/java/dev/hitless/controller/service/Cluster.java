@@ -1,0 +1,147 @@
+package dev.hitless.controller.service;
+
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.link.ControllerAddresses;
+import dev.hitless.ledger.log.MemberStatus;
+import dev.hitless.ledger.log.ReplicatedLog;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.wire.api.AddControllerRequest;
+import dev.hitless.wire.api.ClusterStatus;
+import dev.hitless.wire.api.ControllerStatus;
+import dev.hitless.wire.api.ForceStartRequest;
+import dev.hitless.wire.api.HandOverRequest;
+import dev.hitless.wire.api.Notice;
+import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.ledger.Member;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Optional;
+
+/** The controllers: how they are, and adding, removing and handing over. */
+final class Cluster {
+  private static final Duration ROLL_CALL_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(15);
+
+  /** A new controller copies the whole ledger before it may vote. */
+  private static final Duration MEMBERSHIP_PATIENCE = Duration.ofMinutes(10);
+
+  private final Parts parts;
+  private final Colleagues colleagues;
+
+  Cluster(Parts parts) {
+    this.parts = parts;
+    colleagues = new Colleagues(parts.peers());
+  }
+
+  ClusterStatus status() {
+    var rollCall = parts.log().members();
+    Ownership map = parts.desk().read(Ledger::ownership);
+    var status =
+        ClusterStatus.newBuilder()
+            .setEpoch((int) map.epoch().value())
+            .setLeader(parts.log().status().leader().orElse(""))
+            .setAnsweredBy(parts.self().value())
+            .setLevel(map.level())
+            .addAllAlarms(parts.health().alarms());
+    map.owners().forEach(owner -> status.addShardOwners(owner.value()));
+    Desk.await(rollCall, ROLL_CALL_PATIENCE).stream()
+        .map(member -> describe(member, map))
+        .sorted(Comparator.comparing(ControllerStatus::getName))
+        .forEach(status::addControllers);
+    return status.build();
+  }
+
+  private static ControllerStatus describe(MemberStatus member, Ownership map) {
+    var addresses = ControllerAddresses.of(member.member());
+    var id = new ControllerId(addresses.name());
+    return ControllerStatus.newBuilder()
+        .setName(addresses.name())
+        .setVoter(member.voter())
+        .setReachable(member.reachable())
+        .setCaughtUp(member.caughtUp())
+        .setShardCount(Collections.frequency(map.owners(), id))
+        .setLevel(map.members().getOrDefault(id, Member.getDefaultInstance()).getLevel())
+        .setLedgerAddress(addresses.ledger())
+        .setPeerAddress(addresses.peer())
+        .build();
+  }
+
+  ClusterStatus add(AddControllerRequest request) {
+    ControllerAddresses addresses;
+    try {
+      addresses =
+          new ControllerAddresses(
+              request.getName(),
+              request.getLedgerAddress(),
+              request.getPeerAddress(),
+              Optional.of(request.getAgentAddress()).filter(given -> !given.isEmpty()));
+    } catch (IllegalArgumentException e) {
+      throw ProblemException.invalid("%.200s".formatted(e.getMessage()));
+    }
+    OwnPart.awaitMembership(
+        parts.log().add(addresses.toMember(), !request.getListener()), MEMBERSHIP_PATIENCE);
+    return status();
+  }
+
+  /** A controller that is removed stops at once, so it could neither hand over nor answer. */
+  ClusterStatus remove(String name) {
+    ControllerId id = member(name);
+    if (id.equals(parts.self())) {
+      throw parts.peers().others().isEmpty()
+          ? new ProblemException(Problem.Reason.CONFLICT, name + " is the only controller")
+          : ProblemException.askElsewhere("a controller can't remove itself");
+    }
+    boolean running = parts.peers().channelTo(id).isPresent();
+    var handOver = HandOverRequest.newBuilder().setName(name);
+    if (running) {
+      handOver(handOver.build());
+    }
+    try {
+      OwnPart.awaitMembership(parts.log().remove(name), MEMBERSHIP_PATIENCE);
+    } catch (ProblemException refused) {
+      if (running) {
+        handOver(handOver.setResume(true).build());
+      }
+      throw refused;
+    }
+    return status();
+  }
+
+  ClusterStatus handOver(HandOverRequest request) {
+    ControllerId id = member(request.getName());
+    if (id.equals(parts.self())) {
+      parts.own().handOver(request);
+    } else {
+      colleagues.ask(id, HANDOVER_PATIENCE, peer -> peer.handOver(request));
+    }
+    return status();
+  }
+
+  private ControllerId member(String name) {
+    var id = new ControllerId(name);
+    if (!id.equals(parts.self()) && !parts.peers().others().contains(id)) {
+      throw ProblemException.notFound("there is no controller %.80s".formatted(name));
+    }
+    return id;
+  }
+
+  Notice forceStart(ForceStartRequest request) {
+    String waitingFor = parts.log().status().waitingFor();
+    String message;
+    if (waitingFor.isEmpty()) {
+      message = parts.self() + " is not waiting to start. Nothing was done.";
+    } else if (request.getAcceptRisk()) {
+      parts.log().overrideGate();
+      message = parts.self() + " will start with a bare majority. " + ReplicatedLog.OVERRIDE_RISK;
+    } else {
+      message =
+          "%s is waiting for %s. Nothing was done. If you accept the risk: %s"
+              .formatted(parts.self(), waitingFor, ReplicatedLog.OVERRIDE_RISK);
+    }
+    return Notice.newBuilder().setMessage(message).build();
+  }
+}

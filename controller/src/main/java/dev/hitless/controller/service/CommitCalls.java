@@ -1,0 +1,114 @@
+package dev.hitless.controller.service;
+
+import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.protocol.PolicySpecs;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import java.util.UUID;
+
+/** Puts an operator's commit in the form that the core takes. */
+final class CommitCalls {
+  static final int DEFAULT_TIMEOUT_MS = 10_000;
+
+  private static final int LONGEST_TIMEOUT_MS = 3_600_000;
+  private static final int LONGEST_REQUEST_ID = 256;
+  private static final int LONGEST_COMMENT = 4096;
+  private static final int LONGEST_SOURCE = 1 << 20;
+
+  private CommitCalls() {}
+
+  /**
+   * A change that makes no sense still goes to the ledger, to be refused there: an earlier attempt
+   * under its request id may have committed, and a later one must not.
+   */
+  static Call of(Principal caller, CommitRequest request) {
+    String requestId =
+        request.getRequestId().isEmpty() ? UUID.randomUUID().toString() : request.getRequestId();
+    Call.Builder call =
+        about(request.getTenant(), requestId)
+            .setKind(request.getValidateOnly() ? Call.Kind.VALIDATE : Call.Kind.COMMIT)
+            .setTimeoutMs(timeoutMs(request))
+            .setWait(Stage.IN_FORCE);
+    try {
+      describe(call, caller, request);
+    } catch (InvalidPolicyException e) {
+      call.setMalformed(e.reason());
+    }
+    return call.build();
+  }
+
+  /** Refuses names under which nothing can ever have been recorded. */
+  static Call.Builder about(String tenant, String requestId) {
+    if (requestId.length() > LONGEST_REQUEST_ID
+        || requestId.codePoints().anyMatch(CommitCalls::isUnprintable)) {
+      throw ProblemException.invalid(
+          "requestId must be at most " + LONGEST_REQUEST_ID + " printable characters");
+    }
+    return Call.newBuilder()
+        .setTenant(new TenantId(tenant).value())
+        .setRequestId(requestId)
+        .setTimeoutMs(DEFAULT_TIMEOUT_MS);
+  }
+
+  private static boolean isUnprintable(int character) {
+    return Character.isISOControl(character) || Character.getType(character) == Character.SURROGATE;
+  }
+
+  private static int timeoutMs(CommitRequest request) {
+    long asked = Integer.toUnsignedLong(request.getTimeoutMs());
+    return asked == 0 ? DEFAULT_TIMEOUT_MS : (int) Math.min(asked, LONGEST_TIMEOUT_MS);
+  }
+
+  private static void describe(Call.Builder call, Principal caller, CommitRequest request) {
+    call.setWait(stage(request));
+    require(
+        request.getComment().length() <= LONGEST_COMMENT,
+        "comment may have " + LONGEST_COMMENT + " characters at most");
+    require(
+        request.getSource().length() <= LONGEST_SOURCE,
+        "source may have " + LONGEST_SOURCE + " characters at most");
+    require(request.getBaseVersion() >= 0, "baseVersion is beyond any version");
+    require(request.getRollbackTo() >= 0, "rollbackTo is beyond any version");
+    if (request.hasRollbackTo()) {
+      require(
+          !request.hasPut() && !request.hasDelete() && !request.getReplace(),
+          "rollbackTo stands in place of put, delete and replace. Leave those out");
+      call.setRollbackTo(request.getRollbackTo());
+    } else {
+      call.setChange(
+          PackedChanges.pack(
+              PolicySpecs.read(request.getPut(), request.getDelete(), request.getReplace())));
+    }
+    if (request.hasBaseVersion()) {
+      call.setBaseVersion(request.getBaseVersion());
+    }
+    call.setConfirmWithinMs(Integer.toUnsignedLong(request.getConfirmWithinMs()))
+        .setProvenance(
+            Provenance.newBuilder()
+                .setAuthor(caller.name())
+                .setComment(request.getComment())
+                .setSource(request.getSource()));
+  }
+
+  private static Stage stage(CommitRequest request) {
+    return switch (request.getWait()) {
+      case COMMITTED -> Stage.COMMITTED;
+      case IN_FORCE, STATE_UNSPECIFIED -> Stage.IN_FORCE;
+      case COLLECTED -> Stage.COLLECTED;
+      case VALIDATED, UNRECOGNIZED ->
+          throw new InvalidPolicyException("wait must be COMMITTED, IN_FORCE or COLLECTED");
+    };
+  }
+
+  private static void require(boolean condition, String complaint) {
+    if (!condition) {
+      throw new InvalidPolicyException(complaint);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.hitless.controller.service;
+
+import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.event.Event;
+import dev.hitless.controller.metrics.CommitTimes;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.protocol.PolicyItems;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitState;
+import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.GetCommitRequest;
+import dev.hitless.wire.api.Plan;
+import dev.hitless.wire.api.TableUse;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.PeakUse;
+import dev.hitless.wire.peer.Preview;
+import dev.hitless.wire.peer.Standing;
+import java.time.Duration;
+
+/** Commits, and what became of them. */
+final class Commits {
+  /** The core answers by about two seconds after a call's deadline. This is the backstop. */
+  private static final Duration LATENESS = Duration.ofSeconds(10);
+
+  private final Desk desk;
+  private final CommitTimes times;
+
+  Commits(Desk desk, CommitTimes times) {
+    this.desk = desk;
+    this.times = times;
+  }
+
+  CommitStatus commit(Principal caller, CommitRequest request) {
+    long began = System.nanoTime();
+    Call call = CommitCalls.of(caller, request);
+    Answer answer = ask(desk, call);
+    if (answer.hasPreview()) {
+      return status(call)
+          .setState(CommitState.VALIDATED)
+          .setVersion(answer.getPreview().getBaseVersion())
+          .setPlan(plan(answer.getPreview()))
+          .build();
+    }
+    CommitStatus status = committed(call, answer);
+    times.record(call.getWait(), Duration.ofNanos(System.nanoTime() - began));
+    return status;
+  }
+
+  CommitStatus get(GetCommitRequest request) {
+    Call call =
+        CommitCalls.about(request.getTenant(), request.getRequestId())
+            .setKind(Call.Kind.LOOKUP)
+            .build();
+    return committed(call, ask(desk, call));
+  }
+
+  static Answer ask(Desk desk, Call call) {
+    return desk.ask(id -> new Event.Called(id, call), LATENESS.plusMillis(call.getTimeoutMs()));
+  }
+
+  private static CommitStatus committed(Call call, Answer answer) {
+    if (!answer.hasCommitted()) {
+      throw new ProblemException(
+          Answers.problem(answer)
+              .setTenant(call.getTenant())
+              .setRequestId(call.getRequestId())
+              .build());
+    }
+    Standing standing = answer.getCommitted();
+    return status(call)
+        .setVersion(standing.getVersion())
+        .setState(CommitState.valueOf(standing.getStage().name()))
+        .addAllPendingSwitches(standing.getPendingSwitchesList())
+        .setEdgeCount(standing.getEdgeCount())
+        .setTenantNumber(standing.getTenantNumber())
+        .build();
+  }
+
+  private static CommitStatus.Builder status(Call call) {
+    return CommitStatus.newBuilder().setTenant(call.getTenant()).setRequestId(call.getRequestId());
+  }
+
+  private static Plan plan(Preview preview) {
+    var plan =
+        Plan.newBuilder()
+            .setDifference(
+                PolicyItems.difference(PackedChanges.unpack(preview.getDifference()))
+                    .setFromVersion(preview.getBaseVersion())
+                    .setToVersion(preview.getBaseVersion() + 1));
+    for (PeakUse use : preview.getPeaksList()) {
+      plan.addSwitches(
+          TableUse.newBuilder()
+              .setSwitch(use.getSwitch())
+              .setPeak(use.getPeak())
+              .setCapacity(use.getCapacity()));
+    }
+    return plan.build();
+  }
+}

@@ -1,0 +1,101 @@
+package dev.hitless.controller.service;
+
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.decider.Desk;
+import dev.hitless.policy.Fabric;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.api.EditFabricRequest;
+import dev.hitless.wire.api.FabricDescription;
+import dev.hitless.wire.api.FabricRevision;
+import dev.hitless.wire.api.FabricSpec;
+import dev.hitless.wire.api.PutFabricRequest;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.PutFabric;
+import java.util.function.UnaryOperator;
+
+/** Reads and changes the fabric. */
+final class Fabrics {
+  private static final int MOST_ATTEMPTS = 10;
+  private static final int MOST_BYTES = 16 << 20;
+
+  private record Snapshot(Fabric fabric, int revision) {}
+
+  private final Desk desk;
+
+  Fabrics(Desk desk) {
+    this.desk = desk;
+  }
+
+  FabricDescription get() {
+    Snapshot now = snapshot();
+    FabricSpec spec = FabricSpecs.write(now.fabric);
+    return FabricDescription.newBuilder()
+        .addAllSwitches(spec.getSwitchesList())
+        .addAllLinks(spec.getLinksList())
+        .setRevision(now.revision)
+        .build();
+  }
+
+  FabricRevision put(PutFabricRequest request) {
+    FabricSpec spec =
+        FabricSpec.newBuilder()
+            .addAllSwitches(request.getSwitchesList())
+            .addAllLinks(request.getLinksList())
+            .build();
+    return request.hasRevision() ? replace(tidy(spec), request.getRevision()) : change(_ -> spec);
+  }
+
+  FabricRevision edit(EditFabricRequest request) {
+    return change(fabric -> FabricEdit.apply(fabric, request));
+  }
+
+  /**
+   * Starts again if somebody else changes the fabric meanwhile. Changing nothing writes nothing.
+   */
+  private FabricRevision change(UnaryOperator<FabricSpec> change) {
+    Snapshot base = snapshot();
+    for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
+      FabricSpec before = FabricSpecs.write(base.fabric);
+      FabricSpec after = tidy(change.apply(before));
+      try {
+        return after.equals(before)
+            ? revision(after, base.revision)
+            : replace(after, base.revision);
+      } catch (ProblemException refused) {
+        Snapshot now = snapshot();
+        if (now.revision == base.revision) {
+          throw refused;
+        }
+        base = now;
+      }
+    }
+    throw ProblemException.askLater("others keep changing the fabric");
+  }
+
+  /** Also checks it, which spares the deciding threads a fabric that makes no sense. */
+  private static FabricSpec tidy(FabricSpec spec) {
+    FabricSpec tidy = FabricSpecs.write(FabricSpecs.read(spec));
+    if (tidy.getSerializedSize() > MOST_BYTES) {
+      throw ProblemException.invalid("a fabric may take " + (MOST_BYTES >> 20) + " MiB at most");
+    }
+    return tidy;
+  }
+
+  private FabricRevision replace(FabricSpec spec, int base) {
+    var put = PutFabric.newBuilder().setFabric(spec).setBaseRevision(Integer.toUnsignedLong(base));
+    Answers.administer(desk, AdminRecord.newBuilder().setPutFabric(put));
+    return revision(spec, base + 1);
+  }
+
+  private static FabricRevision revision(FabricSpec spec, int revision) {
+    return FabricRevision.newBuilder()
+        .setRevision(revision)
+        .setSwitchCount(spec.getSwitchesCount())
+        .setLinkCount(spec.getLinksCount())
+        .build();
+  }
+
+  private Snapshot snapshot() {
+    return desk.read(ledger -> new Snapshot(ledger.fabric(), (int) ledger.fabricRevision()));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.hitless.controller.service;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Whether this controller should be sent requests, and whether it takes them. It stops being ready
+ * before it stops serving, so clients that watch it move away without meeting an error.
+ */
+public final class Health {
+  /** Longer than most elections, during which no other controller would do better. */
+  private static final long LEADERLESS_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final Optional<String> STOPPING = Optional.of("this controller is stopping");
+
+  private volatile Supplier<Optional<String>> starting =
+      () -> Optional.of("it has only just begun");
+  private volatile boolean inTouch;
+  private volatile boolean hasLeader;
+  private volatile long leaderChangedNanos = System.nanoTime();
+  private volatile boolean leaving;
+  private volatile boolean closed;
+  private volatile boolean restoring;
+  private volatile Optional<String> alarm = Optional.empty();
+
+  public void startingUp(Supplier<String> waitingFor) {
+    starting = () -> Optional.of(waitingFor.get());
+  }
+
+  public void started() {
+    starting = Optional::empty;
+  }
+
+  public void setInTouch(boolean joinedAndInTouch) {
+    inTouch = joinedAndInTouch;
+  }
+
+  public void setHasLeader(boolean known) {
+    leaderChangedNanos = System.nanoTime();
+    hasLeader = known;
+  }
+
+  public void setRestoring(boolean held) {
+    restoring = held;
+  }
+
+  public void setAlarm(Optional<String> message) {
+    alarm = message;
+  }
+
+  public void leave() {
+    leaving = true;
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  public boolean isRestoring() {
+    return restoring;
+  }
+
+  public boolean hasLeader() {
+    return hasLeader;
+  }
+
+  public List<String> alarms() {
+    return restoring ? List.of(Restoration.NOTICE) : alarm.stream().toList();
+  }
+
+  public Optional<String> whyNotServing() {
+    if (closed) {
+      return STOPPING;
+    }
+    return starting
+        .get()
+        .map(why -> "this controller is starting: " + why)
+        .or(
+            () ->
+                inTouch
+                    ? Optional.empty()
+                    : Optional.of("this controller is not in touch with a majority of the ledger"));
+  }
+
+  public Optional<String> whyNotReady() {
+    if (leaving) {
+      return STOPPING;
+    }
+    return whyNotServing()
+        .or(
+            () ->
+                hasLeader || System.nanoTime() - leaderChangedNanos < LEADERLESS_NANOS
+                    ? Optional.empty()
+                    : Optional.of("this controller knows no leader of the ledger"));
+  }
+}

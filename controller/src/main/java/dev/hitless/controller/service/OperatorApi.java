@@ -1,0 +1,127 @@
+package dev.hitless.controller.service;
+
+import static dev.hitless.controller.access.Permission.ADMINISTER;
+import static dev.hitless.controller.access.Permission.CHANGE_TENANT;
+import static dev.hitless.controller.access.Permission.INSPECT;
+import static dev.hitless.controller.access.Permission.NONE;
+import static dev.hitless.controller.access.Permission.READ;
+import static dev.hitless.controller.access.Permission.READ_TENANT;
+
+import com.google.protobuf.Message;
+import dev.hitless.controller.access.Permission;
+import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.api.Endpoint;
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.Pong;
+import io.grpc.MethodDescriptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** Every call of the API, who may make it, and what answers it. */
+public final class OperatorApi {
+  private final Parts parts;
+  private final List<Endpoint<?, ?>> endpoints = new ArrayList<>();
+
+  private OperatorApi(Parts parts) {
+    this.parts = parts;
+  }
+
+  public static List<Endpoint<?, ?>> endpoints(Parts parts) {
+    var api = new OperatorApi(parts);
+    api.addTenants();
+    api.addFabric();
+    api.addCluster();
+    api.addAccess();
+    return List.copyOf(api.endpoints);
+  }
+
+  private void addTenants() {
+    var commits = new Commits(parts.desk(), parts.times());
+    var policies = new Policies(parts.desk());
+    var watches = new Watches(parts.desk(), () -> parts.health().whyNotReady().isEmpty());
+    add(
+        OperatorGrpc.getCommitMethod(),
+        CHANGE_TENANT,
+        (caller, request) -> {
+          if (parts.health().isRestoring()) {
+            throw ProblemException.askLater(Restoration.NOTICE);
+          }
+          return commits.commit(caller, request);
+        });
+    add(OperatorGrpc.getGetCommitMethod(), READ_TENANT, (_, request) -> commits.get(request));
+    add(OperatorGrpc.getGetTenantMethod(), READ_TENANT, (_, request) -> policies.get(request));
+    add(OperatorGrpc.getListTenantsMethod(), READ, policies::list);
+    add(OperatorGrpc.getGetHistoryMethod(), READ_TENANT, (_, request) -> policies.history(request));
+    add(OperatorGrpc.getGetDiffMethod(), READ_TENANT, (_, request) -> policies.diff(request));
+    add(OperatorGrpc.getWatchMethod(), READ, watches::watch);
+  }
+
+  private void addFabric() {
+    var fabrics = new Fabrics(parts.desk());
+    var switches = new Switches(parts.desk(), parts.agents());
+    add(OperatorGrpc.getGetFabricMethod(), READ, (_, _) -> fabrics.get());
+    add(OperatorGrpc.getPutFabricMethod(), ADMINISTER, (_, request) -> fabrics.put(request));
+    add(OperatorGrpc.getEditFabricMethod(), ADMINISTER, (_, request) -> fabrics.edit(request));
+    add(OperatorGrpc.getListSwitchesMethod(), READ, (_, _) -> switches.list());
+    add(
+        OperatorGrpc.getGetSwitchMethod(),
+        READ,
+        (caller, request) -> switches.get(caller, request.getId()));
+    add(
+        OperatorGrpc.getEvictSwitchMethod(),
+        ADMINISTER,
+        (caller, request) -> switches.evict(caller, request.getId()));
+    add(OperatorGrpc.getFloorMethod(), INSPECT, (_, request) -> switches.floor(request));
+  }
+
+  private void addCluster() {
+    var cluster = new Cluster(parts);
+    var restoration = new Restoration(parts);
+    var overview = new Overview(parts);
+    add(OperatorGrpc.getPingMethod(), NONE, (_, _) -> pong());
+    add(OperatorGrpc.getGetClusterMethod(), READ, (_, _) -> cluster.status());
+    add(OperatorGrpc.getGetActivityMethod(), READ, (caller, _) -> overview.activity(caller));
+    add(OperatorGrpc.getGetAuditMethod(), INSPECT, (_, request) -> overview.audit(request));
+    add(OperatorGrpc.getAddControllerMethod(), ADMINISTER, (_, request) -> cluster.add(request));
+    add(
+        OperatorGrpc.getRemoveControllerMethod(),
+        ADMINISTER,
+        (_, request) -> cluster.remove(request.getName()));
+    add(OperatorGrpc.getHandOverMethod(), ADMINISTER, (_, request) -> cluster.handOver(request));
+    add(OperatorGrpc.getBackUpMethod(), ADMINISTER, (_, _) -> restoration.backUp());
+    add(
+        OperatorGrpc.getFinishRestoreMethod(),
+        ADMINISTER,
+        (_, request) -> restoration.finish(request));
+    endpoints.add(
+        new Endpoint<>(
+                OperatorGrpc.getForceStartMethod(),
+                ADMINISTER,
+                (_, request) -> cluster.forceStart(request))
+            .evenWithoutCluster());
+  }
+
+  private void addAccess() {
+    var issuer = new TokenIssuer(parts.desk());
+    add(OperatorGrpc.getCreateTokenMethod(), ADMINISTER, issuer::create);
+    add(OperatorGrpc.getListTokensMethod(), INSPECT, (_, _) -> issuer.list());
+    add(
+        OperatorGrpc.getRevokeTokenMethod(),
+        ADMINISTER,
+        (_, request) -> issuer.revoke(request.getName()));
+  }
+
+  private Pong pong() {
+    return Pong.newBuilder()
+        .setName(parts.self().value())
+        .setReady(parts.health().whyNotReady().isEmpty())
+        .build();
+  }
+
+  private <Q extends Message, A extends Message> void add(
+      MethodDescriptor<Q, A> method, Permission permission, BiFunction<Principal, Q, A> handler) {
+    endpoints.add(new Endpoint<>(method, permission, handler));
+  }
+}

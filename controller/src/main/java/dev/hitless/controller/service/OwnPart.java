@@ -1,0 +1,125 @@
+package dev.hitless.controller.service;
+
+import dev.hitless.controller.access.AuditLog;
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.event.Event;
+import dev.hitless.controller.metrics.CommitTimes;
+import dev.hitless.ledger.log.MembershipRefused;
+import dev.hitless.ledger.log.ReplicatedLog;
+import dev.hitless.protocol.Problems;
+import dev.hitless.wire.api.Activity;
+import dev.hitless.wire.api.AuditTrail;
+import dev.hitless.wire.api.GetActivityRequest;
+import dev.hitless.wire.api.GetAuditRequest;
+import dev.hitless.wire.api.HandOverRequest;
+import dev.hitless.wire.api.Notice;
+import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.PeerQueriesGrpc;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/** What only this controller can do or tell, for its own callers and for other controllers'. */
+public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
+  private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(5);
+
+  private final Desk desk;
+  private final ReplicatedLog log;
+  private final AuditLog audit;
+  private final CommitTimes times;
+  private final AtomicBoolean handedOver = new AtomicBoolean();
+
+  public OwnPart(Desk desk, ReplicatedLog log, AuditLog audit, CommitTimes times) {
+    this.desk = desk;
+    this.log = log;
+    this.audit = audit;
+    this.times = times;
+  }
+
+  /** Shards go first: moving them needs a leader, and the leadership may be slow to move. */
+  public void handOver() {
+    handedOver.set(true);
+    Answer shards = giveShardsAway(Long.MAX_VALUE);
+    awaitMembership(log.handOverLeadership(), HANDOVER_PATIENCE);
+    if (!shards.hasDone()) {
+      throw new ProblemException(Answers.problem(shards).build());
+    }
+  }
+
+  Notice handOver(HandOverRequest request) {
+    if (request.getResume()) {
+      resume();
+    } else {
+      try {
+        handOver();
+      } catch (ProblemException failed) {
+        resume();
+        throw failed;
+      }
+    }
+    return Notice.getDefaultInstance();
+  }
+
+  private void resume() {
+    if (handedOver.getAndSet(false)) {
+      giveShardsAway(0);
+    }
+  }
+
+  private Answer giveShardsAway(long forMs) {
+    return desk.ask(id -> new Event.HandOver(id, forMs), HANDOVER_PATIENCE);
+  }
+
+  static void awaitMembership(CompletableFuture<?> step, Duration patience) {
+    try {
+      Desk.await(step, patience);
+    } catch (MembershipRefused refused) {
+      throw new ProblemException(Problem.Reason.CONFLICT, String.valueOf(refused.getMessage()));
+    }
+  }
+
+  AuditTrail audit(GetAuditRequest request) {
+    return AuditTrail.newBuilder().addAllEntries(audit.latest(request.getLimit())).build();
+  }
+
+  Activity activity() {
+    var own = desk.peek(Controller::activity);
+    return times
+        .recent()
+        .setPreparing(own.queued() + own.beginning() + own.preparing() + own.committing())
+        .setFlipping(own.flipping())
+        .build();
+  }
+
+  @Override
+  public void handOver(HandOverRequest request, StreamObserver<Notice> reply) {
+    answer(reply, () -> handOver(request));
+  }
+
+  @Override
+  public void getAudit(GetAuditRequest request, StreamObserver<AuditTrail> reply) {
+    answer(reply, () -> audit(request));
+  }
+
+  @Override
+  public void getActivity(GetActivityRequest request, StreamObserver<Activity> reply) {
+    answer(reply, this::activity);
+  }
+
+  private static <A> void answer(StreamObserver<A> reply, Supplier<A> work) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            reply.onNext(work.get());
+            reply.onCompleted();
+          } catch (ProblemException e) {
+            reply.onError(Problems.toException(e.problem()));
+          }
+        });
+  }
+}

@@ -1,0 +1,152 @@
+package dev.hitless.controller.service;
+
+import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.link.AgentLink;
+import dev.hitless.controller.link.AgentPort;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Echo;
+import dev.hitless.wire.agent.Echoed;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.api.FloorRequest;
+import dev.hitless.wire.api.FloorTime;
+import dev.hitless.wire.api.SwitchList;
+import dev.hitless.wire.api.SwitchStatus;
+import dev.hitless.wire.api.TenantUse;
+import dev.hitless.wire.ledger.AdminRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks switches how they are. */
+final class Switches {
+  private static final Duration ECHO_PATIENCE = Duration.ofSeconds(2);
+  private static final int TOP_TENANTS = 10;
+  private static final double NANOS_PER_MS = 1e6;
+
+  private final Desk desk;
+  private final AgentPort agents;
+
+  Switches(Desk desk, AgentPort agents) {
+    this.desk = desk;
+    this.agents = agents;
+  }
+
+  SwitchList list() {
+    List<SwitchStatus.Builder> all =
+        desk.read(ledger -> recorded(ledger, ledger.fabric().switches()));
+    Map<SwitchId, Echoed> echoes = echo(agents.all());
+    var list = SwitchList.newBuilder();
+    all.forEach(status -> list.addSwitches(observed(status, echoes)));
+    return list.build();
+  }
+
+  SwitchStatus get(Principal caller, String name) {
+    var id = new SwitchId(name);
+    SwitchStatus.Builder status = recorded(id);
+    observed(status, echo(agents.find(id).stream().toList()));
+    Paging.tenantsAfter(desk, Optional.empty())
+        .filter(tenant -> tenant.committed().sliceOn(id).ruleCount() > 0)
+        .filter(tenant -> caller.sees(tenant.id().value()))
+        .map(
+            tenant ->
+                TenantUse.newBuilder()
+                    .setTenant(tenant.id().value())
+                    .setRuleCount(tenant.committed().sliceOn(id).ruleCount())
+                    .build())
+        .sorted(Comparator.comparing(TenantUse::getRuleCount).reversed())
+        .limit(TOP_TENANTS)
+        .forEach(status::addTopTenants);
+    return status.build();
+  }
+
+  SwitchStatus evict(Principal caller, String name) {
+    recorded(new SwitchId(name));
+    Answers.administer(desk, AdminRecord.newBuilder().setEvict(name));
+    return get(caller, name);
+  }
+
+  private SwitchStatus.Builder recorded(SwitchId id) {
+    return desk
+        .read(ledger -> recorded(ledger, ledger.fabric().find(id).stream().toList()))
+        .stream()
+        .findFirst()
+        .orElseThrow(() -> ProblemException.notFound("there is no switch " + id));
+  }
+
+  private static List<SwitchStatus.Builder> recorded(
+      Ledger ledger, Collection<Fabric.Switch> switches) {
+    Set<SwitchId> evicted = ledger.evicted();
+    return switches.stream()
+        .map(
+            each ->
+                SwitchStatus.newBuilder()
+                    .setId(each.id().value())
+                    .setCapacity(each.capacity())
+                    .setUsed(ledger.use(each.id()).heldRules())
+                    .setDraining(each.draining())
+                    .setEvicted(evicted.contains(each.id())))
+        .toList();
+  }
+
+  private static SwitchStatus.Builder observed(
+      SwitchStatus.Builder status, Map<SwitchId, Echoed> echoes) {
+    Echoed echoed = echoes.get(new SwitchId(status.getId()));
+    return echoed == null
+        ? status
+        : status.setReachable(true).setEpoch((int) echoed.getEpoch()).setUsed(echoed.getUsed());
+  }
+
+  /** A round trip to each switch, all at once. Those that don't answer are left out. */
+  static Map<SwitchId, Echoed> echo(List<AgentLink> links) {
+    var asked = new HashMap<SwitchId, CompletableFuture<Optional<Report>>>();
+    for (AgentLink link : links) {
+      Order.Builder order = Order.newBuilder().setEcho(Echo.getDefaultInstance());
+      asked.put(link.switchId(), link.ask(order, ECHO_PATIENCE));
+    }
+    CompletableFuture.allOf(asked.values().toArray(CompletableFuture<?>[]::new)).join();
+    var echoes = new HashMap<SwitchId, Echoed>();
+    asked.forEach(
+        (id, answer) ->
+            answer
+                .join()
+                .filter(Report::hasEchoed)
+                .ifPresent(report -> echoes.put(id, report.getEchoed())));
+    return echoes;
+  }
+
+  /** A linearizable read is an empty entry in the log, so it costs what an empty append does. */
+  FloorTime floor(FloorRequest request) {
+    var links = new ArrayList<>(agents.all());
+    Collections.shuffle(links);
+    long count = Math.min(links.size(), Integer.toUnsignedLong(request.getSwitchCount()));
+    long ledgerNanos = 0;
+    int answered = 0;
+    long began = System.nanoTime();
+    for (int round = 0; round < 2; round++) {
+      long appendBegan = System.nanoTime();
+      desk.read(Ledger::adminRevision);
+      ledgerNanos += System.nanoTime() - appendBegan;
+      answered = echo(links.subList(0, (int) count)).size();
+    }
+    long totalNanos = System.nanoTime() - began;
+    return FloorTime.newBuilder()
+        .setTotalMs(totalNanos / NANOS_PER_MS)
+        .setLedgerMs(ledgerNanos / NANOS_PER_MS)
+        .setSwitchesMs((totalNanos - ledgerNanos) / NANOS_PER_MS)
+        .setSwitchCount(answered)
+        .build();
+  }
+}
