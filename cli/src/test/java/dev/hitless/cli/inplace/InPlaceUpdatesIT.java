@@ -65,7 +65,7 @@ class InPlaceUpdatesIT {
     Workload workload = Workload.in(folder.resolve("workload"));
     var dir = new LabDir(folder.resolve("lab"));
     Layout layout =
-        new Shape(1, dataplane.toString(), OptionalInt.empty())
+        new Shape(1, dataplane.toString(), OptionalInt.empty(), Map.of())
             .onThisMachine(dir, workload.fabric());
     Preparation.prepare(dir, layout, workload);
     var supervisor = new Supervisor(dir.root(), Supervisor.Lifetime.BOUND);
@@ -101,7 +101,8 @@ class InPlaceUpdatesIT {
           versions.put(policy.tenant(), 1);
         }
       }
-      var prober = new Prober(workload.probes(), activity, recorder, PROBES_PER_SECOND, PATIENCE);
+      var prober =
+          new Prober(workload.probes(), activity, recorder, PROBES_PER_SECOND, PATIENCE, true);
       var tables = new TableWatch(recorder, activity, workload.fabric());
       try (var observer = new Observer(lab.describe(), recorder, prober, tables)) {
         var tap = new CountingTap(observer.tap());
@@ -154,11 +155,6 @@ class InPlaceUpdatesIT {
     public boolean send(String switchId, int port, byte[] frame) {
       sent.incrementAndGet();
       return tap.send(switchId, port, frame);
-    }
-
-    @Override
-    public boolean tracesHops() {
-      return tap.tracesHops();
     }
 
     @Override

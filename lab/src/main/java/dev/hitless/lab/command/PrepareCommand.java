@@ -51,7 +51,7 @@ final class PrepareCommand extends LabStep {
     Workload workload = Workload.in(workloadDir);
     var dir = new LabDir(root);
     var hosts = new Shape.Hosts(controllerHosts, switchHosts, firstPort);
-    Layout layout = shape.shape().across(hosts, workload.fabric());
+    Layout layout = shape.shape(workload).across(hosts, workload.fabric());
     Preparation.prepare(dir, layout, workload);
     Lab.at(new JvmOptions().site(dir, layout, workload.fabric(), Lifetime.DETACHED), Routes.DIRECT)
         .describe()

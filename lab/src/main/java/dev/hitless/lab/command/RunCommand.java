@@ -126,7 +126,7 @@ final class RunCommand extends LabStep {
     Workload workload = traffic.workload();
     List<Workload.Scheduled> schedule = workload.faults();
     List<Build> builds = upgrades.stream().map(Build::of).toList();
-    Layout layout = shape.shape().onThisMachine(dir, workload.fabric());
+    Layout layout = shape.shape(workload).onThisMachine(dir, workload.fabric());
     Preparation.prepare(dir, layout, workload);
     Site site = jvm.site(dir, layout, workload.fabric(), Lifetime.BOUND);
     try (var network = new Network(site, schedule.stream().map(one -> one.fault()).toList());
@@ -162,8 +162,8 @@ final class RunCommand extends LabStep {
     try {
       Verdict verdict = CheckCommand.check(dir.history());
       Report report =
-          new Reporter(driven.measurements(), verdict)
-              .report(workloadDir, driven.lab(), new Minimums(minCommits, minProbes, minFaults));
+          new Reporter(driven.measurements(), verdict, driven.lab())
+              .report(workloadDir, new Minimums(minCommits, minProbes, minFaults));
       JsonFiles.write(reportFile, report);
       Files.writeString(
           besideReport(".html"), new HtmlReport(report, driven.measurements().commits()).page());

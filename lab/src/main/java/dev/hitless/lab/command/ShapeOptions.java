@@ -2,6 +2,7 @@ package dev.hitless.lab.command;
 
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.layout.Shape;
+import dev.hitless.lab.workload.Workload;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -20,10 +21,11 @@ final class ShapeOptions {
       description = "Their agents share another process. Default: 1 while memory allows.")
   private @Nullable Integer switchesPerProcess;
 
-  Shape shape() {
+  Shape shape(Workload workload) {
     return new Shape(
         controllers,
         Dataplane.named(dataplane).toString(),
-        switchesPerProcess == null ? OptionalInt.empty() : OptionalInt.of(switchesPerProcess));
+        switchesPerProcess == null ? OptionalInt.empty() : OptionalInt.of(switchesPerProcess),
+        Dataplane.named(dataplane).edgePorts(workload));
   }
 }

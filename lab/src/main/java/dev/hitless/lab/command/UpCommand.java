@@ -35,7 +35,7 @@ final class UpCommand extends LabStep {
   boolean perform() {
     Workload workload = Workload.in(workloadDir);
     var dir = new LabDir(root);
-    Layout layout = shape.shape().onThisMachine(dir, workload.fabric());
+    Layout layout = shape.shape(workload).onThisMachine(dir, workload.fabric());
     Preparation.prepare(dir, layout, workload);
     Site site = jvm.site(dir, layout, workload.fabric(), Lifetime.DETACHED);
     try (var teardown = new Teardown(site)) {

@@ -36,11 +36,6 @@ final class BuiltinTap implements Tap {
   }
 
   @Override
-  public boolean tracesHops() {
-    return true;
-  }
-
-  @Override
   public boolean send(String switchId, int port, byte[] frame) {
     PlaneClient client = requireNonNull(bySwitch.get(switchId)).client;
     return client != null && client.send(switchId, port, frame);

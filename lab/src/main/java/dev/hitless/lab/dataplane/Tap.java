@@ -9,8 +9,6 @@ import java.util.Collection;
  * switch that comes back.
  */
 public interface Tap extends AutoCloseable {
-  /** If not, a trace has no hops and comes only for a probe that left the fabric. */
-  boolean tracesHops();
 
   /** Returns false if the switch can't be reached, so that the frame is lost. Any thread. */
   boolean send(String switchId, int port, byte[] frame);

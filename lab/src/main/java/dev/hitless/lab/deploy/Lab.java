@@ -71,7 +71,8 @@ public record Lab(Site site, Controllers controllers, Switches switches, Agents 
                 number(switches.pid(id)),
                 agentPid,
                 switches.openflow(id),
-                switches.frames(id)));
+                switches.frames(id),
+                layout.edgePortsOf(id)));
       }
     }
     return new LabFile(

@@ -6,6 +6,7 @@ import dev.hitless.lab.LabException;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
+import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.deploy.Health;
 import dev.hitless.lab.fault.Excuses;
 import dev.hitless.lab.fault.Faults;
@@ -75,7 +76,14 @@ public final class Run {
     this.recorder = recorder;
     tables = new TableWatch(recorder, activity, setup.traffic().workload().fabric());
     Duration patience = PROBE_PATIENCE.plus(timePaused(setup.faults()));
-    prober = new Prober(setup.traffic().probes(), activity, recorder, setup.probeRate(), patience);
+    prober =
+        new Prober(
+            setup.traffic().probes(),
+            activity,
+            recorder,
+            setup.probeRate(),
+            patience,
+            Dataplane.named(setup.lab().dataplane()).isTransparent());
   }
 
   /** Afterwards the history is complete in the lab's folder. */

@@ -88,7 +88,12 @@ public record LabDir(Path root) {
     boolean usable =
         near.toString().getBytes(UTF_8).length <= SOCKET_PATH_BYTES
             && near.toString().matches("[\\p{Graph}&&[^,=#\"'\\\\]]+");
-    return usable ? near : Scratch.folder(spareSockets()).resolve(name);
+    return usable ? near : shortPath(name);
+  }
+
+  /** A place with a short path, which goes when the lab stops. */
+  public Path shortPath(String name) {
+    return Scratch.folder(spareSockets()).resolve(name);
   }
 
   public void deleteSockets() {

@@ -1,5 +1,8 @@
 package dev.hitless.lab.layout;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.hitless.client.ClientSettings;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.lab.JsonFiles;
@@ -27,9 +30,16 @@ public record LabFile(
 
   /**
    * @param frames where to send and receive the frames of its edge ports
+   * @param edgePorts only for Open vSwitch, where {@code frames} is a folder with a socket for each
    */
   public record Switch(
-      String id, @Nullable Long pid, @Nullable Long agentPid, String openflow, String frames) {}
+      String id,
+      @Nullable Long pid,
+      @Nullable Long agentPid,
+      String openflow,
+      String frames,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Integer> edgePorts) {}
 
   public static LabFile read(Path file) {
     return JsonFiles.read(file, LabFile.class);

@@ -1,18 +1,21 @@
 package dev.hitless.lab.layout;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * Which processes a lab has, on which hosts and ports.
  *
  * @param rereadPeriodMs how often each agent reads all its switch's tables back
+ * @param edgePorts by switch, where the dataplane has only the ports that it is given
  */
 public record Layout(
     List<ControllerSite> controllers,
     List<SwitchGroup> groups,
     String dataplane,
     int switchesPerProcess,
-    long rereadPeriodMs) {
+    long rereadPeriodMs,
+    Map<String, List<Integer>> edgePorts) {
 
   public static final String LOOPBACK = "127.0.0.1";
 
@@ -34,6 +37,10 @@ public record Layout(
    * @param port 0 for unix sockets; otherwise the process's own, with one after it for each switch
    */
   public record SwitchGroup(int number, String host, int port, List<String> switches) {}
+
+  public List<Integer> edgePortsOf(String switchId) {
+    return edgePorts.getOrDefault(switchId, List.of());
+  }
 
   public List<String> switchIds() {
     return groups.stream().flatMap(group -> group.switches().stream()).toList();

@@ -24,7 +24,11 @@ import java.util.stream.Stream;
  *
  * @param switchesPerProcess if empty, 1 while memory allows
  */
-public record Shape(int controllers, String dataplane, OptionalInt switchesPerProcess) {
+public record Shape(
+    int controllers,
+    String dataplane,
+    OptionalInt switchesPerProcess,
+    Map<String, List<Integer>> edgePorts) {
   private static final int PORTS_PER_CONTROLLER = 4;
   private static final long MEBIBYTE = 1 << 20;
   private static final long BYTES_PER_PROCESS_PAIR = 200 * MEBIBYTE;
@@ -86,7 +90,7 @@ public record Shape(int controllers, String dataplane, OptionalInt switchesPerPr
       Fabric fabric, List<ControllerSite> sites, List<SwitchGroup> groups, int perProcess) {
     long capacity = fabric.capacities().values().stream().mapToLong(Integer::longValue).sum();
     long rereadMs = Math.clamp(1000 * capacity / REREAD_RATE, SHORTEST_REREAD_MS, 300_000);
-    return new Layout(sites, groups, dataplane, perProcess, rereadMs);
+    return new Layout(sites, groups, dataplane, perProcess, rereadMs, edgePorts);
   }
 
   private int perProcess(int switches) {

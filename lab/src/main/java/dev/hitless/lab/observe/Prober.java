@@ -30,6 +30,7 @@ public final class Prober {
   private final ProbeChoice choice;
   private final Recorder recorder;
   private final int rate;
+  private final boolean traced;
 
   /** The latest probes, by id. One that is overwritten before it has ended is lost. */
   private final AtomicReferenceArray<Sent> recent;
@@ -37,14 +38,21 @@ public final class Prober {
   // Starts anywhere, so that the traces of another run on the same switches are never taken as
   // ours.
   private long nextId = ThreadLocalRandom.current().nextLong(1L << 62);
-  private volatile boolean traced = true;
+
   private volatile boolean stopping;
 
   /**
    * @param patience how long a probe may be under way before it counts as lost
+   * @param traced whether switches report hops, and the probes that they drop
    */
   public Prober(
-      List<ProbeLine> lines, Activity activity, Recorder recorder, int rate, Duration patience) {
+      List<ProbeLine> lines,
+      Activity activity,
+      Recorder recorder,
+      int rate,
+      Duration patience,
+      boolean traced) {
+    this.traced = traced;
     this.choice = new ProbeChoice(lines, activity);
     this.recorder = recorder;
     this.rate = lines.isEmpty() ? 0 : rate;
@@ -59,7 +67,7 @@ public final class Prober {
 
   /** Returns once {@link #stop} was called and every probe is recorded. */
   public void run(Tap tap) {
-    traced = tap.tracesHops();
+
     pace(() -> !stopping, () -> sendAndRemember(tap));
     int[] firstOpen = {0};
     Waiting.within(DRAIN_LIMIT, () -> (firstOpen[0] = firstOpen(firstOpen[0])) == recent.length());

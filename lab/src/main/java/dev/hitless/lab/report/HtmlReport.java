@@ -1,5 +1,6 @@
 package dev.hitless.lab.report;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.hitless.lab.report.Plot.Mark;
@@ -7,6 +8,7 @@ import dev.hitless.lab.report.Plot.Point;
 import dev.hitless.lab.report.Plot.Scale;
 import dev.hitless.lab.report.Plot.Series;
 import dev.hitless.lab.report.Report.Moment;
+import dev.hitless.lab.report.Report.TableUse;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,15 +55,13 @@ public record HtmlReport(Report report, List<CommitTiming> commits) {
     if (!report.faults().isEmpty()) {
       parts.add(table(Tables.faults(report)));
     }
-    parts.add(
-        plot(
-            "Rule tables in use, %",
-            Scale.LINEAR,
-            List.of(
-                line("all", Moment::tableUsePercent),
-                line("fullest", Moment::fullestTablePercent))));
-    parts.add(
-        plot("Uncollected rules", Scale.LINEAR, List.of(line("rules", Moment::uncollectedRules))));
+    if (report.timeline().stream().allMatch(moment -> moment.tables() != null)) {
+      Series all = tableLine("all", TableUse::tableUsePercent);
+      Series fullest = tableLine("fullest", TableUse::fullestTablePercent);
+      Series uncollected = tableLine("rules", TableUse::uncollectedRules);
+      parts.add(plot("Rule tables in use, %", Scale.LINEAR, List.of(all, fullest)));
+      parts.add(plot("Uncollected rules", Scale.LINEAR, List.of(uncollected)));
+    }
     parts.add(plot("Memory, MiB", Scale.LINEAR, List.of(line("whole lab", Moment::memoryMiB))));
     return PAGE.formatted(String.join("\n", parts));
   }
@@ -87,6 +87,10 @@ public record HtmlReport(Report report, List<CommitTiming> commits) {
     return classes.entrySet().stream()
         .map(one -> new Series(one.getKey(), Mark.DOTS, List.copyOf(one.getValue())))
         .toList();
+  }
+
+  private Series tableLine(String name, ToDoubleFunction<TableUse> value) {
+    return line(name, moment -> value.applyAsDouble(requireNonNull(moment.tables())));
   }
 
   private Series line(String name, ToDoubleFunction<Moment> value) {

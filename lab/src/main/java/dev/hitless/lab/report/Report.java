@@ -1,8 +1,10 @@
 package dev.hitless.lab.report;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.hitless.client.Counters;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The report of a run, as it is written in JSON. {@code docs/lab.md} explains each field.
@@ -50,7 +52,7 @@ public record Report(
   /** The work that wasn't for any commit, by the agents' and the switches' own counts. */
   public record Repair(
       long rulesReadBack,
-      long rulesRewritten,
+      @Nullable Long rulesRewritten,
       long flowsMendedByAgents,
       long staleWritesRejected) {}
 
@@ -64,10 +66,9 @@ public record Report(
 
   public record Slow(String requestId, String label, double atMs, double inForceMs) {}
 
-  public record Moment(
-      double atMs,
-      double tableUsePercent,
-      double fullestTablePercent,
-      long uncollectedRules,
-      long memoryMiB) {}
+  public record Moment(double atMs, long memoryMiB, @JsonUnwrapped @Nullable TableUse tables) {}
+
+  /** Known only of switches that report the changes to their tables, as is what was rewritten. */
+  public record TableUse(
+      double tableUsePercent, double fullestTablePercent, long uncollectedRules) {}
 }

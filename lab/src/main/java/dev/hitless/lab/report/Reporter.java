@@ -7,6 +7,7 @@ import dev.hitless.checker.verdict.Breach;
 import dev.hitless.checker.verdict.Finding;
 import dev.hitless.checker.verdict.Verdict;
 import dev.hitless.lab.Parallel;
+import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.fault.FaultLog.Occurrence;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.observe.Gauges;
@@ -22,14 +23,14 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Makes a run's report of what was measured and what the checker found. */
-public record Reporter(Measurements run, Verdict verdict) {
+public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
   /** Repair that a fault causes may come this long after it. */
   private static final Duration AFTERMATH = Duration.ofSeconds(5);
 
   private static final int SLOWEST_LISTED = 100;
   private static final int NAMES_LISTED = 5;
 
-  public Report report(Path workload, LabFile lab, Minimums minimums) {
+  public Report report(Path workload, Minimums minimums) {
     List<String> failures = failures(minimums);
     double seconds = run.ms(run.span().untilNanos()) / 1000;
     return new Report(
@@ -122,7 +123,7 @@ public record Reporter(Measurements run, Verdict verdict) {
   private Report.Repair repair(long fromNanos, long untilNanos) {
     return new Report.Repair(
         run.witnesses().readBack().between(fromNanos, untilNanos),
-        run.tables().rewritten().between(fromNanos, untilNanos),
+        sawTables() ? run.tables().rewritten().between(fromNanos, untilNanos) : null,
         run.witnesses().repaired().between(fromNanos, untilNanos),
         run.witnesses().rejected().between(fromNanos, untilNanos));
   }
@@ -140,16 +141,20 @@ public record Reporter(Measurements run, Verdict verdict) {
     List<Report.Moment> moments = new ArrayList<>();
     for (Gauges.Sample sample : run.gauges().samples()) {
       if (run.span().contains(sample.nanos())) {
-        moments.add(
-            new Report.Moment(
-                run.ms(sample.nanos()),
+        var use =
+            new Report.TableUse(
                 Spread.round(sample.tables().overall()),
                 Spread.round(sample.tables().fullest()),
-                uncollected.between(0, sample.nanos()),
-                sample.totalMiB()));
+                uncollected.between(0, sample.nanos()));
+        moments.add(
+            new Report.Moment(run.ms(sample.nanos()), sample.totalMiB(), sawTables() ? use : null));
       }
     }
     return moments;
+  }
+
+  private boolean sawTables() {
+    return Dataplane.named(lab.dataplane()).isTransparent();
   }
 
   private Stream<CommitTiming> commits(Predicate<CommitTiming> which) {

@@ -39,7 +39,9 @@ final class Tables {
               format("%.1f", (fault.untilMs() - fault.atMs()) / 1000),
               ms(fault.slowestCommitMs()),
               format("%,d", fault.repair().rulesReadBack()),
-              format("%,d", fault.repair().rulesRewritten()),
+              fault.repair().rulesRewritten() == null
+                  ? "unseen"
+                  : format("%,d", fault.repair().rulesRewritten()),
               format("%,d", fault.repair().staleWritesRejected())));
     }
     return rows;

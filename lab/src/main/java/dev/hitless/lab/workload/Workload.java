@@ -1,5 +1,10 @@
 package dev.hitless.lab.workload;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import dev.hitless.checker.model.Attachment;
 import dev.hitless.checker.model.Fabric;
 import dev.hitless.checker.model.Json;
 import dev.hitless.lab.JsonFiles;
@@ -7,11 +12,15 @@ import dev.hitless.lab.LabException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** A folder that describes one run. Its files are read when asked for, and checked as they are. */
 public record Workload(Path dir, String fabricText, Fabric fabric) {
+  private static final int LAST_PORT = 65_000;
+
   /** A fault, and when it begins. */
   public record Scheduled(long atMs, Fault fault) {}
 
@@ -69,6 +78,21 @@ public record Workload(Path dir, String fabricText, Fabric fabric) {
             });
   }
 
+  /** By switch, the edge ports at which a tenant is ever attached or a probe enters. */
+  public Map<String, List<Integer>> edgePorts() {
+    List<Attachment> attachments = new ArrayList<>();
+    probes().forEach(probe -> attachments.add(probe.entry()));
+    for (JsonLines file : Stream.concat(tenantFiles().stream(), Stream.of(commitFile())).toList()) {
+      file.parseAll(Workload::attachmentsPut).forEach(attachments::addAll);
+    }
+    return attachments.stream()
+        .map(at -> new Fabric.Port(at.switchId(), at.port()))
+        .distinct()
+        .filter(port -> port.number() >= 1 && port.number() <= LAST_PORT)
+        .filter(port -> fabric.peer(port.switchId(), port.number()) == null)
+        .collect(groupingBy(Fabric.Port::switchId, mapping(Fabric.Port::number, toList())));
+  }
+
   /** Returns the fault, unless it names what the fabric lacks or would lose every disk. */
   public Fault possible(Fault fault) {
     switch (fault) {
@@ -81,6 +105,13 @@ public record Workload(Path dir, String fabricText, Fabric fabric) {
       default -> {}
     }
     return fault;
+  }
+
+  private static List<Attachment> attachmentsPut(String change) {
+    return Json.change(change).put().stream()
+        .filter(Attachment.class::isInstance)
+        .map(Attachment.class::cast)
+        .toList();
   }
 
   private void requireSwitch(String id) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class LayoutTest {
 
   @Test
   void switchesShareProcessesWhenMemoryIsShortOfAPairEach() {
-    var shape = new Shape(3, "builtin", OptionalInt.empty());
+    var shape = new Shape(3, "builtin", OptionalInt.empty(), Map.of());
     Layout layout = shape.onThisMachine(new LabDir(temp), fabric(2_400));
 
     assertThat(layout.groups()).hasSizeLessThan(50);
@@ -49,7 +50,7 @@ class LayoutTest {
   @Test
   void hostWithSeveralRolesUsesEachPortOnce() {
     var hosts = new Shape.Hosts(List.of("a", "a", "b"), List.of("a", "c"), 7100);
-    Layout layout = new Shape(3, "builtin", OptionalInt.of(3)).across(hosts, fabric(10));
+    Layout layout = new Shape(3, "builtin", OptionalInt.of(3), Map.of()).across(hosts, fabric(10));
 
     List<String> addresses = new ArrayList<>();
     for (var one : layout.controllers()) {

@@ -23,14 +23,22 @@ import java.util.stream.Stream;
 public final class PrivateOvs implements AutoCloseable {
   public static final String BRIDGE = "br0";
 
+  private static final int NOT_FOUND = 127;
   private static final String TIMEOUT = "--timeout=60";
   private static final List<String> DAEMON_FOLDERS = List.of("/usr/sbin", "/usr/local/sbin");
 
-  private final Path folder;
-  private final Process database;
-  private Process forwarder;
+  /** Starts a daemon, for a caller that keeps track of its own processes. */
+  public interface Launcher {
+    ProcessHandle launch(String daemon, List<String> command) throws IOException;
+  }
 
-  private PrivateOvs(Path folder) throws IOException {
+  private final Path folder;
+  private final Launcher launcher;
+  private final ProcessHandle database;
+  private ProcessHandle forwarder;
+
+  private PrivateOvs(Path folder, Launcher launcher) throws IOException {
+    this.launcher = launcher;
     this.folder = Files.createDirectories(folder).toAbsolutePath();
     if (!Files.exists(file("conf.db"))) {
       run(List.of("ovsdb-tool", "create", file("conf.db").toString()));
@@ -41,7 +49,7 @@ public final class PrivateOvs implements AutoCloseable {
       awaitDatabase();
       forwarder = startForwarder();
     } catch (IOException e) {
-      database.destroyForcibly();
+      kill(database);
       throw e;
     }
   }
@@ -53,7 +61,21 @@ public final class PrivateOvs implements AutoCloseable {
 
   /** As {@link #start(Path)}. With the datapath "netdev", ports can be real interfaces. */
   public static PrivateOvs start(Path folder, String datapathType) throws IOException {
-    var ovs = new PrivateOvs(folder);
+    return start(
+        folder,
+        datapathType,
+        (daemon, command) ->
+            new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(folder.resolve(daemon + ".log").toFile())
+                .start()
+                .toHandle());
+  }
+
+  /** As {@link #start(Path, String)}, with the daemons started by the caller. */
+  public static PrivateOvs start(Path folder, String datapathType, Launcher launcher)
+      throws IOException {
+    var ovs = new PrivateOvs(folder, launcher);
     try {
       // The revalidators and handlers would otherwise take a thread for each core.
       ovs.vsctl(
@@ -86,7 +108,7 @@ public final class PrivateOvs implements AutoCloseable {
 
   /** The process of {@code ovs-vswitchd}. */
   public ProcessHandle process() {
-    return forwarder.toHandle();
+    return forwarder;
   }
 
   /**
@@ -125,7 +147,7 @@ public final class PrivateOvs implements AutoCloseable {
 
   /** Kills {@code ovs-vswitchd}, and with it the flows. */
   public void powerOff() {
-    forwarder.destroyForcibly().onExit().join();
+    kill(forwarder);
   }
 
   public void powerOn() throws IOException {
@@ -138,7 +160,12 @@ public final class PrivateOvs implements AutoCloseable {
   @Override
   public void close() {
     powerOff();
-    database.destroyForcibly().onExit().join();
+    kill(database);
+  }
+
+  private static void kill(ProcessHandle daemon) {
+    daemon.destroyForcibly();
+    daemon.onExit().join();
   }
 
   /** Polls, because Open vSwitch's own programs wait a whole second before they try again. */
@@ -157,7 +184,7 @@ public final class PrivateOvs implements AutoCloseable {
     }
   }
 
-  private Process startForwarder() throws IOException {
+  private ProcessHandle startForwarder() throws IOException {
     return daemon("ovs-vswitchd", "unix:" + file("db.sock"), "--enable-dummy", "--disable-system");
   }
 
@@ -172,7 +199,7 @@ public final class PrivateOvs implements AutoCloseable {
     arguments.addAll(List.of("ofport_request=" + port, "options:" + option));
   }
 
-  private Process daemon(String name, String... arguments) throws IOException {
+  private ProcessHandle daemon(String name, String... arguments) throws IOException {
     String program =
         DAEMON_FOLDERS.stream()
             .map(place -> place + "/" + name)
@@ -181,15 +208,18 @@ public final class PrivateOvs implements AutoCloseable {
             .orElse(name);
     List<String> command = new ArrayList<>(List.of(program, "--pidfile"));
     command.addAll(List.of(arguments));
-    return launch(builder(command).redirectOutput(file(name + ".log").toFile()));
+    return launcher.launch(name, inFolder(command));
   }
 
   private String run(List<String> command) throws IOException {
-    Process process = launch(builder(command));
+    Process process = new ProcessBuilder(inFolder(command)).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     try {
       if (process.waitFor() != 0) {
-        throw new IOException(command.getFirst() + " failed in " + folder + ": " + output.strip());
+        String hint =
+            process.exitValue() == NOT_FOUND ? ". Install the package openvswitch-switch." : "";
+        throw new IOException(
+            command.getFirst() + " failed in " + folder + ": " + output.strip() + hint);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -198,19 +228,12 @@ public final class PrivateOvs implements AutoCloseable {
     return output;
   }
 
-  private ProcessBuilder builder(List<String> command) {
-    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+  private List<String> inFolder(List<String> command) {
+    List<String> wrapped = new ArrayList<>(List.of("env"));
     Stream.of("OVS_RUNDIR", "OVS_LOGDIR", "OVS_DBDIR", "OVS_SYSCONFDIR")
-        .forEach(variable -> builder.environment().put(variable, folder.toString()));
-    return builder;
-  }
-
-  private static Process launch(ProcessBuilder builder) throws IOException {
-    try {
-      return builder.start();
-    } catch (IOException e) {
-      throw new IOException(e.getMessage() + ". Install the package openvswitch-switch.", e);
-    }
+        .forEach(variable -> wrapped.add(variable + "=" + folder));
+    wrapped.addAll(command);
+    return wrapped;
   }
 
   private static List<String> command(String program, String target, String... arguments) {
