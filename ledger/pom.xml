@@ -46,4 +46,16 @@
       <artifactId>fastutil</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The log's tests spend their time waiting for elections. -->
+          <forkCount>4</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,125 @@
+package dev.hitless.ledger.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class StartGateTest {
+  private static final Voters THREE = Voters.of("a", "b", "c");
+  private static final Voters FIVE = Voters.of("a", "b", "c", "d", "e");
+  private static final LogPosition OLD = new LogPosition(2, 10);
+  private static final LogPosition BEST = new LogPosition(7, 90);
+
+  private final StartGate shut = StartGate.shut("a");
+
+  private StartGate afterRollCall(Voters voters, Answer... others) {
+    return shut.onRollCall(shut.answer(2, false, OLD, voters), List.of(others));
+  }
+
+  private static Answer leader(String name, Voters voters) {
+    return new Answer(name, Phase.OPEN, 7, true, BEST, voters, false);
+  }
+
+  private static Answer follower(String name, Voters voters) {
+    return new Answer(name, Phase.OPEN, 7, false, BEST, voters, false);
+  }
+
+  private static Answer restarted(String name, LogPosition log) {
+    return new Answer(name, Phase.SHUT, log.term(), false, log, THREE, false);
+  }
+
+  @Test
+  void theLeaderAloneIsNotEnoughBecauseItMayBeDeposed() {
+    StartGate gate = afterRollCall(THREE, leader("b", THREE));
+
+    assertThat(gate.mayFollow(7)).isFalse();
+    assertThat(gate.mayBack(8, BEST)).isFalse();
+    assertThat(gate.waitingFor()).startsWith("c:");
+  }
+
+  @Test
+  void aMajorityOfOthersGivesTheTermButNoVoteUntilCaughtUp() {
+    StartGate gate =
+        afterRollCall(FIVE, leader("b", FIVE), follower("c", FIVE), follower("d", FIVE));
+
+    assertThat(gate.mayFollow(7)).isTrue();
+    assertThat(gate.mayFollow(6)).isFalse();
+    assertThat(gate.mayBack(8, BEST)).isFalse();
+    assertThat(gate.onCaughtUp().mayBack(8, BEST)).isTrue();
+  }
+
+  @Test
+  void membersThatAreGatedThemselvesMakeNoMajority() {
+    var gated = new Answer("d", Phase.CATCHING_UP, 7, false, OLD, FIVE, false);
+
+    assertThat(afterRollCall(FIVE, leader("b", FIVE), follower("c", FIVE), gated).phase())
+        .isEqualTo(Phase.SHUT);
+  }
+
+  @Test
+  void aColdStartBacksOnlyTheBestLogAndOnlyInANewTerm() {
+    StartGate gate = afterRollCall(THREE, restarted("b", BEST), restarted("c", OLD));
+
+    assertThat(gate.mayBack(8, BEST)).isTrue();
+    assertThat(gate.mayBack(8, new LogPosition(7, 89))).isFalse();
+    assertThat(gate.mayBack(7, BEST)).isFalse();
+  }
+
+  @Test
+  void runningMembersWithoutALeaderGetTheVoteWhenAllArePresent() {
+    var deposed = new Answer("c", Phase.OPEN, 3, true, OLD, THREE, false);
+
+    StartGate gate = afterRollCall(THREE, follower("b", THREE), deposed);
+
+    assertThat(gate.mayBack(8, BEST)).isTrue();
+    assertThat(gate.mayFollow(3)).isFalse();
+  }
+
+  @Test
+  void theBestLogIsLookedForAgainWhenItsHolderLosesItsDisk() {
+    StartGate gate = afterRollCall(THREE, restarted("b", BEST), restarted("c", OLD));
+
+    gate =
+        gate.onRollCall(
+            gate.answer(2, false, OLD, THREE),
+            List.of(restarted("b", LogPosition.EMPTY), restarted("c", OLD)));
+
+    assertThat(gate.mayBack(8, OLD)).isTrue();
+    assertThat(gate.termFloor()).isEqualTo(7);
+  }
+
+  @Test
+  void votersAddedSinceTheOldDiskMustBePresentToo() {
+    StartGate gate = afterRollCall(THREE, follower("b", FIVE), restarted("c", OLD));
+
+    assertThat(gate.phase()).isEqualTo(Phase.SHUT);
+    assertThat(gate.waitingFor()).startsWith("d, e:");
+  }
+
+  @Test
+  void aHalfDoneChangeOfMembersNeedsBothMajorities() {
+    var joint = new Voters(Set.of("b", "d", "e"), Set.of("a", "b", "c"));
+
+    assertThat(afterRollCall(joint, leader("b", joint), follower("d", joint)).phase())
+        .isEqualTo(Phase.SHUT);
+  }
+
+  @Test
+  void theOverrideSpreadsButStillNeedsAMajority() {
+    Answer told = StartGate.shut("b").override().answer(7, false, BEST, THREE);
+    StartGate alone = shut.override();
+
+    assertThat(afterRollCall(THREE, told).mayBack(8, BEST)).isTrue();
+    assertThat(afterRollCall(THREE, told).mayBack(8, OLD)).isFalse();
+    assertThat(alone.onRollCall(alone.answer(2, false, OLD, THREE), List.of()).phase())
+        .isEqualTo(Phase.SHUT);
+  }
+
+  @Test
+  void anOverrideDoesNotOutliveTheStartThatItWasFor() {
+    assertThat(shut.override().onCaughtUp().overridden()).isFalse();
+    assertThat(shut.onCaughtUp().override().overridden()).isFalse();
+  }
+}

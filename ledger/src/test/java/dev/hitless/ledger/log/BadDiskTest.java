@@ -1,0 +1,120 @@
+package dev.hitless.ledger.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BadDiskTest {
+  private static final String MESSAGE = "the ledger's disk is full or damaged";
+
+  @TempDir Path root;
+
+  private static Path largest(Path disk, String pattern) throws IOException {
+    try (var files = Files.walk(disk)) {
+      return files
+          .filter(file -> disk.relativize(file).toString().matches(pattern))
+          .max(Comparator.comparingLong(file -> file.toFile().length()))
+          .orElseThrow();
+    }
+  }
+
+  private static void scribbleOn(Path file) throws IOException {
+    try (var open = new RandomAccessFile(file.toFile(), "rw")) {
+      open.seek(open.length() / 2);
+      open.writeBytes("garbage ".repeat(8));
+    }
+  }
+
+  private static String failureOfStart(Cluster cluster, String name) {
+    try {
+      return cluster.start(name).awaitFailure();
+    } catch (LogFailure e) {
+      return String.valueOf(e.getMessage());
+    }
+  }
+
+  private Cluster stoppedWithSnapshotAndLog() throws LogFailure {
+    var cluster = new Cluster(root, "a");
+    cluster.tuning = Cluster.FORGETFUL;
+    SnapshotTest.outrunTheLog(cluster.startAll().nodes());
+    cluster.stop("a");
+    return cluster;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "log/.*/log_\\d+-\\d+",
+        "log/.*/raft-meta",
+        "snapshots/.*\\.sst",
+        "snapshots/.*/MANIFEST.*"
+      })
+  void aDamagedFileStopsTheStart(String pattern) throws Exception {
+    try (var cluster = stoppedWithSnapshotAndLog()) {
+      scribbleOn(largest(cluster.disk("a"), pattern));
+
+      assertThat(failureOfStart(cluster, "a")).contains(MESSAGE, cluster.disk("a").toString());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshots", "snapshots/.*\\.sst", "snapshots/.*/CURRENT"})
+  void aMissingFileStopsTheStart(String pattern) throws Exception {
+    try (var cluster = stoppedWithSnapshotAndLog()) {
+      Folders.delete(largest(cluster.disk("a"), pattern));
+
+      assertThat(failureOfStart(cluster, "a")).contains(MESSAGE);
+    }
+  }
+
+  @Test
+  void aDiskWithoutRoomStopsTheStart() throws Exception {
+    try (var cluster = new Cluster(root, "a")) {
+      cluster.tuning = new Tuning(Tuning.DEFAULT.electionTimeout(), 1 << 20, 1 << 20, 1L << 60);
+
+      assertThat(failureOfStart(cluster, "a")).contains(MESSAGE, "MiB are free");
+    }
+  }
+
+  @Test
+  void aLogThatCannotBeWrittenStopsThatOneMember() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c")) {
+      cluster.tuning = Cluster.FORGETFUL;
+      Node leader = cluster.startAll().leader();
+      Node survivor = cluster.others(leader).getFirst();
+      Path segments = largest(cluster.disk(leader.name), "log/.*/current");
+      Files.move(segments, segments.resolveSibling("gone"));
+
+      SnapshotTest.outrunTheLog(cluster.others(leader));
+
+      assertThat(leader.awaitFailure()).contains("damaged");
+      survivor.commit("without it");
+      assertThat(survivor.failure).isNotDone();
+    }
+  }
+
+  @Test
+  void aDamagedSnapshotIsNotPassedOn() throws Exception {
+    try (var cluster = new Cluster(root, "a")) {
+      cluster.tuning = Cluster.FORGETFUL;
+      Node holder = cluster.startAll().node("a");
+      SnapshotTest.outrunTheLog(cluster.nodes());
+      holder.log.parts.snapshotter.lend().join();
+      scribbleOn(largest(cluster.disk("a"), "snapshots/.*\\.sst"));
+
+      Node newcomer = cluster.start("b");
+      holder.log.add(cluster.newcomer("b"), false);
+
+      assertThat(holder.awaitFailure()).contains(MESSAGE, "checksum");
+      assertThat(newcomer.failure).isNotDone();
+    }
+  }
+}

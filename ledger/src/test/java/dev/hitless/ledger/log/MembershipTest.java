@@ -1,0 +1,129 @@
+package dev.hitless.ledger.log;
+
+import static dev.hitless.ledger.log.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipTest {
+  @TempDir Path root;
+
+  @Test
+  void handoversLoseNoRecord() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Node writer = cluster.node("a");
+      for (int round = 0; round < 2; round++) {
+        Node leader = cluster.leader();
+        var handover = leader.log.handOverLeadership();
+        IntStream.range(0, 500).forEach(number -> writer.append(leader.name + number));
+        handover.join();
+      }
+      writer.commit("last");
+
+      assertThat(cluster.node("b").read()).hasSize(1001);
+    }
+  }
+
+  @Test
+  void aHandoverWithNobodyToTakeOverIsRefused() throws Exception {
+    try (var cluster = new Cluster(root, "a").startAll()) {
+      assertThatThrownBy(() -> cluster.node("a").log.handOverLeadership().join())
+          .hasCauseInstanceOf(MembershipRefused.class)
+          .hasMessageContaining("no other voter");
+    }
+  }
+
+  @Test
+  void aDeadVoterIsReplacedByANewcomerThatThenCounts() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c")) {
+      cluster.tuning = Cluster.FORGETFUL;
+      cluster.startAll().crash("c");
+      SnapshotTest.outrunTheLog(cluster.nodes());
+      Node newcomer = cluster.start("d");
+
+      cluster.node("a").log.add(cluster.newcomer("d"), true).join();
+      cluster.node("b").log.remove("c").join();
+      Node leader = cluster.leader();
+      cluster.crash(leader == newcomer ? "a" : leader.name);
+
+      newcomer.commit("with the newcomer's vote");
+      assertThat(Roster.names(newcomer.log.status().voters())).containsExactly("a", "b", "d");
+    }
+  }
+
+  @Test
+  void aListenerFollowsAndRestartsWithoutVoting() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      cluster.start("d");
+      cluster.node("a").log.add(cluster.newcomer("d"), false).join();
+      cluster.node("d").commit("from the listener");
+      cluster.crash("d");
+      cluster.emptyDisk("d");
+
+      assertThat(cluster.start("d").read()).containsExactly("from the listener");
+      cluster.crash("c");
+      eventually(
+          "the status shows who answers",
+          () ->
+              cluster.node("d").log.members().join().stream().filter(MemberStatus::caughtUp).count()
+                  == 3);
+      assertThat(cluster.node("d").log.members().join())
+          .extracting(status -> status.member().details(), MemberStatus::voter)
+          .containsExactly(
+              tuple("details of a", true),
+              tuple("details of b", true),
+              tuple("details of c", true),
+              tuple("details of d", false));
+    }
+  }
+
+  @Test
+  void aRemovalThatWouldLoseTheMajorityIsRefused() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      cluster.crash("c");
+      cluster.node("a").commit("two are left");
+
+      assertThatThrownBy(() -> cluster.node("a").log.remove("b").join())
+          .hasCauseInstanceOf(MembershipRefused.class)
+          .hasMessageContaining("the voters would be a, c, with no majority");
+      assertThatThrownBy(() -> cluster.node("a").log.remove("nobody").join())
+          .hasMessageContaining("nobody is not a member");
+    }
+  }
+
+  @Test
+  void aRemovedLeaderHandsOverFirstAndThenStops() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Node leader = cluster.leader();
+      Node asking = cluster.others(leader).getFirst();
+
+      asking.log.remove(leader.name).join();
+
+      asking.commit("without it");
+      assertThat(leader.awaitFailure()).contains("was removed");
+    }
+  }
+
+  @Test
+  void oneMemberGrowsToThree() throws Exception {
+    try (var cluster = new Cluster(root, "a").startAll()) {
+      cluster.node("a").commit("alone");
+      for (String name : List.of("b", "c")) {
+        cluster.start(name);
+        cluster.node("a").log.add(cluster.newcomer(name), true).join();
+      }
+      cluster.node("b").read();
+      cluster.node("c").read();
+
+      cluster.crash("a");
+
+      assertThat(cluster.node("c").read()).containsExactly("alone");
+    }
+  }
+}
