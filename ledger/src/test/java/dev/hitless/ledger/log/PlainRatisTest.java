@@ -25,11 +25,12 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Why there is a start gate: Ratis as it comes, on the schedule of {@link OldDiskTest}. */
+/** Ratis as it comes: why there is a start gate, and why reads go through the log. */
 class PlainRatisTest {
   private static final class Writes extends BaseStateMachine {
     final List<String> applied = new CopyOnWriteArrayList<>();
@@ -71,6 +72,37 @@ class PlainRatisTest {
     assertThat(c.applied).contains("early").doesNotContain("acknowledged");
   }
 
+  @Test
+  void aLinearizableReadIsAnsweredByALeaderThatNobodyFollows() throws Exception {
+    // Only a stands, and it then takes as long to doubt itself as a paused leader would.
+    for (String name : List.of("b", "c", "a")) {
+      var properties = new RaftProperties();
+      RaftServerConfigKeys.Read.setOption(
+          properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
+      RaftServerConfigKeys.Rpc.setTimeoutMin(properties, TimeDuration.ONE_MINUTE);
+      RaftServerConfigKeys.Rpc.setTimeoutMax(properties, TimeDuration.ONE_MINUTE);
+      if (name.equals("a")) {
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, TimeDuration.ONE_SECOND);
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, TimeDuration.ONE_SECOND);
+      }
+      RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+      start(name, properties);
+    }
+    write("early");
+    try (var client = client()) {
+      var leader = RaftPeerId.valueOf("a");
+      client.io().sendReadOnly(Message.EMPTY, leader);
+      stop("b");
+      stop("c");
+
+      assertThat(client.io().sendReadOnly(Message.EMPTY, leader).isSuccess()).isTrue();
+    }
+  }
+
+  private RaftClient client() {
+    return RaftClient.newBuilder().setProperties(new RaftProperties()).setRaftGroup(group).build();
+  }
+
   private RaftPeer peer(String name) {
     var relay =
         new Relay(
@@ -83,7 +115,10 @@ class PlainRatisTest {
   }
 
   private Writes start(String name) throws IOException {
-    var properties = new RaftProperties();
+    return start(name, new RaftProperties());
+  }
+
+  private Writes start(String name, RaftProperties properties) throws IOException {
     RaftServerConfigKeys.setStorageDir(properties, List.of(root.resolve(name).toFile()));
     GrpcConfigKeys.Server.setHost(properties, "127.0.0.1");
     var writes = new Writes();
@@ -105,8 +140,7 @@ class PlainRatisTest {
   }
 
   private void write(String text) throws IOException {
-    try (var client =
-        RaftClient.newBuilder().setProperties(new RaftProperties()).setRaftGroup(group).build()) {
+    try (var client = client()) {
       assertThat(client.io().send(Message.valueOf(text)).isSuccess()).isTrue();
     }
   }

@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
 import org.apache.ratis.thirdparty.io.grpc.Server;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
@@ -38,6 +40,13 @@ public final class Transport implements AutoCloseable {
   private static final int LARGEST_MESSAGE_BYTES = 16 << 20;
   private static final int MOST_CALLS_PER_CONNECTION = 256;
   private static final int NETWORK_THREADS = 3;
+
+  /** Held here because java.util.logging forgets the level of a logger that nobody holds. */
+  private static final Logger GRPC_LOG = Logger.getLogger("org.apache.ratis.thirdparty");
+
+  static {
+    GRPC_LOG.setLevel(Level.WARNING);
+  }
 
   /** May block: it runs on a thread of its own. */
   public interface Handler<Q, R> {
