@@ -57,7 +57,12 @@ public record StartGate(
     boolean othersRun = voters.isMajority(names(others, other -> other.phase() == Phase.OPEN));
     // Others that run but have no leader may be cut off from each other, and need this vote.
     if (othersRun && (haveLeader(answers) || !allPresent)) {
-      return admit(Phase.CATCHING_UP, answers, bestLog, "the leader's log");
+      boolean votes = voters.all().contains(self);
+      return admit(
+          Phase.CATCHING_UP,
+          answers,
+          bestLog,
+          "the leader's log" + (votes ? "" : ", which is sent only to those added as members"));
     }
     if (allPresent) {
       Answer best =

@@ -2,14 +2,21 @@ package dev.hitless.ledger.log;
 
 import dev.hitless.wire.replication.RollCallAnswer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
 /** Passes the leadership on to another voter. */
 final class Handover {
-  private static final int ATTEMPTS = 6;
   private static final Duration STAND_ASIDE = Duration.ofSeconds(2);
+
+  /** Longer than another voter stands aside. */
+  private static final Duration LIMIT = Duration.ofSeconds(4);
+
+  /** Appends are refused while the successor catches up, so it must be nearly there. */
+  private static final int MOST_ENTRIES_BEHIND = 20;
 
   private final LocalRaft raft;
   private final RollCall rollCall;
@@ -26,44 +33,47 @@ final class Handover {
   /** Returns once this member doesn't lead. */
   void run() throws InterruptedException {
     String obstacle = "no other voter is caught up and reachable";
-    for (int attempt = 0; attempt < ATTEMPTS && raft.leads(); attempt++) {
+    long start = System.nanoTime();
+    while (raft.leads()) {
+      if (raft.voters().size() == 1 || System.nanoTime() - start > LIMIT.toNanos()) {
+        standing.standAside(Duration.ZERO);
+        throw new MembershipRefused(raft.name() + " can't hand over: " + obstacle);
+      }
       try {
         Optional<String> successor = firstFitVoter().get();
-        if (successor.isEmpty()) {
-          break;
+        if (successor.isPresent()) {
+          standing.standAside(STAND_ASIDE);
+          raft.transferTo(successor.get(), tuning.electionTimeout()).get();
+          continue;
         }
-        standing.standAside(STAND_ASIDE);
-        raft.transferTo(successor.get(), tuning.electionTimeout()).get();
       } catch (ExecutionException e) {
         obstacle = String.valueOf(e.getCause());
-        Thread.sleep(tuning.heartbeat());
       }
-    }
-    if (raft.leads()) {
-      standing.standAside(Duration.ZERO);
-      throw new MembershipRefused(raft.name() + " can't hand over: " + obstacle);
+      Thread.sleep(tuning.heartbeat());
     }
     standing.standAside(STAND_ASIDE);
   }
 
   /** The first to answer, so that a paused voter delays nothing. */
   private CompletableFuture<Optional<String>> firstFitVoter() {
+    long lowestIndex = raft.commitIndex() - MOST_ENTRIES_BEHIND;
     var first = new CompletableFuture<Optional<String>>();
-    var calls =
-        Roster.names(raft.voters()).stream()
-            .filter(name -> !name.equals(raft.name()))
-            .map(
-                name ->
-                    rollCall
-                        .ask(name)
-                        .thenAccept(
-                            answer -> {
-                              if (answer.filter(RollCallAnswer::getServing).isPresent()) {
-                                first.complete(Optional.of(name));
-                              }
-                            }))
-            .toArray(CompletableFuture[]::new);
-    CompletableFuture.allOf(calls).thenRun(() -> first.complete(Optional.empty()));
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+    for (String voter : Roster.names(raft.voters())) {
+      if (!voter.equals(raft.name())) {
+        calls.add(
+            rollCall
+                .ask(voter)
+                .thenApply(answer -> answer.filter(each -> isFit(each, lowestIndex)))
+                .thenAccept(fit -> fit.ifPresent(_ -> first.complete(Optional.of(voter)))));
+      }
+    }
+    CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
+        .thenRun(() -> first.complete(Optional.empty()));
     return first;
+  }
+
+  private static boolean isFit(RollCallAnswer voter, long lowestIndex) {
+    return voter.getServing() && voter.getWillingToLead() && voter.getLastIndex() >= lowestIndex;
   }
 }

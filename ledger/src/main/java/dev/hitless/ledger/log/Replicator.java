@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * <p>It stands in for Ratis's own appenders, which can miss a wake-up and then wait for the next
  * heartbeat, back off for seconds from a member that restarts, and never believe that a follower's
  * log has become shorter.
+ *
+ * <p>Its thread must never take the server's lock: a leader that steps down holds that lock while
+ * it waits, for up to five seconds, for this thread to end.
  */
 final class Replicator extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
@@ -72,7 +75,8 @@ final class Replicator extends LogAppenderBase {
 
   @Override
   public void run() throws InterruptedException {
-    while (isRunning()) {
+    // A leader that has failed falls silent, so that the others replace it.
+    while (isRunning() && !alarm.isStopped()) {
       try {
         step();
       } catch (RaftLogIOException e) {
@@ -161,7 +165,7 @@ final class Replicator extends LogAppenderBase {
         }
       }
       case NOT_LEADER, UNRECOGNIZED -> {
-        onFollowerTerm(reply.getTerm());
+        getLeaderState().onFollowerTerm(follower, reply.getTerm());
         Thread.sleep(heartbeat);
       }
     }
@@ -170,7 +174,18 @@ final class Replicator extends LogAppenderBase {
   private void sendSnapshot() throws InterruptedException, ExecutionException {
     SnapshotInfo snapshot = awaitWithHeartbeats(snapshotter.lend());
     LOG.info("{}: sending the snapshot at {}", this, snapshot.getTermIndex());
-    for (var chunk : newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+    var chunks = newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot).iterator();
+    // Making a chunk takes the server's lock, and stamps it with the term of that moment.
+    var next = CompletableFuture.supplyAsync(chunks::next, Thread::startVirtualThread);
+    for (boolean last = false; !last; ) {
+      var chunk = awaitWithHeartbeats(next);
+      if (!isRunning()) {
+        return;
+      }
+      last = !chunks.hasNext();
+      if (!last) {
+        next = CompletableFuture.supplyAsync(chunks::next, Thread::startVirtualThread);
+      }
       var result = ask(Calls.INSTALL, chunk, CHUNK_DEADLINE).getResult();
       if (result == InstallSnapshotResult.ALREADY_INSTALLED) {
         break;

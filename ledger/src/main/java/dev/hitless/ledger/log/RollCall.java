@@ -56,6 +56,7 @@ final class RollCall {
         .addAllVoters(voters)
         .addAllOutgoingVoters(outgoing)
         .setOverridden(answer.overridden())
+        .setWillingToLead(standing.isWillingToLead())
         .setServing(standing.isServing())
         .build();
   }

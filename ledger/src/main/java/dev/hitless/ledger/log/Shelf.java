@@ -84,10 +84,7 @@ final class Shelf implements StateMachineStorage {
     Path live = directory.resolve(LIVE_PREFIX + liveStores++);
     Snapshot source = latest;
     if (source != null) {
-      if (!Files.exists(source.folder().resolve("CURRENT"))) {
-        // RocksDB would take it for a new, empty store.
-        throw new IOException("the snapshot " + source.folder() + " is incomplete");
-      }
+      inspect(source).close();
       Folders.linkStore(source.folder(), live);
     }
     return RocksStore.open(live);
@@ -120,15 +117,26 @@ final class Shelf implements StateMachineStorage {
   }
 
   /** Checks every byte of the latest snapshot, so that damage isn't passed on to others. */
-  synchronized Optional<SnapshotInfo> verifiedLatest() {
+  synchronized Optional<SnapshotInfo> verifiedLatest() throws IOException {
     Snapshot snapshot = latest;
     if (snapshot == null || receiving) {
       return Optional.empty();
     }
-    try (var store = RocksStore.inspect(snapshot.folder())) {
+    try (var store = inspect(snapshot)) {
       store.verify();
     }
     return Optional.of(snapshot.info());
+  }
+
+  /** RocksDB takes a damaged manifest for one torn by a crash, and opens an older state. */
+  private static RocksStore inspect(Snapshot snapshot) throws IOException {
+    var store = RocksStore.inspect(snapshot.folder());
+    long index = new Unpacker(store).position().index();
+    if (index != snapshot.info().getIndex()) {
+      store.close();
+      throw new IOException("the snapshot " + snapshot.folder() + " ends at entry " + index);
+    }
+    return store;
   }
 
   long latestIndex() {

@@ -18,7 +18,7 @@ class MembershipTest {
   void handoversLoseNoRecord() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       Node writer = cluster.node("a");
-      for (int round = 0; round < 2; round++) {
+      for (int round = 0; round < 3; round++) {
         Node leader = cluster.leader();
         var handover = leader.log.handOverLeadership();
         IntStream.range(0, 500).forEach(number -> writer.append(leader.name + number));
@@ -26,7 +26,7 @@ class MembershipTest {
       }
       writer.commit("last");
 
-      assertThat(cluster.node("b").read()).hasSize(1001);
+      assertThat(cluster.node("b").read()).hasSize(1501);
     }
   }
 

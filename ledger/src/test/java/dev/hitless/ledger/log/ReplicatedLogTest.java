@@ -8,7 +8,9 @@ import dev.hitless.ledger.gate.Phase;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -94,6 +96,28 @@ class ReplicatedLogTest {
         assertThat(read.join()).contains("news");
       }
     }
+  }
+
+  @Test
+  void aDeposedLeadersReplicatorsNeverWaitForItsLock() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Node deposed = cluster.leader();
+      var division = deposed.log.parts.raft.division();
+      cluster.isolate(deposed.name);
+      synchronized (division) {
+        cluster.others(deposed).getFirst().commit("news");
+        cluster.heal();
+
+        staysTrue("none waits for the lock", () -> blockedReplicators(deposed.name) == 0);
+      }
+    }
+  }
+
+  private static long blockedReplicators(String leader) {
+    return Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
+        .filter(thread -> thread.getThreadName().matches(leader + "@.*Replicator.*"))
+        .filter(thread -> String.valueOf(thread.getLockName()).contains("RaftServerImpl"))
+        .count();
   }
 
   @Test
