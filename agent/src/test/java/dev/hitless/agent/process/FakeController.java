@@ -10,6 +10,7 @@ import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
 import io.grpc.Server;
+import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -71,6 +72,7 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
   final class Peer implements StreamObserver<Reports> {
     final CompletableFuture<Void> ended = new CompletableFuture<>();
     final CompletableFuture<Void> drifted = new CompletableFuture<>();
+    volatile boolean silent;
     volatile Hello hello = Hello.getDefaultInstance();
     private final StreamObserver<Orders> orders;
     private final Map<Long, CompletableFuture<Report>> unanswered = new ConcurrentHashMap<>();
@@ -89,10 +91,10 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
     }
 
     synchronized void send(Orders batch) {
-      if (!ended.isDone()) {
+      if (!ended.isDone() && !silent) {
         try {
           orders.onNext(batch);
-        } catch (io.grpc.StatusRuntimeException cancelled) {
+        } catch (StatusRuntimeException cancelled) {
           onCompleted();
         }
       }

@@ -1,0 +1,171 @@
+package dev.hitless.agent.core;
+
+import dev.hitless.agent.Examples;
+import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.agent.tables.Part;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.OpenFlowException;
+import dev.hitless.openflow.flow.Role;
+import dev.hitless.policy.Epoch;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.softswitch.control.Roles;
+import dev.hitless.softswitch.table.FlowTables;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One switch and one disk, and agents on them whose requests a test carries out one by one. */
+final class Rig {
+  static final int CAPACITY = 100;
+
+  final FlowTables tables = new FlowTables(CAPACITY);
+  Roles<Running> roles = new Roles<>();
+  long storedEpoch;
+  long storedGeneration;
+  int bundles;
+  int flowMods;
+  int flowsRead;
+
+  /** An agent that has taken over, said hello on stream 1, and been surveyed under epoch 1. */
+  Running serving() {
+    Running agent = starting();
+    agent.ask(Examples.survey(Math.max(1, storedEpoch), CAPACITY));
+    return agent;
+  }
+
+  Running starting() {
+    return new Running(new Agent(new SwitchId("leaf-1")));
+  }
+
+  List<Flow> flowsIn(int table) {
+    return tables.flows(FlowFilter.ALL.table(table));
+  }
+
+  Set<Flow> flows() {
+    return Set.copyOf(tables.flows(FlowFilter.ALL));
+  }
+
+  final class Running {
+    final Agent agent;
+    final List<Effect> seen = new ArrayList<>();
+    final List<Report> reports = new ArrayList<>();
+    Effect.@Nullable Request pending;
+    private long ids;
+
+    Running(Agent agent) {
+      this.agent = agent;
+      roles.connect(this);
+      take(agent.start());
+      tell(new Event.StreamOpened(1, "c1"));
+    }
+
+    void tell(Event event) {
+      take(agent.on(event));
+    }
+
+    /** Delivers the order, and carries out no request. */
+    long send(long stream, Order.Builder order) {
+      tell(new Event.Received(stream, List.of(order.setId(++ids).build())));
+      return ids;
+    }
+
+    Report ask(Order.Builder order) {
+      long id = send(1, order);
+      settle();
+      return answerTo(id).orElseThrow();
+    }
+
+    Optional<Report> answerTo(long id) {
+      return reports.stream().filter(report -> report.getId() == id).findFirst();
+    }
+
+    List<Long> digests() {
+      return ask(Examples.survey(storedEpoch, CAPACITY)).getSurveyed().getDigestsList();
+    }
+
+    void rereadAll() {
+      for (int part = 0; part < Part.COUNT; part++) {
+        tell(new Event.RereadDue());
+        settle();
+      }
+    }
+
+    void settle() {
+      runUntil(_ -> false);
+    }
+
+    /** Stops before the first such request. */
+    void runUntil(Predicate<Effect.Request> wanted) {
+      for (int steps = 0; pending != null && !wanted.test(pending); steps++) {
+        if (steps > 10_000) {
+          throw new AssertionError("the agent never comes to rest: " + pending);
+        }
+        step();
+      }
+    }
+
+    void step() {
+      Effect.Request request = Objects.requireNonNull(pending);
+      pending = null;
+      Event.Reply reply;
+      try {
+        reply = carryOut(request);
+      } catch (OpenFlowException refusal) {
+        reply = new Event.Refused(refusal.error());
+      }
+      tell(reply);
+    }
+
+    private void take(List<Effect> effects) {
+      for (Effect effect : effects) {
+        seen.add(effect);
+        if (effect instanceof Effect.Request request) {
+          pending = request;
+        } else if (effect instanceof Effect.Send send) {
+          reports.addAll(send.reports());
+        }
+      }
+    }
+
+    private Event.Reply carryOut(Effect.Request request) {
+      return switch (request) {
+        case Effect.ReadFlows(List<FlowFilter> filters) -> {
+          List<Flow> flows = filters.stream().flatMap(one -> tables.flows(one).stream()).toList();
+          flowsRead += flows.size();
+          yield new Event.FlowsRead(flows, List.of());
+        }
+        case Effect.RequestRole(Role role, long generation) -> {
+          roles.request(this, role, generation);
+          yield new Event.RoleKnown(roles.state(this));
+        }
+        case Effect.Apply apply -> {
+          if (roles.state(this).role() == Role.EQUAL) {
+            throw new AssertionError("a write before the takeover");
+          }
+          roles.checkMayWrite(this);
+          tables.apply(apply.bundle());
+          bundles++;
+          flowMods += apply.bundle().size();
+          yield new Event.Applied();
+        }
+        case Effect.SetLimits _ -> new Event.LimitsSet(tables.limit(Layout.RULES));
+        case Effect.ReadDisk _ -> new Event.DiskRead(new Epoch(storedEpoch), storedGeneration);
+        case Effect.StoreGeneration(long generation) -> {
+          storedGeneration = Math.max(storedGeneration, generation);
+          yield new Event.Stored();
+        }
+        case Effect.StoreEpoch(Epoch epoch) -> {
+          storedEpoch = Math.max(storedEpoch, epoch.value());
+          yield new Event.Stored();
+        }
+      };
+    }
+  }
+}

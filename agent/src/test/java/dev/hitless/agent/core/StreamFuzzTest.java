@@ -1,0 +1,68 @@
+package dev.hitless.agent.core;
+
+import static dev.hitless.agent.Examples.SHARDS;
+import static dev.hitless.agent.Examples.survey;
+import static dev.hitless.agent.Examples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.hitless.agent.Examples;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.wire.agent.ListSlices;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class StreamFuzzTest {
+  /** Damages sound orders, because random bytes would hardly ever get past the parser. */
+  @Property(tries = 400, seed = "1")
+  void everyOrderGetsOneAnswerAndTheAgentStillKnowsItsTables(@ForAll long seed) {
+    var random = new Random(seed);
+    var rig = new Rig();
+    Rig.Running agent = rig.serving();
+    agent.reports.clear();
+    var sent = new ArrayList<Long>();
+    for (int count = 0; count < 40; count++) {
+      damage(sound(random, rig.storedEpoch).build().toByteArray(), random)
+          .ifPresent(order -> sent.add(agent.send(1, order.toBuilder())));
+      if (random.nextInt(4) == 0) {
+        agent.settle();
+      }
+    }
+    agent.settle();
+    Set<Flow> flows = rig.flows();
+    agent.rereadAll();
+
+    assertThat(agent.reports).map(Report::getId).isEqualTo(sent);
+    assertThat(rig.flows()).isEqualTo(flows);
+    assertThat(agent.digests()).isEqualTo(rig.serving().digests());
+  }
+
+  private static Order.Builder sound(Random random, long epoch) {
+    int tenant = 1 + random.nextInt(3);
+    var list = ListSlices.newBuilder().setShardCount(SHARDS).addShards(1);
+    return switch (random.nextInt(8)) {
+      case 0 -> survey(epoch, Rig.CAPACITY);
+      case 1 -> Order.newBuilder().setEpoch(epoch).setListSlices(list);
+      default -> write(epoch, tenant, Examples.randomLive(random, tenant, List.of()));
+    };
+  }
+
+  private static Optional<Order> damage(byte[] bytes, Random random) {
+    for (int flips = random.nextInt(4); flips > 0; flips--) {
+      int reach = random.nextBoolean() ? bytes.length : Math.min(bytes.length, 32);
+      bytes[random.nextInt(reach)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    }
+    try {
+      return Optional.of(Order.parseFrom(bytes));
+    } catch (InvalidProtocolBufferException endsTheStream) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.hitless.agent.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.agent.core.Event;
+import dev.hitless.policy.Epoch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FenceFileTest {
+  @TempDir Path folder;
+
+  @Test
+  void aPausedAgentCannotLowerWhatItsSuccessorStored() throws IOException {
+    var old = new FenceFile(folder.resolve("leaf-1"));
+    var fresh = new FenceFile(folder.resolve("leaf-1"));
+    assertThat(old.read()).isEqualTo(new Event.DiskRead(Epoch.NONE, 0));
+    fresh.storeGeneration(2);
+    fresh.storeEpoch(new Epoch(9));
+    old.storeGeneration(1);
+    old.storeEpoch(new Epoch(8));
+
+    assertThat(fresh.read()).isEqualTo(new Event.DiskRead(new Epoch(9), 2));
+  }
+
+  @Test
+  void aLineTornOrDamagedAnywhereIsNeverMisreadAndHarmsNoOther() throws IOException {
+    var fence = new FenceFile(folder);
+    Path file = folder.resolve("fence");
+    fence.storeEpoch(new Epoch(5));
+    int firstLength = (int) Files.size(file);
+    fence.storeEpoch(new Epoch(678));
+    byte[] whole = Files.readAllBytes(file);
+
+    for (int at = firstLength + 1; at < whole.length; at++) {
+      byte[] flipped = whole.clone();
+      flipped[at] ^= 1;
+      for (byte[] damaged : List.of(Arrays.copyOf(whole, at), flipped)) {
+        Files.write(file, damaged);
+        fence.storeGeneration(3);
+        assertThat(fence.read()).isEqualTo(new Event.DiskRead(new Epoch(5), 3));
+      }
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package dev.hitless.agent.process;
+
+import static dev.hitless.agent.Examples.forwarding;
+import static dev.hitless.agent.Examples.settled;
+import static dev.hitless.agent.Examples.survey;
+import static dev.hitless.agent.Examples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.hitless.agent.process.FakeController.Peer;
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.openflow.plane.Command;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.softswitch.host.SwitchProcess;
+import dev.hitless.wire.agent.Orders;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class HostTest {
+  private static final int CAPACITY = 50;
+
+  private final Path folder;
+  private final Site site;
+  private final SwitchProcess switches;
+  private final Endpoint openflow;
+
+  HostTest(@TempDir Path folder) throws IOException {
+    this.folder = folder;
+    site = new Site(folder);
+    switches = site.own(new SwitchProcess(1));
+    openflow = new Endpoint.Unix(folder.resolve("switch"));
+    switches.execute(new Command.AddSwitch(Site.ID.value(), CAPACITY, openflow)).join();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    site.close();
+  }
+
+  @Test
+  void anUpgradeKeepsEpochAndRulesAndEndsTheOldAgent() throws Exception {
+    Host old = site.startAgent(openflow);
+    site.surveyed(3, CAPACITY).ask(write(3, 7, settled(1, forwarding(0, 5)))).join();
+    site.startAgent(openflow);
+    assertThat(old.awaitFinished()).isTrue();
+    Peer fresh = site.surveyed(3, CAPACITY);
+
+    assertThat(fresh.ask(write(2, 7, LiveSlice.ABSENT)).join().hasFenced()).isTrue();
+    fresh.ask(write(3, 7, settled(1, forwarding(0, 5)))).join();
+    assertThat(site.witnessed())
+        .containsExactlyInAnyOrder(
+            "serving 1 0",
+            "epoch 3",
+            "accepted 3 1 5 0 0",
+            "demoted",
+            "serving 2 3",
+            "rejected 2 3",
+            "accepted 3 1 0 0 0");
+  }
+
+  @Test
+  void aRebootEndsTheStreamsAndIsFollowedByANewHello() throws Exception {
+    site.startAgent(openflow);
+    Peer before = site.surveyed(1, CAPACITY);
+    before.ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    switches.execute(new Command.OnSwitch(Command.SwitchVerb.POWER_OFF, Site.ID.value())).join();
+    before.ended.join();
+    switches.execute(new Command.OnSwitch(Command.SwitchVerb.POWER_ON, Site.ID.value())).join();
+
+    assertThat(site.nextHello().ask(survey(1, CAPACITY)).join().getSurveyed().getDigestsList())
+        .containsOnly(0L);
+  }
+
+  @Test
+  void theSwitchsLimitFollowsTheCapacity() throws Exception {
+    site.startAgent(openflow);
+    Peer peer = site.surveyed(1, 2 * CAPACITY);
+
+    assertThat(peer.ask(write(1, 7, settled(1, forwarding(0, 2 * CAPACITY)))).join().hasWritten())
+        .isTrue();
+  }
+
+  @Test
+  void itDialsAControllerThatReturnsAndThoseThatItIsToldOf() throws Exception {
+    site.startAgent(openflow);
+    site.nextHello();
+    int port = site.controller.address().port();
+    FakeController other = site.newController(0);
+    site.controller.close();
+    site.newController(port);
+    Peer returned = site.nextHello();
+
+    returned.send(Orders.newBuilder().addControllers(other.address().toString()).build());
+    site.nextHello();
+    returned.ended.join();
+  }
+
+  @Test
+  void aSilentStreamIsReplaced() throws Exception {
+    site.startAgent(openflow);
+    Peer first = site.nextHello();
+    first.silent = true;
+
+    site.nextHello();
+    first.ended.join();
+  }
+
+  @Test
+  void oneAgentOfAProcessCanBeKilledAndStartedAgain() throws Exception {
+    Host host = site.startAgent(openflow);
+    Path path = folder.resolve("control");
+    site.own(new ControlSocket(host)).listen(path);
+    Peer before = site.surveyed(4, CAPACITY);
+    SocketChannel control = site.own(SocketChannel.open(UnixDomainSocketAddress.of(path)));
+    var answers = new BufferedReader(Channels.newReader(control, StandardCharsets.UTF_8));
+    control.write(
+        StandardCharsets.UTF_8.encode("stop leaf-1\nstatus\nstop leaf-2\nstart leaf-1\n"));
+
+    assertThat(answers.lines().limit(5))
+        .containsExactly(
+            "ok", "leaf-1 stopped", "ok", "error switch leaf-2 is not in this process", "ok");
+    before.ended.join();
+    assertThat(site.nextHello().hello.getEpoch()).isEqualTo(4);
+    await().atMost(Site.PATIENCE).until(() -> host.stateOf(Site.ID) == Station.State.SERVING);
+  }
+
+  @Test
+  void anAgentThatCannotKeepItsFenceStops() throws IOException {
+    Files.writeString(folder.resolve("disk"), "not a folder");
+
+    assertThat(site.startAgent(openflow).awaitFinished()).isFalse();
+  }
+}

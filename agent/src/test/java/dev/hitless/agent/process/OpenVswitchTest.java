@@ -1,0 +1,182 @@
+package dev.hitless.agent.process;
+
+import static dev.hitless.agent.Examples.LINK;
+import static dev.hitless.agent.Examples.attachment;
+import static dev.hitless.agent.Examples.forwarding;
+import static dev.hitless.agent.Examples.frame;
+import static dev.hitless.agent.Examples.settled;
+import static dev.hitless.agent.Examples.survey;
+import static dev.hitless.agent.Examples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.hitless.agent.Examples;
+import dev.hitless.agent.device.Device;
+import dev.hitless.agent.device.SwitchAddress;
+import dev.hitless.agent.process.FakeController.Peer;
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.policy.Slice;
+import dev.hitless.wire.agent.Surveyed;
+import io.netty.channel.EventLoopGroup;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class OpenVswitchTest {
+  private static final int CAPACITY = 20_000;
+  private static final int CACHED_FLOWS = 10_000;
+  private static final int WINDOW = 40;
+
+  private final Path folder;
+  private final Site site;
+  private final PrivateOvs ovs;
+
+  OpenVswitchTest(@TempDir Path folder) throws IOException {
+    this.folder = folder;
+    site = new Site(folder);
+    ovs = site.own(PrivateOvs.start(folder));
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    site.close();
+  }
+
+  @Test
+  void aSuccessorReadsBackExactlyWhatWasWritten() throws Exception {
+    Host old = site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    var random = new Random(1);
+    IntStream.range(0, 200)
+        .map(step -> 1 + step % 40)
+        .mapToObj(
+            tenant -> peer.ask(write(1, tenant, Examples.randomLive(random, tenant, List.of()))))
+        .toList()
+        .forEach(answer -> assertThat(answer.join().hasWritten()).isTrue());
+    Surveyed before = peer.ask(survey(1, CAPACITY)).join().getSurveyed();
+    site.startAgent(ovs.openflow());
+
+    assertThat(old.awaitFinished()).isTrue();
+    assertThat(site.nextHello().ask(survey(1, CAPACITY)).join().getSurveyed()).isEqualTo(before);
+    assertThat(peer.drifted).isNotDone();
+  }
+
+  @Test
+  void aWriteIsTrueOfPacketsWhenItIsConfirmedWhateverIsCached() throws Exception {
+    ovs.addPorts(List.of(1, LINK), Map.of());
+    ovs.vsctl("set", "Open_vSwitch", ".", "other_config:max-idle=600000");
+    site.startAgent(ovs.openflow(), Duration.ofHours(1));
+    Peer peer = site.surveyed(1, CAPACITY);
+    Slice slice = forwarding(0, CACHED_FLOWS).with(Slice.of(attachment(1, 20)));
+    peer.ask(write(1, 7, settled(1, slice))).join();
+    var link = new DataInputStream(Channels.newInputStream(connect(LINK)));
+    SocketChannel edge = connect(1);
+    ovs.appctl("version"); // Its main loop has accepted both connections by the time it answers.
+
+    for (int version = 1; version <= 3; version++) {
+      peer.ask(write(1, 7, settled(version, slice), slice)).join();
+      for (int first = 0; first < CACHED_FLOWS; first += WINDOW) {
+        for (int host = first; host < first + WINDOW; host++) {
+          byte[] frame = frame(20, host);
+          edge.write(
+              ByteBuffer.allocate(2 + frame.length)
+                  .putShort((short) frame.length)
+                  .put(frame)
+                  .flip());
+        }
+        for (int count = 0; count < WINDOW; count++) {
+          byte[] frame = link.readNBytes(link.readUnsignedShort());
+          assertThat((int) Headers.of(frame).get(Field.ETH_SRC)).isEqualTo(version);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRestartOfTheForwarderIsAReboot() throws Exception {
+    site.startAgent(ovs.openflow());
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    ovs.powerOff();
+    ovs.powerOn();
+    Peer after = site.nextHello();
+
+    assertThat(after.ask(survey(1, CAPACITY)).join().getSurveyed().getDigestsList())
+        .containsOnly(0L);
+    assertThat(after.ask(write(1, 7, settled(1, forwarding(0, 5)))).join().hasWritten()).isTrue();
+  }
+
+  @Test
+  void foreignEntriesGoFromItsOwnTablesOnly() throws Exception {
+    site.startAgent(ovs.openflow());
+    site.surveyed(1, CAPACITY);
+    ofctl("add-flow", "table=5,arp,reg0=1,idle_timeout=999,actions=NORMAL");
+    ofctl("add-flow", "table=8,arp,actions=NORMAL");
+
+    await().atMost(Site.PATIENCE).until(() -> !ofctl("dump-flows", "table=5").contains("NORMAL"));
+    assertThat(ofctl("dump-flows", "table=8")).contains("NORMAL");
+  }
+
+  @Test
+  void startUpSaysWhatToFix() throws Exception {
+    EventLoopGroup loop = Endpoint.newLoops(1, "test");
+    site.own(() -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+    var address = new SwitchAddress(Site.ID, ovs.openflow(), Optional.empty());
+    var elsewhere = new SwitchAddress(Site.ID, ovs.openflow(), Optional.of(folder.resolve("no")));
+    assertThatThrownBy(Device.connect(loop, elsewhere)::join)
+        .hasMessageContaining("--ovs-run-dir leaf-1=DIR");
+
+    ovs.vsctl(
+        "--",
+        "--id=@t",
+        "create",
+        "Flow_Table",
+        "overflow_policy=evict",
+        "--",
+        "set",
+        "bridge",
+        "br0",
+        "flow_tables:5=@t",
+        "fail_mode=standalone");
+    assertThatThrownBy(Device.connect(loop, address)::join)
+        .hasMessageContaining("ovs-vsctl set-fail-mode br0 secure")
+        .hasMessageContaining("ovs-vsctl remove bridge br0 flow_tables 5");
+
+    ovs.vsctl("set", "bridge", "br0", "protocols=OpenFlow13");
+    assertThatThrownBy(Device.connect(loop, address)::join)
+        .hasMessageContaining("protocols OpenFlow14");
+    assertThat(site.startAgent(ovs.openflow()).awaitFinished()).isFalse();
+  }
+
+  private SocketChannel connect(int port) throws IOException {
+    return site.own(SocketChannel.open(PrivateOvs.port(folder, port).address()));
+  }
+
+  private String ofctl(String command, String flow) throws IOException {
+    var builder =
+        new ProcessBuilder(
+            "ovs-ofctl", "-O", "OpenFlow14", command, ovs.openflow().toString(), flow);
+    return new String(
+        builder.redirectErrorStream(true).start().getInputStream().readAllBytes(),
+        StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.hitless.agent.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.agent.Examples;
+import dev.hitless.agent.device.SwitchAddress;
+import dev.hitless.agent.disk.FenceFile;
+import dev.hitless.agent.disk.Witness;
+import dev.hitless.agent.link.Controllers;
+import dev.hitless.agent.process.FakeController.Peer;
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.trust.Authority;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** Certificates, a controller and agents of one switch, all in this JVM but on real sockets. */
+final class Site implements AutoCloseable {
+  static final SwitchId ID = new SwitchId("leaf-1");
+  static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final Path folder;
+  private final BlockingQueue<Peer> greeted = new LinkedBlockingQueue<>();
+  private final List<AutoCloseable> started = new ArrayList<>();
+  private final Witness witness;
+  final FakeController controller;
+
+  Site(Path folder) throws IOException {
+    this.folder = folder;
+    Authority authority = Authority.in(folder);
+    authority.issueController("c1", List.of());
+    authority.issueAgents(List.of(ID.value()));
+    witness = Witness.appendingTo(folder.resolve("witness"));
+    controller = newController(0);
+  }
+
+  FakeController newController(int port) throws IOException {
+    return own(new FakeController(folder, port, greeted::add));
+  }
+
+  Host startAgent(Endpoint openflow) {
+    return startAgent(openflow, Duration.ofMillis(500));
+  }
+
+  Host startAgent(Endpoint openflow, Duration rereadPeriod) {
+    var assignment =
+        new Assignment(
+            new SwitchAddress(ID, openflow, Optional.empty()),
+            new Controllers(List.of(controller.address()), false),
+            Credentials.load(folder, Identity.agent(ID.value())).forDialingControllers(),
+            new FenceFile(folder.resolve("disk")));
+    Host host = own(new Host(List.of(assignment), witness, rereadPeriod));
+    host.start(ID);
+    return host;
+  }
+
+  Peer nextHello() throws InterruptedException {
+    return Objects.requireNonNull(greeted.poll(PATIENCE.toSeconds(), TimeUnit.SECONDS), "no hello");
+  }
+
+  /** The next stream that says hello, once it has been surveyed. */
+  Peer surveyed(long epoch, int capacity) throws InterruptedException {
+    Peer peer = nextHello();
+    assertThat(peer.ask(Examples.survey(epoch, capacity)).join().hasSurveyed()).isTrue();
+    return peer;
+  }
+
+  /** Without their times and switch. */
+  List<String> witnessed() throws IOException {
+    return Files.readAllLines(folder.resolve("witness")).stream()
+        .map(line -> line.split(" ", 3)[2])
+        .toList();
+  }
+
+  <T extends AutoCloseable> T own(T resource) {
+    started.add(resource);
+    return resource;
+  }
+
+  @Override
+  public void close() throws Exception {
+    for (AutoCloseable resource : started.reversed()) {
+      resource.close();
+    }
+    witness.close();
+  }
+}
