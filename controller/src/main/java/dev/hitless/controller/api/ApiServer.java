@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /** The operators' port: the API both ways, its descriptions, health, metrics and the web page. */
@@ -30,6 +31,7 @@ public final class ApiServer implements AutoCloseable {
   private static final int THREADS = 4;
   private static final int MOST_CONNECTIONS = 10_000;
   private static final int ANONYMOUS_BYTES = 64 << 10;
+  private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
   private static final String WEB_PAGE = "/dev/hitless/controller/web";
 
   /**
@@ -138,9 +140,14 @@ public final class ApiServer implements AutoCloseable {
     return HttpResponse.of(status, MediaType.PLAIN_TEXT_UTF_8, text);
   }
 
+  /** Returns once the connections are closed. The server's own threads idle for 2 s more. */
   @Override
   public void close() {
-    server.stop().join();
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    server.stop().whenComplete((_, _) -> loops.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+    long deadline = System.nanoTime() + CLOSE_PATIENCE.toNanos();
+    while ((!server.activePorts().isEmpty() || server.numConnections() > 0)
+        && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+    }
   }
 }
