@@ -34,8 +34,11 @@ public final class RunSwitchCommand implements Callable<Integer> {
       description = "Lines of 'switch ID CAPACITY ADDRESS' and 'link ID PORT PEER PORT ADDRESS'.")
   Path config = Path.of("");
 
-  @Option(names = "--threads", description = "Default: one for each switch, up to 8.")
+  @Option(names = "--threads", description = "For OpenFlow. Default: one a switch, up to 8.")
   int threads;
+
+  @Option(names = "--forwarding-threads", description = "For frames. Default: 1.")
+  int forwardingThreads = 1;
 
   /** Starts faster than the whole command line does. */
   public static void main(String[] args) {
@@ -61,7 +64,9 @@ public final class RunSwitchCommand implements Callable<Integer> {
   private SwitchProcess start(Endpoint endpoint, List<String> lines) {
     long switches = lines.stream().filter(line -> line.strip().startsWith("switch")).count();
     var process =
-        new SwitchProcess(threads > 0 ? threads : Math.clamp(switches, 1, MAX_DEFAULT_THREADS));
+        new SwitchProcess(
+            threads > 0 ? threads : Math.clamp(switches, 1, MAX_DEFAULT_THREADS),
+            Math.max(1, forwardingThreads));
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i).strip();
       try {

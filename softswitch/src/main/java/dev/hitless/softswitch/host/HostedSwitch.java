@@ -21,8 +21,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One switch of a process: on, paused or off. Any thread may hand it a frame or a command. The work
- * is done on the switch's own event loop, which also serves its OpenFlow connections.
+ * One switch of a process: on, paused or off. Any thread may hand it a frame or a command. Commands
+ * and OpenFlow messages are handled on its control thread, and frames on its forwarding thread, by
+ * {@link Turns}. So a large bundle or dump holds up no other switch's frames.
  */
 final class HostedSwitch {
   private static final long MAX_WAITING_BYTES = 64 << 20;
@@ -32,9 +33,14 @@ final class HostedSwitch {
 
   private final Command.AddSwitch settings;
   private final EventLoop loop;
+  private final EventLoop forwarder;
+  private final Turns turns;
   private final SwitchProcess process;
   private final AtomicLong waitingBytes = new AtomicLong();
-  private final Queue<Frame> heldByPause = new ArrayDeque<>();
+
+  /** Only the forwarding thread touches this. */
+  private final Queue<Frame> waiting = new ArrayDeque<>();
+
   private final Map<Integer, Integer> limits = new HashMap<>();
   private final Set<OpenFlowConnection> connections = new HashSet<>();
 
@@ -44,9 +50,12 @@ final class HostedSwitch {
   private CompletableFuture<@Nullable Channel> listener = CompletableFuture.completedFuture(null);
   private boolean paused;
 
-  HostedSwitch(Command.AddSwitch settings, EventLoop loop, SwitchProcess process) {
+  HostedSwitch(
+      Command.AddSwitch settings, EventLoop loop, EventLoop forwarder, SwitchProcess process) {
     this.settings = settings;
     this.loop = loop;
+    this.forwarder = forwarder;
+    this.turns = new Turns(forwarder, this::forwardWaiting);
     this.process = process;
     this.ports = new Ports(process);
   }
@@ -56,19 +65,31 @@ final class HostedSwitch {
       waitingBytes.addAndGet(-weight(frame));
       process.feeds.ended(frame, Ending.QUEUE_FULL, 0);
     } else {
-      loop.execute(() -> forward(frame));
+      forwarder.execute(
+          () -> {
+            waiting.add(frame);
+            turns.forward();
+          });
     }
   }
 
   CompletableFuture<?> execute(Command command) {
-    return CompletableFuture.completedFuture(command).thenComposeAsync(this::carryOut, loop);
+    return CompletableFuture.completedFuture(command)
+        .thenComposeAsync(
+            _ -> {
+              turns.control(() -> carryOut(command));
+              return listener;
+            },
+            loop);
+  }
+
+  private void forwardWaiting() {
+    while (!paused && !waiting.isEmpty()) {
+      forward(waiting.remove());
+    }
   }
 
   private void forward(Frame frame) {
-    if (paused) {
-      heldByPause.add(frame);
-      return;
-    }
     waitingBytes.addAndGet(-weight(frame));
     try {
       if (datapath == null) {
@@ -85,7 +106,7 @@ final class HostedSwitch {
     return OVERHEAD_BYTES_PER_FRAME + frame.bytes().length + frame.journey().encoded().length;
   }
 
-  private CompletableFuture<?> carryOut(Command command) {
+  private void carryOut(Command command) {
     switch (command) {
       case Command.AddSwitch _ -> powerOn();
       case Command.Link link -> ports.link(link);
@@ -100,7 +121,6 @@ final class HostedSwitch {
         }
       }
     }
-    return listener;
   }
 
   private void setLimit(Command.Limit limit) {
@@ -115,10 +135,8 @@ final class HostedSwitch {
 
   private void resume() {
     paused = false;
-    while (!heldByPause.isEmpty()) {
-      forward(heldByPause.remove());
-    }
-    List.copyOf(connections).forEach(OpenFlowConnection::carryOn);
+    forwarder.execute(turns::forward);
+    connections.forEach(connection -> loop.execute(connection::carryOn));
   }
 
   private void powerOn() {
@@ -135,7 +153,7 @@ final class HostedSwitch {
     listener.whenComplete(
         (_, failure) -> {
           if (failure != null) {
-            loop.execute(this::powerOff);
+            loop.execute(() -> turns.control(this::powerOff));
           }
         });
   }
@@ -145,10 +163,19 @@ final class HostedSwitch {
       channel.close();
       return;
     }
-    var connection = new OpenFlowConnection(channel, servedBy, () -> paused, process::fail);
+    var connection = new OpenFlowConnection(channel, servedBy, () -> paused, this::control);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
     channel.pipeline().addLast(new FlushConsolidationHandler(), connection);
+  }
+
+  private void control(Runnable work) {
+    try {
+      turns.control(work);
+    } catch (RuntimeException | Error broken) {
+      process.fail(broken);
+      throw broken;
+    }
   }
 
   private void powerOff() {

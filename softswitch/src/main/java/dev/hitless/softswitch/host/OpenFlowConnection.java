@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -18,17 +19,14 @@ final class OpenFlowConnection extends OpenFlowHandler {
   private final Channel channel;
   private final Session session;
   private final BooleanSupplier paused;
-  private final Consumer<Throwable> onBrokenInvariant;
+  private final Executor turn;
 
-  OpenFlowConnection(
-      Channel channel,
-      Datapath datapath,
-      BooleanSupplier paused,
-      Consumer<Throwable> onBrokenInvariant) {
+  /** {@code turn} runs a task at once, while no frame is being forwarded. */
+  OpenFlowConnection(Channel channel, Datapath datapath, BooleanSupplier paused, Executor turn) {
     this.channel = channel;
     this.session = new Session(datapath, this::send);
     this.paused = paused;
-    this.onBrokenInvariant = onBrokenInvariant;
+    this.turn = turn;
   }
 
   /** Takes up the messages that have been waiting, if it may. */
@@ -48,12 +46,7 @@ final class OpenFlowConnection extends OpenFlowHandler {
 
   @Override
   protected void onMessage(ChannelHandlerContext context, ByteBuf message) {
-    try {
-      session.on(message);
-    } catch (RuntimeException | Error broken) {
-      onBrokenInvariant.accept(broken);
-      throw broken;
-    }
+    turn.execute(() -> session.on(message));
   }
 
   @Override

@@ -21,8 +21,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * What lies behind each port of one switch, and the way of a frame from port to port. Confined to
- * the switch's event loop, but for {@link #attach}.
+ * What lies behind each port of one switch, and the way of a frame from port to port. Used only in
+ * a {@link Turns turn}, but for {@link #attach}.
  */
 final class Ports {
   static final int MAX_FRAME_BYTES = 0xffff;

@@ -5,6 +5,7 @@ import dev.hitless.openflow.frame.Ending;
 import dev.hitless.openflow.plane.Command;
 import dev.hitless.openflow.plane.PlaneMessage.Frame;
 import io.netty.channel.EventLoopGroup;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,23 +20,31 @@ public final class SwitchProcess implements AutoCloseable {
 
   final Feeds feeds = new Feeds();
 
-  private final EventLoopGroup switchLoops;
+  private final EventLoopGroup controlLoops;
 
-  /** Apart from the switches' loops, so that a large dump delays no other switch's frames. */
-  private final EventLoopGroup linkLoops;
+  /**
+   * These read, forward and write frames. One is cheapest: waking another thread costs more than
+   * forwarding a frame does.
+   */
+  private final EventLoopGroup forwardingLoops;
 
   private final Map<String, HostedSwitch> switches = new ConcurrentHashMap<>();
   private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
   private final CompletableFuture<Throwable> broken = new CompletableFuture<>();
 
-  public SwitchProcess(int threads) {
-    switchLoops = Endpoint.newLoops(threads, "switch");
-    linkLoops = Endpoint.newLoops(Math.ceilDiv(threads, 4), "links");
+  public SwitchProcess(int controlThreads) {
+    this(controlThreads, 1);
+  }
+
+  public SwitchProcess(int controlThreads, int forwardingThreads) {
+    controlLoops = Endpoint.newLoops(controlThreads, "control");
+    forwardingLoops = Endpoint.newLoops(forwardingThreads, "forwarding");
   }
 
   /** Starts to take frames, subscriptions and commands. */
   public CompletableFuture<?> listen(Endpoint endpoint) {
-    return endpoint.listen(linkLoops, channel -> channel.pipeline().addLast(new Doorway(this)));
+    return endpoint.listen(
+        forwardingLoops, channel -> channel.pipeline().addLast(new Doorway(this)));
   }
 
   /** Completes when the command has taken effect. Commands to one switch keep their order. */
@@ -70,10 +79,9 @@ public final class SwitchProcess implements AutoCloseable {
 
   @Override
   public void close() {
-    linkLoops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).syncUninterruptibly();
-    switchLoops
-        .shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .syncUninterruptibly();
+    for (EventLoopGroup loops : List.of(controlLoops, forwardingLoops)) {
+      loops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).syncUninterruptibly();
+    }
   }
 
   void fail(Throwable cause) {
@@ -102,12 +110,14 @@ public final class SwitchProcess implements AutoCloseable {
     if (switches.containsKey(frame.switchId())) {
       receive(frame);
     } else {
-      peers.computeIfAbsent(process, _ -> new Peer(process, linkLoops.next())).send(frame, ifLost);
+      peers
+          .computeIfAbsent(process, _ -> new Peer(process, forwardingLoops.next()))
+          .send(frame, ifLost);
     }
   }
 
   private CompletableFuture<?> add(Command.AddSwitch settings) {
-    var hosted = new HostedSwitch(settings, switchLoops.next(), this);
+    var hosted = new HostedSwitch(settings, controlLoops.next(), forwardingLoops.next(), this);
     if (switches.putIfAbsent(settings.id(), hosted) != null) {
       throw new IllegalArgumentException("this process already has '" + settings.id() + "'");
     }

@@ -17,8 +17,8 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All of one switch's tables. Confined to one thread, which also forwards the switch's packets, so
- * no packet sees half of a bundle.
+ * All of one switch's tables. Not thread-safe: forwarding and changing take turns, which is why no
+ * packet sees half of a bundle.
  */
 public final class FlowTables {
   public static final int COUNT = 64;

@@ -18,8 +18,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
@@ -38,6 +40,7 @@ final class FabricBenchmark implements PlaneListener {
   private final EventLoopGroup loops = Endpoint.newLoops(8, "benchmark");
   private final List<Process> processes = new ArrayList<>();
   private final LongAdder delivered = new LongAdder();
+  private final Map<String, Integer> losses = new ConcurrentHashMap<>();
   private final Path folder;
   private final int switches;
   private final int processCount;
@@ -63,6 +66,8 @@ final class FabricBenchmark implements PlaneListener {
   public void onTrace(Trace trace) {
     if (trace.ending() == Ending.LEFT && trace.hops().size() == Population.HOPS) {
       delivered.increment();
+    } else {
+      losses.merge(trace.ending().name(), 1, Integer::sum);
     }
   }
 
@@ -138,12 +143,14 @@ final class FabricBenchmark implements PlaneListener {
         LockSupport.parkNanos(1_000_000);
       }
       int first = (int) (id % switches);
-      planes.get(first % processCount).send("s" + first, 1, POPULATION.probe(id / 7));
+      if (!planes.get(first % processCount).send("s" + first, 1, POPULATION.probe(id / 7))) {
+        losses.merge("not sent", 1, Integer::sum);
+      }
     }
     while (delivered.sum() < probes && seconds(start) < 3 * PROBING_SECONDS) {
       LockSupport.parkNanos(1_000_000);
     }
-    report("%,d of %,d probes delivered in %.2f s", delivered.sum(), probes, seconds(start));
+    report("%,d probes delivered in %.2f s, lost %s", delivered.sum(), seconds(start), losses);
   }
 
   private void report(String format, Object... values) {

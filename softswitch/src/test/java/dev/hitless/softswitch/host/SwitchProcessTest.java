@@ -168,9 +168,10 @@ final class SwitchProcessTest implements PlaneListener {
     execute("pause b");
     var commit = host("b").controller().commit(adding(flow(1, 1, IP)));
     host("b").plane().send("b", 3, probe(2, 0));
-    // This command queues behind the frame, so its answer shows that the frame has been held.
-    execute("restore b 9");
-    assertThat(traces).isEmpty();
+    // Frames are looked at in order, so this one's end shows that the first is being held.
+    host("b").plane().execute(new Command.AddSwitch("c", 1, openflow("c"))).join();
+    host("b").plane().send("c", 1, probe(3, 0));
+    assertThat(ending(traces.take())).isEqualTo("MISSED at c 1");
     assertThat(commit).isNotDone();
 
     execute("resume b");
