@@ -134,6 +134,13 @@ final class Rollout {
   void onOutcomes(Map<String, Outcome> outcomes) {
     outcomes.keySet().forEach(backlog::remove);
     waiters.onOutcomes(outcomes);
+    outcomes.forEach(
+        (requestId, outcome) -> {
+          if (outcome.hasRefusal() && tenant.givesUpRollbackAt(requestId, outcome.getRefusal())) {
+            String why = outcome.getRefusal().getMessage();
+            around.out().emit(new Effect.Alarm(tenant.id() + " could not be rolled back: " + why));
+          }
+        });
   }
 
   void repair(SwitchId switchId, boolean missing) {
@@ -261,7 +268,7 @@ final class Rollout {
       around.out().count(Counters.Name.AUTOMATIC_ROLLBACKS);
       backlog.add(
           Call.newBuilder()
-              .setRequestId("unconfirmed-" + tenant.version() + "-" + around.nowMs())
+              .setRequestId(tenant.rollbackRequestId(around.nowMs()))
               .setRollbackTo(rollback.to().value())
               .setBaseVersion(tenant.version().value())
               .setTimeoutMs(ROLLBACK_TIMEOUT_MS)

@@ -249,6 +249,22 @@ class ControllerTest {
   }
 
   @Test
+  void aRollbackThatIsRefusedIsGivenUpWithAnAlarm() {
+    commit(new Change.Builder().put(CORE, rule(2)), Stage.COLLECTED);
+    bench.await(
+        submit(
+            call(new Change.Builder().delete(CORE, rule(2)), Stage.IN_FORCE)
+                .setConfirmWithinMs(3_000)));
+    var greedy = new Change.Builder();
+    IntStream.rangeClosed(1, 99).forEach(priority -> greedy.put(CORE, rule(priority)));
+    bench.await(submit(call(greedy, Stage.IN_FORCE).setTenant("bolt")));
+
+    assertSettles();
+    assertThat(acme().version()).isEqualTo(new Version(3));
+    assertThat(bench.alarms).singleElement().asString().contains("acme could not be rolled back");
+  }
+
+  @Test
   void aLedgerThatIsBehindTheFabricWritesNothing() {
     bench.agent(CORE).epoch = 1_000;
     bench.agent(WEST).slices.clear();

@@ -9,6 +9,7 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.PinRange;
 import dev.hitless.wire.ledger.Progress;
+import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.StoredTenant;
 import java.util.ArrayList;
@@ -111,6 +112,26 @@ public final class Tenant {
 
   public Optional<Rollback> rollback() {
     return Optional.ofNullable(rollback);
+  }
+
+  /** The request id under which an owner attempts the rollback at that time. */
+  public String rollbackRequestId(long nowMs) {
+    return rollbackPrefix() + nowMs;
+  }
+
+  private String rollbackPrefix() {
+    return "unconfirmed-" + version() + "-";
+  }
+
+  /**
+   * Whether this refusal ends the attempts to roll back. Waiting longer helps only with a silent
+   * switch; otherwise the rollback would strike whenever the obstacle went, perhaps weeks later.
+   */
+  public boolean givesUpRollbackAt(String requestId, Refusal refusal) {
+    return rollback != null
+        && requestId.startsWith(rollbackPrefix())
+        && refusal.getReason() != Refusal.Reason.SWITCH_UNREACHABLE
+        && refusal.getReason() != Refusal.Reason.TIMED_OUT;
   }
 
   /** Whether its owner has anything left to do. */
@@ -221,6 +242,10 @@ public final class Tenant {
 
   Tenant aborting() {
     return changed(next -> next.open = null);
+  }
+
+  Tenant withoutRollback() {
+    return changed(next -> next.rollback = null);
   }
 
   /** Stops waiting for switches that have left the fabric. */

@@ -46,6 +46,9 @@ final class Transition {
       if (!isDecided(tenant, requestId)
           && tenant.open().filter(wave -> wave.includes(requestId)).isEmpty()) {
         decide(tenant, requestId, Outcome.newBuilder().setRefusal(verdict.getRefusal()).build());
+        if (tenant.givesUpRollbackAt(requestId, verdict.getRefusal())) {
+          tenant = tenant.withoutRollback();
+        }
       }
     }
     return tenant;
