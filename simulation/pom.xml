@@ -23,8 +23,8 @@
       <artifactId>hitless-softswitch</artifactId>
     </dependency>
     <dependency>
-      <groupId>dev.hitless</groupId>
-      <artifactId>hitless-checker</artifactId>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -26,6 +26,7 @@ import dev.hitless.cli.session.FailureHandler;
 import dev.hitless.controller.node.ControllerCommand;
 import dev.hitless.lab.command.DemoCommand;
 import dev.hitless.lab.command.LabCommand;
+import dev.hitless.simulation.run.SimulateCommand;
 import dev.hitless.trust.CertsCommand;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,6 +71,7 @@ public final class Hitless {
           entry("agent", AgentCommand.class),
           entry("demo", DemoCommand.class),
           entry("lab", LabCommand.class),
+          entry("simulate", SimulateCommand.class),
           entry("completion", CompletionCommand.class));
 
   private Hitless() {}

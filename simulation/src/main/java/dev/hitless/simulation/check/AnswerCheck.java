@@ -1,0 +1,92 @@
+package dev.hitless.simulation.check;
+
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import dev.hitless.wire.peer.Standing;
+
+/** Made as a call is sent, and judges its answer at the moment that a controller gives it. */
+public final class AnswerCheck {
+  /** Longer than any commit of a calm run waits for its turn and for room. */
+  public static final int AMPLE_TIMEOUT_MS = 10_000;
+
+  private final Engine engine;
+  private final TenantWatch tenant;
+  private final TenantHistory history;
+  private final Call call;
+  private final boolean calm;
+  private final int latestWhenAsked;
+  private final boolean decidedWhenAsked;
+
+  AnswerCheck(Engine engine, TenantWatch tenant, Call call, boolean calm) {
+    this.engine = engine;
+    this.tenant = tenant;
+    this.history = tenant.history();
+    this.call = call;
+    this.calm = calm;
+    latestWhenAsked = history.latest();
+    decidedWhenAsked =
+        history.versionOf(call.getRequestId()) > 0 || history.wasRefused(call.getRequestId());
+  }
+
+  public void judge(Answer answer) {
+    switch (answer.getKindCase()) {
+      case COMMITTED -> judge(answer.getCommitted());
+      case REFUSED -> judge(answer.getRefused());
+      case PREVIEW -> requireFresh(answer.getPreview().getBaseVersion());
+      case NOT_FOUND ->
+          Check.READS_ARE_LINEARIZABLE.require(
+              call.getKind() == Call.Kind.STATUS ? latestWhenAsked == 0 : !decidedWhenAsked,
+              () -> "%s %s was not found".formatted(history, call.getRequestId()));
+      case UNDECIDED, DONE, KIND_NOT_SET -> {}
+    }
+  }
+
+  private void judge(Standing standing) {
+    int version = standing.getVersion();
+    if (call.getKind() == Call.Kind.STATUS) {
+      requireFresh(version);
+    } else {
+      Check.ACKNOWLEDGED_COMMIT_SURVIVES.require(
+          version > 0 && history.versionOf(call.getRequestId()) == version,
+          () ->
+              "%s was acknowledged as version %d, and is not"
+                  .formatted(call.getRequestId(), version));
+    }
+    int inForce =
+        Math.max(
+            standing.getInForceVersion(), standing.getStage() == Stage.COMMITTED ? 0 : version);
+    tenant.slices().forEach(slice -> slice.requireInForce(inForce));
+    if (standing.getStage() == Stage.COLLECTED) {
+      engine.reach(RarePath.ANSWERED_COLLECTED);
+      tenant.slices().forEach(slice -> slice.requireCollectedBefore(version));
+    } else if (standing.getPendingSwitchesCount() > 0) {
+      engine.reach(RarePath.ANSWERED_WITH_PENDING_EDGES);
+    }
+  }
+
+  private void judge(Refusal refusal) {
+    engine.coverage().add(refusal.getReason(), 1);
+    if (call.getKind() == Call.Kind.VALIDATE) {
+      return;
+    }
+    history.refuse(call.getRequestId());
+    boolean late =
+        refusal.getReason() == Refusal.Reason.TIMED_OUT
+            || refusal.getReason() == Refusal.Reason.SWITCH_UNREACHABLE;
+    Check.RIGHT_VERDICT.require(
+        !(calm && late && history.timeoutMsOf(call.getRequestId()) >= AMPLE_TIMEOUT_MS),
+        () ->
+            "nothing had failed, yet %s: %s".formatted(call.getRequestId(), refusal.getMessage()));
+  }
+
+  private void requireFresh(int version) {
+    Check.READS_ARE_LINEARIZABLE.require(
+        version >= latestWhenAsked && version <= history.latest(),
+        () -> "a read of %s gave version %d after %d".formatted(history, version, latestWhenAsked));
+  }
+}

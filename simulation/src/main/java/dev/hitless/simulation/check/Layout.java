@@ -1,0 +1,121 @@
+package dev.hitless.simulation.check;
+
+import dev.hitless.openflow.flow.Action.SetField;
+import dev.hitless.openflow.flow.Action.WriteMetadata;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Entry;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+
+/** All that the checks know of the agent's tables, read apart from the agent's own decoder. */
+final class Layout {
+  static final int ATTACHMENTS = 1;
+  static final int STAMPS = 2;
+  static final int VERSIONS = 3;
+  static final int RULES = 5;
+  static final int DELIVERY = 6;
+  static final long NO_MAC = 0xffffffffffffL;
+
+  private Layout() {}
+
+  /** 0 for the entries that belong to the switch as a whole. */
+  static int tenantOf(Flow flow) {
+    return (int) flow.cookie();
+  }
+
+  static int stampOf(Flow stamp) {
+    return (int) valueSet(stamp, Field.ETH_SRC, 0);
+  }
+
+  static boolean isOpenEnded(Flow row) {
+    return !row.match().has(Field.ETH_SRC);
+  }
+
+  /** Of an open-ended row, its floor. */
+  static int versionOf(Flow row) {
+    return (int) (isOpenEnded(row) ? metadata(row) >>> 32 : row.match().value(Field.ETH_SRC));
+  }
+
+  /** Whether the packets that take that row see a rule or a delivery. */
+  static boolean shows(Flow row, Flow entry) {
+    return ((int) metadata(row) & (int) entry.match().mask(Field.METADATA))
+        == (int) entry.match().value(Field.METADATA);
+  }
+
+  static boolean admits(Flow attachment) {
+    return !attachment.actions().isEmpty();
+  }
+
+  /** The port and VLAN of an entry of the attachments' table. */
+  static int placeOf(Flow attachment) {
+    return new Attachment(field(attachment, Field.IN_PORT), vlanOf(attachment), Attachment.NO_MAC)
+        .place();
+  }
+
+  /** Reads a rule or a delivery. */
+  static Entry entryOf(Flow flow) {
+    if (flow.table() == DELIVERY) {
+      long mac = valueSet(flow, Field.ETH_DST, NO_MAC);
+      return new Attachment(
+          (int) (flow.match().value(Field.METADATA) >>> 32),
+          vlanOf(flow),
+          mac == NO_MAC ? Attachment.NO_MAC : mac);
+    }
+    var match =
+        new Match(
+            field(flow, Field.IN_PORT),
+            prefix(flow, Field.IPV4_SRC),
+            prefix(flow, Field.IPV4_DST),
+            field(flow, Field.IP_PROTO),
+            field(flow, Field.SRC_PORT),
+            field(flow, Field.DST_PORT),
+            field(flow, Field.IP_DSCP));
+    return new Rule(flow.priority(), match, flow.actions().isEmpty() ? Action.DROP : output(flow));
+  }
+
+  /** The entry without the generation that it happens to have been given. */
+  static String withoutGeneration(Flow flow) {
+    return flow.table() == VERSIONS ? flow.match() + " from " + versionOf(flow) : flow.toString();
+  }
+
+  private static Action output(Flow rule) {
+    return new Action.Output(
+        (int) (metadata(rule) >>> 32),
+        (int) valueSet(rule, Field.VLAN_VID, 0) & ~Field.VLAN_PRESENT,
+        (int) valueSet(rule, Field.IP_DSCP, Action.Output.KEEP_DSCP));
+  }
+
+  private static int vlanOf(Flow flow) {
+    return field(flow, Field.VLAN_VID) & ~Field.VLAN_PRESENT;
+  }
+
+  private static int field(Flow flow, Field field) {
+    return flow.match().has(field) ? (int) flow.match().value(field) : Match.ANY;
+  }
+
+  private static Prefix prefix(Flow flow, Field field) {
+    return new Prefix((int) flow.match().value(field), Long.bitCount(flow.match().mask(field)));
+  }
+
+  private static long valueSet(Flow flow, Field field, long otherwise) {
+    for (var action : flow.actions()) {
+      if (action instanceof SetField set && set.field() == field) {
+        return set.value();
+      }
+    }
+    return otherwise;
+  }
+
+  private static long metadata(Flow flow) {
+    for (var action : flow.actions()) {
+      if (action instanceof WriteMetadata write) {
+        return write.value();
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.hitless.simulation.check;
+
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FabricSpecs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Everything that a ledger shows, as named values that can be compared with another's. */
+final class LedgerDump {
+  private record Fact(String name, Object value) {}
+
+  private final List<Fact> facts = new ArrayList<>();
+
+  LedgerDump(Ledger ledger, List<SwitchId> switches) {
+    add("the map", ledger.ownership().epoch(), ledger.ownership().owners());
+    add("the members", ledger.ownership().members());
+    add("the fabric", ledger.fabricRevision(), FabricSpecs.write(ledger.fabric()));
+    add("what was administered", ledger.evicted(), ledger.unready(), ledger.settings());
+    add("the unfinished", ledger.unfinishedTenants().stream().map(Tenant::id).toList());
+    for (SwitchId id : switches) {
+      var shards = IntStream.range(0, ledger.ownership().shardCount());
+      add(
+          id + "'s sums",
+          ledger.use(id),
+          shards.mapToObj(each -> ledger.digest(id, each)).toList());
+    }
+    ledger.tenants().forEach(tenant -> add(tenant, switches));
+  }
+
+  private void add(Tenant tenant, List<SwitchId> switches) {
+    String name = tenant.id().value();
+    add(name, tenant.number(), tenant.revision(), tenant.inForce(), tenant.collected());
+    add(name + "'s debts", tenant.leftovers(), tenant.untidy(), tenant.pins(), tenant.rollback());
+    add(name + "'s wave", tenant.open().map(wave -> List.of(wave.attempt(), wave.begin())));
+    add(name + "'s versions", tenant.live().stream().map(Policy::version).toList());
+    switches.forEach(id -> add(name + " on " + id, tenant.sliceOn(id)));
+  }
+
+  private void add(String name, Object... values) {
+    facts.add(new Fact(name, List.of(values)));
+  }
+
+  boolean isSameAs(LedgerDump other) {
+    return facts.equals(other.facts);
+  }
+
+  String firstDifferenceFrom(LedgerDump other) {
+    return IntStream.range(0, Math.min(facts.size(), other.facts.size()))
+        .filter(i -> !facts.get(i).equals(other.facts.get(i)))
+        .mapToObj(i -> facts.get(i) + " against " + other.facts.get(i))
+        .findFirst()
+        .orElse("they have different tenants");
+  }
+}

@@ -1,0 +1,180 @@
+package dev.hitless.simulation.check;
+
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.simulation.cluster.Disk;
+import dev.hitless.simulation.cluster.Host;
+import dev.hitless.simulation.cluster.Observer;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.simulation.engine.Violation;
+import dev.hitless.simulation.engine.Volume;
+import dev.hitless.simulation.scenario.Scenario;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.peer.Call;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Hands each thing that happens to the check that it concerns. */
+public final class Referee implements Observer {
+  private final Map<TenantId, TenantWatch> tenants = new TreeMap<>();
+  // Not in the fabric, or added and not yet ready: the ledger doesn't answer for what they hold.
+  private final Set<SwitchId> outsiders = new HashSet<>();
+  private final Engine engine;
+  private final Scenario scenario;
+  private final LedgerWatch ledger;
+  private final FenceWatch fence;
+  private final Rest rest;
+
+  public Referee(Engine engine, Scenario scenario) {
+    this.engine = engine;
+    this.scenario = scenario;
+    for (int number = 1; number <= scenario.tenants(); number++) {
+      var history = new TenantHistory(new TenantId("t" + number), scenario.cabling());
+      tenants.put(history.id(), new TenantWatch(engine, scenario, history));
+    }
+    ledger = new LedgerWatch(engine, scenario.switchIds(), id -> watch(id).history());
+    fence = new FenceWatch(engine);
+    rest = new Rest(ledger, tenants.values());
+  }
+
+  /** The state after every record so far, which no controller may know yet. */
+  public Ledger ledger() {
+    return ledger.ledger();
+  }
+
+  public Rest rest() {
+    return rest;
+  }
+
+  public List<TenantHistory> histories() {
+    return tenants.values().stream().map(TenantWatch::history).toList();
+  }
+
+  public AnswerCheck expectAnswerTo(Call call) {
+    return new AnswerCheck(engine, watch(new TenantId(call.getTenant())), call, scenario.isCalm());
+  }
+
+  /** Empty if no tenant is admitted there, or its stamp can't be trusted. */
+  public Optional<Journey> enter(SwitchId on, Attachment place) {
+    return admittedAt(on, place)
+        .map(tenant -> new Journey(engine, this, tenant, tenant.on(on).holding().stamp()));
+  }
+
+  Optional<TenantWatch> admittedAt(SwitchId on, Attachment place) {
+    return tenants.values().stream()
+        .filter(tenant -> tenant.on(on).holding().admittedPlaces().contains(place.place()))
+        .findFirst();
+  }
+
+  private TenantWatch watch(TenantId id) {
+    return Objects.requireNonNull(tenants.get(id));
+  }
+
+  TenantWatch ownerOf(Flow flow) {
+    return ledger()
+        .tenant(new TenantNumber(Layout.tenantOf(flow)))
+        .map(tenant -> watch(tenant.id()))
+        .orElseThrow(() -> new Violation(Check.TENANT_ISOLATION, "no tenant owns " + flow));
+  }
+
+  @Override
+  public void recorded(LedgerRecord record) {
+    int switchesBefore = ledger().fabric().switches().size();
+    ledger.apply(record);
+    rest.recorded();
+    if (ledger().fabric().switches().size() < switchesBefore) {
+      engine.reach(RarePath.SWITCH_REMOVED_FROM_FABRIC);
+    }
+    for (SwitchId id : scenario.switchIds()) {
+      if (ledger().fabric().find(id).isEmpty()) {
+        outsiders.add(id);
+      } else if (!ledger().unready().contains(id)) {
+        outsiders.remove(id);
+      }
+      if (outsiders.contains(id)) {
+        tenants.values().forEach(tenant -> tenant.on(id).noteOutsideFabric());
+      } else if (ledger().evicted().contains(id)) {
+        tenants.values().forEach(tenant -> tenant.on(id).noteEvicted());
+      }
+    }
+  }
+
+  @Override
+  public Disk snapshot() {
+    return ledger.snapshot();
+  }
+
+  @Override
+  public void applied(Host replica, Disk disk) {
+    ledger.requireSameStore(replica, disk);
+  }
+
+  @Override
+  public void bundleApplied(SwitchId on, List<Flow> removed, List<Flow> added) {
+    engine.coverage().add(Volume.BUNDLES_JUDGED, 1);
+    rest.bundleApplied(on, removed, added);
+    List<TenantWatch> owners =
+        Stream.concat(removed.stream(), added.stream())
+            .filter(flow -> Layout.tenantOf(flow) != 0)
+            .map(this::ownerOf)
+            .distinct()
+            .toList();
+    owners.forEach(owner -> owner.bundleApplied(on, of(owner, removed), of(owner, added)));
+  }
+
+  private List<Flow> of(TenantWatch owner, Collection<Flow> flows) {
+    return flows.stream()
+        .filter(flow -> Layout.tenantOf(flow) != 0 && ownerOf(flow) == owner)
+        .toList();
+  }
+
+  @Override
+  public void tablesLost(SwitchId on) {
+    tenants.values().forEach(tenant -> tenant.on(on).wipe(engine.nowMicros()));
+    for (Tenant tenant : ledger().tenants()) {
+      if (tenant.open().filter(wave -> wave.touched().contains(on)).isPresent()) {
+        engine.reach(RarePath.REBOOT_DURING_OPEN_WAVE);
+      }
+    }
+  }
+
+  @Override
+  public void diskLost(SwitchId on) {
+    fence.diskLost(on);
+  }
+
+  @Override
+  public void saidHello(SwitchId on, long epoch, long decidedMicros) {
+    fence.saidHello(on, epoch, decidedMicros);
+  }
+
+  @Override
+  public void corrupted(SwitchId on, Flow removed, List<Flow> added) {
+    ownerOf(removed).on(on).corrupt(removed, added);
+  }
+
+  @Override
+  public void answered(SwitchId on, Order order, Report report, long decidedMicros) {
+    fence.answered(on, order, report, decidedMicros);
+    rest.answered(on, order, report);
+    if (report.hasDeclined()) {
+      engine.coverage().add(report.getDeclined().getCause(), 1);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.hitless.simulation.check;
+
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/** Judges a cluster that should have nothing left to do. */
+public final class Rest {
+  /** How much may still go on. */
+  public enum Demand {
+    NONE,
+    /** Shards may move and switches be surveyed, and nothing is listed or written. */
+    QUIET_HANDOVER,
+    IDLE
+  }
+
+  private final LedgerWatch watch;
+  private final Collection<TenantWatch> tenants;
+  private Demand demand = Demand.NONE;
+
+  Rest(LedgerWatch watch, Collection<TenantWatch> tenants) {
+    this.watch = watch;
+    this.tenants = tenants;
+  }
+
+  public void demand(Demand demand) {
+    this.demand = demand;
+  }
+
+  /** The first thing that the ledger or a switch still has to do. */
+  public Optional<String> unfinished() {
+    Ledger ledger = watch.ledger();
+    for (Tenant tenant : ledger.tenants()) {
+      if (tenant.isUnfinished() || tenant.live().size() > 1 || !tenant.leftovers().isEmpty()) {
+        return Optional.of(describe(tenant));
+      }
+    }
+    if (!ledger.evicted().isEmpty() || !ledger.unready().isEmpty()) {
+      return Optional.of(
+          "%s are evicted, %s unready".formatted(ledger.evicted(), ledger.unready()));
+    }
+    for (Fabric.Switch on : ledger.fabric().switches()) {
+      for (TenantWatch tenant : tenants) {
+        if (!tenant.on(on.id()).isSettled()) {
+          return Optional.of(tenant.on(on.id()) + " is not version " + tenant.history().latest());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static String describe(Tenant tenant) {
+    return "%s has versions %s, %s open wave, leftovers %s, untidy %s, pins %s; %s is collected"
+        .formatted(
+            tenant.id(),
+            tenant.live().stream().map(policy -> policy.version().value()).toList(),
+            tenant.open().isPresent() ? "an" : "no",
+            tenant.leftovers(),
+            tenant.untidy(),
+            tenant.pins(),
+            tenant.collected());
+  }
+
+  /** Called once all has settled, with the controllers' replicas. */
+  public void audit(List<Ledger> replicas) {
+    tenants.forEach(tenant -> tenant.slices().forEach(SliceWatch::endExcuses));
+    watch.audit();
+    replicas.forEach(replica -> watch.requireSame(Check.REPLICAS_AGREE, "a replica", replica));
+  }
+
+  /** A switch's tables in a form that doesn't depend on how they came about. */
+  public static List<String> canonical(List<Flow> flows) {
+    return flows.stream().map(Layout::withoutGeneration).sorted().toList();
+  }
+
+  void recorded() {
+    Check.NO_BUSY_LOOP.require(demand != Demand.IDLE, () -> "an idle cluster appended a record");
+  }
+
+  void bundleApplied(SwitchId on, List<Flow> removed, List<Flow> added) {
+    forbidWork(on + " had " + removed.size() + " flows removed and " + added.size() + " added");
+  }
+
+  void answered(SwitchId on, Order order, Report report) {
+    if (demand == Demand.NONE) {
+      return;
+    }
+    if (report.hasSurveyed()) {
+      List<Long> afresh = Arrays.stream(LedgerSums.digests(watch.ledger(), on)).boxed().toList();
+      Check.INCREMENTAL_EQUALS_RECOMPUTED.require(
+          afresh.equals(report.getSurveyed().getDigestsList()),
+          () -> "the digests of " + on + "'s agent are not those of its slices");
+    }
+    if (demand == Demand.IDLE || !order.hasSurvey()) {
+      forbidWork(on + " was sent a " + order.getKindCase());
+    }
+  }
+
+  private void forbidWork(String evidence) {
+    Check.NO_BUSY_LOOP.require(demand != Demand.IDLE, () -> "with nothing to do, " + evidence);
+    Check.QUIET_HANDOVER.require(demand != Demand.QUIET_HANDOVER, () -> evidence);
+  }
+}

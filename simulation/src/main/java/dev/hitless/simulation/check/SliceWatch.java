@@ -1,0 +1,184 @@
+package dev.hitless.simulation.check;
+
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Entry;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.simulation.engine.Check;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Judges what one switch holds for one tenant, each time that it changes. */
+final class SliceWatch {
+  private final SwitchId on;
+  private final TenantHistory tenant;
+  private final Holding holding = new Holding();
+  private final Map<Integer, Long> stampedUntilMicros = new HashMap<>();
+  private int newestShown;
+  private int inForce;
+  private int evictedThrough = -1;
+  private int disownedThrough = -1;
+  private boolean blank;
+  private boolean corrupted;
+
+  SliceWatch(SwitchId on, TenantHistory tenant) {
+    this.on = on;
+    this.tenant = tenant;
+  }
+
+  Holding holding() {
+    return holding;
+  }
+
+  void change(List<Flow> removed, List<Flow> added, long nowMicros) {
+    stampedUntilMicros.put(holding.stamp(), nowMicros);
+    holding.change(removed, added);
+    blank = false;
+  }
+
+  /** Its packets may be dropped until the first write, which must then bring back everything. */
+  void wipe(long nowMicros) {
+    stampedUntilMicros.put(holding.stamp(), nowMicros);
+    holding.clear();
+    blank = true;
+    corrupted = false;
+  }
+
+  void corrupt(Flow removed, List<Flow> added) {
+    holding.change(List.of(removed), added);
+    corrupted = true;
+  }
+
+  boolean isCorrupted() {
+    return corrupted;
+  }
+
+  boolean isExcused() {
+    return blank || corrupted;
+  }
+
+  /**
+   * Eviction waives rule 5 and no other: the versions so far may be collected under its packets.
+   */
+  void noteEvicted() {
+    evictedThrough = tenant.latest();
+  }
+
+  /** No answer about the versions so far speaks of a switch that is not in the fabric. */
+  void noteOutsideFabric() {
+    noteEvicted();
+    disownedThrough = tenant.latest();
+  }
+
+  /** Whether a packet that entered here under that version since that time must still be served. */
+  boolean stampedSince(int version, long sinceMicros) {
+    return version > evictedThrough
+        && (holding.stamp() == version
+            || stampedUntilMicros.getOrDefault(version, Long.MIN_VALUE) > sinceMicros);
+  }
+
+  void requireInForce(int version) {
+    if (version > inForce && version > disownedThrough) {
+      inForce = version;
+      requireStampInOrder();
+    }
+  }
+
+  void requireStampInOrder() {
+    if (isExcused()) {
+      return;
+    }
+    int stamp = holding.stamp();
+    Check.VERSIONS_IN_COMMIT_ORDER.require(
+        stamp <= tenant.latest(), () -> this + " stamps a version that is not committed");
+    int shown = stamp > 0 ? stamp : firstWithoutAttachmentsFrom(newestShown);
+    Check.NO_COMMITTED_FLOW_REMOVED.require(
+        shown <= tenant.latest(), () -> this + " has stopped stamping, and is still an edge");
+    Check.VERSIONS_IN_COMMIT_ORDER.require(
+        shown >= newestShown, () -> this + " has gone back from version " + newestShown);
+    newestShown = shown;
+    Check.IN_FORCE_IS_TRUE.require(
+        stamp > 0 ? stamp >= inForce : firstWithoutAttachmentsFrom(inForce) <= tenant.latest(),
+        () -> "version " + inForce + " was answered to be in force, yet " + this);
+    var places = new TreeSet<Integer>();
+    for (Entry entry : tenant.at(shown).on(on)) {
+      if (entry instanceof Attachment attachment) {
+        places.add(attachment.place());
+      }
+    }
+    Check.ONE_VERSION_PER_PACKET.require(
+        places.equals(holding.admittedPlaces()),
+        () -> this + " admits at other attachments than version " + shown + " has");
+  }
+
+  private int firstWithoutAttachmentsFrom(int version) {
+    int first = version;
+    while (first <= tenant.latest() && tenant.at(first).isEdge(on)) {
+      first++;
+    }
+    return first;
+  }
+
+  /** Judges what a packet of a version that was once stamped would meet, however late it came. */
+  void requireWhole(int version, boolean needed) {
+    if (isExcused() || !tenant.reaches(version, on)) {
+      return;
+    }
+    Set<Entry> intended = tenant.at(version).on(on);
+    Optional<Set<Entry>> seen = holding.seenBy(version);
+    Check.ONE_VERSION_PER_PACKET.require(
+        seen.isEmpty() || seen.get().equals(intended),
+        () ->
+            "%s shows a packet of version %d%n  %s%nin place of%n  %s"
+                .formatted(this, version, seen.orElseThrow(), intended));
+    Check.NO_COMMITTED_FLOW_REMOVED.require(
+        seen.isPresent() || intended.isEmpty() || !needed,
+        () -> "%s has nothing for version %d, which packets still carry".formatted(this, version));
+  }
+
+  void requireCollectedBefore(int version) {
+    if (isExcused() || version <= disownedThrough) {
+      return;
+    }
+    for (Flow row : holding.rows()) {
+      Check.COLLECTED_IS_TRUE.require(
+          Layout.versionOf(row) >= version
+              || (Layout.isOpenEnded(row) && isStillWantedFrom(version)),
+          () -> "version " + version + " was answered to be collected, yet " + this);
+    }
+  }
+
+  /** Of the versions that share a wave, only the last ever reaches a switch. */
+  private boolean isStillWantedFrom(int version) {
+    Set<Entry> held = holding.seenBy(version).orElseThrow();
+    return tenant.versions().stream().skip(version).anyMatch(intent -> intent.on(on).equals(held));
+  }
+
+  /** Whether it holds the latest version, and not one flow besides. */
+  boolean isSettled() {
+    Set<Entry> intended = tenant.at(tenant.latest()).on(on);
+    if (intended.isEmpty()) {
+      return holding.flowCount() == 0;
+    }
+    int attachments = intended.size() - tenant.at(tenant.latest()).ruleCountOn(on);
+    int rowsAndStamps = attachments > 0 ? 2 : 1;
+    return holding.seenBy(tenant.latest()).equals(Optional.of(intended))
+        && holding.stamp() == (attachments > 0 ? tenant.latest() : 0)
+        && holding.flowCount() == intended.size() + attachments + rowsAndStamps;
+  }
+
+  /** Once it has settled, nothing that happened before excuses it any more. */
+  void endExcuses() {
+    blank = false;
+    corrupted = false;
+  }
+
+  @Override
+  public String toString() {
+    return "%s on %s (%s)".formatted(tenant, on, holding);
+  }
+}

@@ -1,0 +1,129 @@
+package dev.hitless.simulation.check;
+
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.reference.Intent;
+import dev.hitless.simulation.reference.Item;
+import dev.hitless.simulation.reference.Request;
+import dev.hitless.wire.peer.Call;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What one tenant's versions must be. The ledger says only which request took which version; the
+ * policies are worked out here from what was submitted.
+ */
+public final class TenantHistory {
+  private final TenantId id;
+  private final Fabric cabling;
+  private final List<Intent> versions = new ArrayList<>(List.of(Intent.EMPTY));
+  private final List<Set<SwitchId>> reached = new ArrayList<>(List.of(Set.of()));
+  private final Map<String, Request> submitted = new HashMap<>();
+  private final Map<String, Integer> committed = new HashMap<>();
+  private final Set<String> refused = new HashSet<>();
+  private int unconfirmedSince = -1;
+
+  TenantHistory(TenantId id, Fabric cabling) {
+    this.id = id;
+    this.cabling = cabling;
+  }
+
+  public TenantId id() {
+    return id;
+  }
+
+  /** By version; the first is the empty policy before any commit. */
+  public List<Intent> versions() {
+    return Collections.unmodifiableList(versions);
+  }
+
+  public int latest() {
+    return versions.size() - 1;
+  }
+
+  public Intent at(int version) {
+    return versions.get(version);
+  }
+
+  /** Whether a packet of that version can come to that switch. */
+  boolean reaches(int version, SwitchId on) {
+    return reached.get(version).contains(on);
+  }
+
+  public void submit(Request request) {
+    submitted.put(request.call().getRequestId(), request);
+  }
+
+  int timeoutMsOf(String requestId) {
+    Request request = submitted.get(requestId);
+    return request == null ? 0 : request.call().getTimeoutMs();
+  }
+
+  /** 0 unless the request has committed. */
+  int versionOf(String requestId) {
+    return committed.getOrDefault(requestId, 0);
+  }
+
+  boolean wasRefused(String requestId) {
+    return refused.contains(requestId);
+  }
+
+  void refuse(String requestId) {
+    Check.VERSIONS_IN_COMMIT_ORDER.require(
+        versionOf(requestId) == 0,
+        () -> "%s was refused, yet it is version %d".formatted(requestId, versionOf(requestId)));
+    refused.add(requestId);
+  }
+
+  /** Returns whether this was the controller's own rollback of an unconfirmed commit. */
+  boolean commit(String requestId) {
+    Check.VERSIONS_IN_COMMIT_ORDER.require(
+        !wasRefused(requestId), () -> requestId + " committed after it had been refused");
+    Check.ACKNOWLEDGED_COMMIT_SURVIVES.require(
+        committed.putIfAbsent(requestId, latest() + 1) == null,
+        () -> requestId + " committed twice");
+    Request request = submitted.get(requestId);
+    if (request == null) {
+      Check.RIGHT_VERDICT.require(
+          unconfirmedSince >= 0, () -> requestId + " committed, and nobody asked for it");
+      add(at(unconfirmedSince));
+      unconfirmedSince = -1;
+      return true;
+    }
+    Call call = request.call();
+    Check.RIGHT_VERDICT.require(
+        call.getMalformed().isEmpty()
+            && (!call.hasBaseVersion() || call.getBaseVersion() == latest())
+            && call.getRollbackTo() <= latest(),
+        () -> "%s may not follow version %d of %s".formatted(requestId, latest(), id));
+    if (call.getConfirmWithinMs() == 0) {
+      unconfirmedSince = -1;
+    } else if (unconfirmedSince < 0) {
+      unconfirmedSince = latest();
+    }
+    add(call.hasRollbackTo() ? at(call.getRollbackTo()) : at(latest()).after(request.amendment()));
+    return false;
+  }
+
+  private void add(Intent intent) {
+    var switches = new HashSet<SwitchId>();
+    for (Item item : intent.items()) {
+      switches.add(item.on());
+      Intent.nextHop(item, cabling).ifPresent(switches::add);
+    }
+    versions.add(intent);
+    reached.add(switches);
+  }
+
+  @Override
+  public String toString() {
+    return id.toString();
+  }
+}

@@ -1,0 +1,195 @@
+package dev.hitless.simulation.cluster;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+
+import dev.hitless.agent.core.Agent;
+import dev.hitless.agent.core.Effect;
+import dev.hitless.agent.core.Event;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.simulation.engine.Trouble;
+import dev.hitless.simulation.engine.Violation;
+import dev.hitless.wire.agent.Order;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+
+/** One start of an agent. It may die or freeze between any two of its core's effects. */
+public final class AgentProcess {
+  private final Map<Stream, Long> streams = new LinkedHashMap<>();
+  private final Queue<Runnable> effects = new ArrayDeque<>();
+  private final Cluster cluster;
+  private final Engine engine;
+  private final SwitchNode site;
+  private final int number;
+  private final Trouble paused;
+  private Agent core;
+  private SwitchConnection connection;
+  private long lastStream;
+  private boolean alive = true;
+
+  AgentProcess(Cluster cluster, SwitchNode site, int number) {
+    this.cluster = cluster;
+    this.engine = cluster.engine();
+    this.site = site;
+    this.number = number;
+    paused = new Trouble(engine);
+    core = new Agent(site.id());
+    connection = new SwitchConnection(cluster, this, site.roles());
+  }
+
+  SwitchNode site() {
+    return site;
+  }
+
+  public Trouble paused() {
+    return paused;
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  boolean isRunning() {
+    return alive && !paused.isOn();
+  }
+
+  void start() {
+    engine.note(this, () -> "starts");
+    perform(core.start(), engine.nowMicros());
+    engine.after(MILLISECOND, this::tick);
+    engine.repeat(() -> engine.dice().between(20, 180) * MILLISECOND, () -> alive, this::tick);
+  }
+
+  public void die() {
+    if (alive) {
+      engine.note(this, () -> "ends");
+      alive = false;
+      hangUp();
+    }
+  }
+
+  private void hangUp() {
+    effects.clear();
+    streams.keySet().forEach(Stream::closeAtAgent);
+    streams.clear();
+    connection.close();
+  }
+
+  /** Gives up its connection to the switch, on which a request may arrive that much later. */
+  public void reconnectLeavingBehind(long micros) {
+    connection.stalled().lastFor(micros);
+    reconnect();
+  }
+
+  /** Opens a second stream to a controller, soon after the first has stalled for that long. */
+  public void redial(ControllerNode controller, long micros) {
+    streams.keySet().stream()
+        .filter(stream -> stream.controllerNode() == controller)
+        .forEach(stream -> stream.stalled().lastFor(micros));
+    engine.after(engine.dice().spread(1, micros), () -> dial(controller));
+  }
+
+  public void reconnect() {
+    if (isRunning()) {
+      engine.note(this, () -> "reconnects to its switch");
+      hangUp();
+      core = core.afterReconnect();
+      connection = new SwitchConnection(cluster, this, site.roles());
+      perform(core.start(), engine.nowMicros());
+    }
+  }
+
+  private void tick() {
+    if (!isRunning()) {
+      return;
+    }
+    if (!connection.isUp()) {
+      reconnect();
+    }
+    for (ControllerNode controller : cluster.controllers()) {
+      if (streams.keySet().stream().noneMatch(stream -> stream.controllerNode() == controller)) {
+        dial(controller);
+      }
+    }
+    deliver(new Event.RereadDue(), engine.nowMicros());
+  }
+
+  private void dial(ControllerNode controller) {
+    Network network = cluster.network();
+    Optional<ControllerProcess> process = controller.process();
+    if (isRunning()
+        && process.isPresent()
+        && network.carries(site.host(), controller.host())
+        && network.carries(controller.host(), site.host())) {
+      streams.put(new Stream(cluster, this, process.get()), ++lastStream);
+      deliver(new Event.StreamOpened(lastStream, controller.id().value()), engine.nowMicros());
+    }
+  }
+
+  void receive(Stream stream, Order order) {
+    Long id = streams.get(stream);
+    if (id != null) {
+      deliver(new Event.Received(id, List.of(order)), engine.nowMicros());
+    }
+  }
+
+  void lose(Stream stream) {
+    Long id = streams.remove(stream);
+    if (id != null) {
+      deliver(new Event.StreamEnded(id), engine.nowMicros());
+    }
+  }
+
+  void deliver(Event event, long decidedMicros) {
+    if (alive) {
+      perform(core.on(event), decidedMicros);
+    }
+  }
+
+  private void perform(List<Effect> more, long decidedMicros) {
+    more.forEach(effect -> effects.add(() -> perform(effect, decidedMicros)));
+    while (isRunning() && !effects.isEmpty()) {
+      effects.remove().run();
+    }
+  }
+
+  private void perform(Effect effect, long decidedMicros) {
+    switch (effect) {
+      case Effect.Request request -> connection.request(request);
+      case Effect.Send(long id, var reports) ->
+          find(id).ifPresent(stream -> reports.forEach(each -> stream.report(each, decidedMicros)));
+      case Effect.EndStream(long id, _) -> find(id).ifPresent(this::end);
+      case Effect.Replaced() -> {
+        engine.reach(RarePath.AGENT_DEMOTED);
+        die();
+      }
+      case Effect.Unfit(String whatToFix) ->
+          throw new Violation(Check.CORE_KEEPS_RUNNING, this + " gave up: " + whatToFix);
+      case Effect.Serving _ -> engine.note(this, effect::toString);
+      case Effect.Fact _ -> {}
+    }
+  }
+
+  private void end(Stream stream) {
+    engine.reach(RarePath.STREAM_SUPERSEDED);
+    streams.remove(stream);
+    stream.closeAtAgent();
+  }
+
+  private Optional<Stream> find(long id) {
+    return streams.entrySet().stream()
+        .filter(each -> each.getValue() == id)
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  @Override
+  public String toString() {
+    return site + ".a" + number;
+  }
+}

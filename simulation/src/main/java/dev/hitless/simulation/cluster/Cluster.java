@@ -1,0 +1,109 @@
+package dev.hitless.simulation.cluster;
+
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Every controller and switch of a run, and the log and the network between them. */
+public final class Cluster {
+  private final List<ControllerNode> controllers = new ArrayList<>();
+  private final List<ControllerNode> members = new ArrayList<>();
+  private final List<SwitchNode> sites = new ArrayList<>();
+  private final Tripwire tripwire = new Tripwire();
+  private final Engine engine;
+  private final Scenario scenario;
+  private final Observer observer;
+  private final Network network;
+  private final StandInLog log;
+  private SwitchNode troubled;
+  private boolean stormy;
+
+  public Cluster(Engine engine, Scenario scenario, Observer observer) {
+    this.engine = engine;
+    this.scenario = scenario;
+    this.observer = observer;
+    network = new Network(engine);
+    for (int number = 1; number <= scenario.controllers(); number++) {
+      controllers.add(new ControllerNode(this, new ControllerId("c" + number)));
+    }
+    members.addAll(controllers);
+    scenario.cabling().switches().forEach(plan -> sites.add(new SwitchNode(this, plan)));
+    troubled = sites.getFirst();
+    log = new StandInLog(this, engine.dice().oneOf(controllers));
+  }
+
+  public void start() {
+    controllers.forEach(ControllerNode::start);
+    sites.forEach(SwitchNode::start);
+  }
+
+  public Engine engine() {
+    return engine;
+  }
+
+  public Scenario scenario() {
+    return scenario;
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  public StandInLog log() {
+    return log;
+  }
+
+  public Tripwire tripwire() {
+    return tripwire;
+  }
+
+  Observer observer() {
+    return observer;
+  }
+
+  public List<ControllerNode> controllers() {
+    return controllers;
+  }
+
+  /** The controllers that the log is replicated to, which faults may change. */
+  public List<ControllerNode> members() {
+    return members;
+  }
+
+  public List<ControllerProcess> runningControllers() {
+    return controllers.stream().flatMap(node -> node.process().stream()).toList();
+  }
+
+  public ControllerNode controller(ControllerId id) {
+    return controllers.stream().filter(node -> node.id().equals(id)).findFirst().orElseThrow();
+  }
+
+  public List<SwitchNode> sites() {
+    return sites;
+  }
+
+  public SwitchNode site(SwitchId id) {
+    return sites.stream().filter(site -> site.id().equals(id)).findFirst().orElseThrow();
+  }
+
+  /** Often the switch that a fault struck last, since trouble and remedies gather in one place. */
+  public SwitchNode anyTroubledSwitch() {
+    return engine.dice().percent(60) ? troubled : engine.dice().oneOf(sites);
+  }
+
+  public void markTroubled(SwitchNode site) {
+    troubled = site;
+  }
+
+  public boolean isStormy() {
+    return stormy;
+  }
+
+  public void setStormy(boolean on) {
+    stormy = on;
+    network.setWeather(on ? scenario.weather() : Scenario.Weather.FAIR);
+  }
+}

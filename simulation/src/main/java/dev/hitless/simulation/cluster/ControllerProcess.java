@@ -1,0 +1,218 @@
+package dev.hitless.simulation.cluster;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+
+import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.event.Event;
+import dev.hitless.controller.event.StreamId;
+import dev.hitless.simulation.cluster.Tripwire.Moment;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.Pipe;
+import dev.hitless.simulation.engine.Violation;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.peer.Answer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One start of a controller. It may die or freeze between any two of its core's effects. */
+public final class ControllerProcess {
+  private static final long TICK_MICROS = 10 * MILLISECOND;
+  private static final long WALL_CLOCK_MS = 1_800_000_000_000L;
+
+  private final Map<Long, Stream> streams = new TreeMap<>();
+  private final Map<CallId, Consumer<Answer>> callers = new HashMap<>();
+  private final Queue<Effect> effects = new ArrayDeque<>();
+  private final Cluster cluster;
+  private final Engine engine;
+  private final ControllerNode node;
+  private final Controller core;
+  private final Replica replica;
+  private final Pipe requests;
+  private final long clockAtZeroMs;
+  private long lastId;
+  private boolean flushDue;
+  private boolean alive = true;
+
+  ControllerProcess(Cluster cluster, ControllerNode node, Disk disk) {
+    this.cluster = cluster;
+    this.engine = cluster.engine();
+    this.node = node;
+    core = new Controller(node.id(), engine.dice().anyLong(), cluster.scenario().tuning());
+    replica = new Replica(cluster, node, disk, this::deliver);
+    requests = new Pipe(engine, cluster.network()::latencyMicros, this::isRunning);
+    int skewMs = cluster.isStormy() ? engine.dice().oneOf(0, 20, 3_000) : 0;
+    clockAtZeroMs = WALL_CLOCK_MS + engine.dice().between(-skewMs, skewMs);
+  }
+
+  public Controller core() {
+    return core;
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  ControllerNode node() {
+    return node;
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  boolean isRunning() {
+    return alive && !node.host().paused().isOn();
+  }
+
+  public int unansweredCalls() {
+    return callers.size();
+  }
+
+  public boolean isUpToDate() {
+    return replica.applied() == cluster.log().size();
+  }
+
+  void start() {
+    replica.start();
+    engine.repeat(() -> TICK_MICROS, () -> alive, this::tick);
+  }
+
+  void die() {
+    alive = false;
+    replica.stop();
+    requests.close();
+    core.counters().snapshot().forEach(engine.coverage()::add);
+  }
+
+  /** The answer is handed over at the moment that it leaves the controller. */
+  public void ask(Function<CallId, Event> request, Consumer<Answer> caller) {
+    requests.send(
+        () -> {
+          var id = new CallId(++lastId);
+          callers.put(id, caller);
+          deliver(request.apply(id));
+        });
+  }
+
+  StreamId accept(Stream stream) {
+    streams.put(++lastId, stream);
+    return new StreamId(lastId);
+  }
+
+  void forget(StreamId id) {
+    streams.remove(id.value());
+  }
+
+  void deliver(Event event) {
+    if (!alive) {
+      return;
+    }
+    core.on(event, nowMs());
+    if (!flushDue) {
+      flushDue = true;
+      engine.after(engine.dice().between(0, 300), this::flush);
+    }
+  }
+
+  private long nowMs() {
+    return clockAtZeroMs + engine.nowMicros() / MILLISECOND;
+  }
+
+  private void tick() {
+    if (isRunning()) {
+      replica.refreshHints();
+      flush();
+    }
+  }
+
+  private void flush() {
+    flushDue = false;
+    if (isRunning()) {
+      effects.addAll(core.flush(nowMs()));
+    }
+    while (isRunning() && !effects.isEmpty()) {
+      perform(effects.remove());
+    }
+  }
+
+  private void perform(Effect effect) {
+    switch (effect) {
+      case Effect.Append(var record) -> propose(record);
+      case Effect.ReadLedger(long id) -> replica.read(id);
+      case Effect.TellAgent(var id, var order) -> withStream(id, stream -> stream.order(order));
+      case Effect.CloseStream(var id) -> withStream(id, Stream::closeAtController);
+      case Effect.TellPeer tell -> tell(tell);
+      case Effect.Reply(var id, var answer) -> reply(id, answer);
+      case Effect.Alarm(String message) -> {
+        engine.note(node, () -> "raises an alarm: " + message);
+        Check.CORE_KEEPS_RUNNING.require(!core.activity().alarmed(), () -> message);
+      }
+      case Effect.Timed _ -> {}
+    }
+  }
+
+  private void withStream(StreamId id, Consumer<Stream> action) {
+    Stream stream = streams.get(id.value());
+    if (stream != null) {
+      action.accept(stream);
+    }
+  }
+
+  private void propose(LedgerRecord record) {
+    engine.note(node, () -> "proposes " + Transcript.of(record));
+    replica.propose(record);
+    Moment moment =
+        switch (record.getTenant().getStepCase()) {
+          case BEGIN -> Moment.BEGIN_PROPOSED;
+          case COMMIT -> Moment.COMMIT_PROPOSED;
+          case ABORT -> Moment.ABORT_PROPOSED;
+          case STEP_NOT_SET ->
+              record.hasOwnership() ? Moment.OWNERSHIP_PROPOSED : Moment.PROGRESS_PROPOSED;
+        };
+    cluster.tripwire().pass(moment, node, null);
+  }
+
+  private void tell(Effect.TellPeer tell) {
+    ControllerNode peer = cluster.controller(tell.to());
+    var said = new Event.PeerSaid(node.id(), tell.message());
+    Network network = cluster.network();
+    for (int copies = network.copies(); copies > 0; copies--) {
+      engine.after(
+          network.latencyMicros(node.host(), peer.host()),
+          () -> {
+            if (!network.cut(node.host(), peer.host()).isOn()) {
+              peer.process().ifPresent(process -> process.hear(said));
+            }
+          });
+    }
+  }
+
+  private void hear(Event event) {
+    if (isRunning()) {
+      deliver(event);
+    } else {
+      requests.send(() -> deliver(event));
+    }
+  }
+
+  private void reply(CallId id, Answer answer) {
+    Consumer<Answer> caller = callers.remove(id);
+    if (caller == null) {
+      throw new Violation(Check.CORE_KEEPS_RUNNING, node + " answered " + id + " twice");
+    }
+    caller.accept(answer);
+  }
+
+  @Override
+  public String toString() {
+    return node.toString();
+  }
+}

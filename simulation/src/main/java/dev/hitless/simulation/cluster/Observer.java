@@ -1,0 +1,33 @@
+package dev.hitless.simulation.cluster;
+
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.ledger.LedgerRecord;
+import java.util.List;
+
+/** Is told of everything that bears on a promise, at the very step at which it happens. */
+public interface Observer {
+  void recorded(LedgerRecord record);
+
+  /** The state after every record so far, as a leader would send it to a replica far behind. */
+  Disk snapshot();
+
+  /** A replica has applied one more record. */
+  void applied(Host replica, Disk disk);
+
+  void bundleApplied(SwitchId on, List<Flow> removed, List<Flow> added);
+
+  void tablesLost(SwitchId on);
+
+  void diskLost(SwitchId on);
+
+  void saidHello(SwitchId on, long epoch, long decidedMicros);
+
+  /** A rule was removed or altered behind the agent's back. */
+  void corrupted(SwitchId on, Flow removed, List<Flow> added);
+
+  /** An agent has answered an order, on the word that its switch gave at the given time. */
+  void answered(SwitchId on, Order order, Report report, long decidedMicros);
+}

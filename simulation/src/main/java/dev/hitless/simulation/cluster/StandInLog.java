@@ -1,0 +1,123 @@
+package dev.hitless.simulation.cluster;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.Pipe;
+import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.simulation.engine.Trouble;
+import dev.hitless.wire.ledger.LedgerRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stands in for Raft, and promises only what the cores may rely on: one order of records, which is
+ * never lost, and reads that see all of it. A proposal may be lost, repeated, or land long after
+ * later ones and after its author's death. Nothing moves without a leader that has a majority.
+ */
+public final class StandInLog {
+  private final List<LedgerRecord> records = new ArrayList<>();
+  private final Cluster cluster;
+  private final Engine engine;
+  private final Network network;
+  private final Trouble echoing;
+  private ControllerNode leader;
+
+  StandInLog(Cluster cluster, ControllerNode firstLeader) {
+    this.cluster = cluster;
+    this.engine = cluster.engine();
+    this.network = cluster.network();
+    this.leader = firstLeader;
+    echoing = new Trouble(engine);
+    engine.repeat(() -> engine.dice().between(50, 600) * MILLISECOND, () -> true, this::keepLeader);
+  }
+
+  public int size() {
+    return records.size();
+  }
+
+  LedgerRecord get(int index) {
+    return records.get(index);
+  }
+
+  public ControllerNode leader() {
+    return leader;
+  }
+
+  /** Copies of earlier records land between the new ones. */
+  public Trouble echoing() {
+    return echoing;
+  }
+
+  private void keepLeader() {
+    if (!hasMajority(leader)) {
+      elect();
+    }
+  }
+
+  /** Hands the lead to any member that a majority can reach, if there is one. */
+  public void elect() {
+    List<ControllerNode> able = cluster.members().stream().filter(this::hasMajority).toList();
+    if (!able.isEmpty()) {
+      leader = engine.dice().oneOf(able);
+      engine.note("ledger", () -> leader + " leads");
+    }
+  }
+
+  private boolean hasMajority(ControllerNode candidate) {
+    int votes = 0;
+    for (ControllerNode voter : cluster.members()) {
+      if (voter.isUp()
+          && network.carries(candidate.host(), voter.host())
+          && network.carries(voter.host(), candidate.host())) {
+        votes++;
+      }
+    }
+    return candidate.isUp() && votes > cluster.members().size() / 2;
+  }
+
+  boolean reaches(ControllerNode replica) {
+    return leader.isUp()
+        && !leader.host().paused().isOn()
+        && network.carries(leader.host(), replica.host());
+  }
+
+  /** Carries proposals and reads from a controller to whoever leads. */
+  Pipe pipeFrom(ControllerNode author) {
+    return new Pipe(
+        engine,
+        () -> network.latencyMicros(author.host(), leader.host()),
+        () -> network.carries(author.host(), leader.host()) && hasMajority(leader));
+  }
+
+  void propose(ControllerNode author, Pipe inOrder, LedgerRecord record) {
+    int copies = network.copies();
+    if (copies != 1) {
+      engine.reach(copies == 0 ? RarePath.PROPOSAL_LOST : RarePath.PROPOSAL_REPEATED);
+    }
+    for (int copy = 0; copy < copies; copy++) {
+      if (copy > 0 || network.hiccups() || author.proposalsStray().isOn()) {
+        engine.after(
+            engine.dice().spread(MILLISECOND, 3 * SECOND),
+            () -> pipeFrom(author).send(() -> commit(record)));
+      } else {
+        inOrder.send(() -> commit(record));
+      }
+    }
+  }
+
+  private void commit(LedgerRecord record) {
+    records.add(record);
+    int index = records.size();
+    engine.note("ledger", () -> "#" + index + " " + Transcript.of(record));
+    cluster.observer().recorded(record);
+    for (ControllerNode replica : cluster.controllers()) {
+      replica.process().ifPresent(process -> process.replica().offer(index));
+    }
+    if (echoing.isOn() && engine.dice().percent(50)) {
+      LedgerRecord earlier = get(engine.dice().between(Math.max(0, index - 20), index - 1));
+      engine.after(engine.dice().between(0, 1_000), () -> commit(earlier));
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.hitless.simulation.cluster;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.controller.event.Event;
+import dev.hitless.controller.event.StreamId;
+import dev.hitless.simulation.cluster.Tripwire.Moment;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.Pipe;
+import dev.hitless.simulation.engine.Trouble;
+import dev.hitless.simulation.engine.Violation;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A stream between an agent and a controller. Each end gives it up by itself after a silence, so an
+ * order may arrive long after its sender has moved on to a newer stream.
+ */
+final class Stream {
+  private final Map<Long, Order> unanswered = new HashMap<>();
+  private final Cluster cluster;
+  private final Engine engine;
+  private final AgentProcess agent;
+  private final ControllerProcess controller;
+  private final Host agentHost;
+  private final Host controllerHost;
+  private final StreamId id;
+  private final Trouble stalled;
+  private final Pipe up;
+  private final Pipe down;
+  private final long patienceMicros;
+  private long agentHeardMicros;
+  private long controllerHeardMicros;
+  private boolean openAtAgent = true;
+  private boolean openAtController = true;
+
+  Stream(Cluster cluster, AgentProcess agent, ControllerProcess controller) {
+    this.cluster = cluster;
+    this.engine = cluster.engine();
+    this.agent = agent;
+    this.controller = controller;
+    agentHost = agent.site().host();
+    controllerHost = controller.node().host();
+    id = controller.accept(this);
+    stalled = new Trouble(engine);
+    Network network = cluster.network();
+    up =
+        new Pipe(
+            engine,
+            () -> network.latencyMicros(agentHost, controllerHost),
+            () -> network.carries(agentHost, controllerHost));
+    down =
+        new Pipe(
+            engine,
+            () -> network.latencyMicros(controllerHost, agentHost),
+            () ->
+                network.carries(controllerHost, agentHost) && agent.isRunning() && !stalled.isOn());
+    patienceMicros = engine.dice().spread(300 * MILLISECOND, 5 * SECOND);
+    agentHeardMicros = engine.nowMicros();
+    controllerHeardMicros = engine.nowMicros();
+    engine.repeat(() -> 200 * MILLISECOND, () -> openAtAgent || openAtController, this::listen);
+  }
+
+  ControllerNode controllerNode() {
+    return controller.node();
+  }
+
+  /** Its orders are held up, while other streams between the same two flow. */
+  Trouble stalled() {
+    return stalled;
+  }
+
+  private void listen() {
+    Network network = cluster.network();
+    long now = engine.nowMicros();
+    boolean controllerRuns = controller.isRunning();
+    openAtController &= controller.isAlive();
+    if (openAtAgent && agent.isRunning() && !network.cut(agentHost, controllerHost).isOn()) {
+      controllerHeardMicros = now;
+    } else if (controllerRuns && now - controllerHeardMicros > patienceMicros) {
+      loseAtController();
+    }
+    if (openAtController && controllerRuns && !network.cut(controllerHost, agentHost).isOn()) {
+      agentHeardMicros = now;
+    } else if (agent.isRunning() && now - agentHeardMicros > patienceMicros) {
+      loseAtAgent();
+    }
+  }
+
+  void order(Order order) {
+    engine.note(controllerHost, () -> "tells " + agentHost + " " + Transcript.of(order));
+    unanswered.put(order.getId(), order);
+    down.send(() -> agent.receive(this, order));
+    if (order.hasWrite() || order.hasSurvey()) {
+      pass(order.hasWrite() ? Moment.WRITE_SENT : Moment.SURVEY_SENT);
+    }
+  }
+
+  /** The switch had its say in the report at the given time. */
+  void report(Report report, long decidedMicros) {
+    engine.note(agent, () -> "tells " + controllerHost + " " + Transcript.of(report));
+    if (report.getId() != 0) {
+      Order order = unanswered.remove(report.getId());
+      if (order == null) {
+        throw new Violation(Check.CORE_KEEPS_RUNNING, agent + " answered an order twice");
+      }
+      cluster.observer().answered(agent.site().id(), order, report, decidedMicros);
+    } else if (report.hasHello()) {
+      cluster.observer().saidHello(agent.site().id(), report.getHello().getEpoch(), decidedMicros);
+    }
+    up.send(() -> controller.deliver(new Event.AgentSaid(id, report)));
+    if (report.hasHello() || report.hasWritten()) {
+      pass(report.hasHello() ? Moment.HELLO_SENT : Moment.WRITE_CONFIRMED);
+    }
+  }
+
+  private void pass(Moment moment) {
+    cluster.tripwire().pass(moment, controller.node(), agent.site());
+  }
+
+  /** What is on its way from the agent is lost, or arrives before the end does. */
+  void closeAtAgent() {
+    openAtAgent = false;
+    down.close();
+    if (cluster.isStormy() && engine.dice().percent(30)) {
+      up.close();
+    }
+    up.send(this::loseAtController);
+  }
+
+  void closeAtController() {
+    openAtController = false;
+    up.close();
+    controller.forget(id);
+    down.send(this::loseAtAgent);
+  }
+
+  void loseAtController() {
+    if (openAtController) {
+      engine.note(controllerHost, () -> "loses a stream from " + agent);
+      closeAtController();
+      controller.deliver(new Event.AgentLost(id));
+    }
+  }
+
+  private void loseAtAgent() {
+    if (openAtAgent) {
+      closeAtAgent();
+      agent.lose(this);
+    }
+  }
+}

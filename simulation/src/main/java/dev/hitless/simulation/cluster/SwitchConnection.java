@@ -1,0 +1,124 @@
+package dev.hitless.simulation.cluster;
+
+import dev.hitless.agent.core.Effect;
+import dev.hitless.agent.core.Event;
+import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.openflow.flow.OpenFlowException;
+import dev.hitless.policy.Epoch;
+import dev.hitless.simulation.cluster.Tripwire.Moment;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.Pipe;
+import dev.hitless.simulation.engine.Trouble;
+import dev.hitless.softswitch.control.Roles;
+import java.util.List;
+
+/**
+ * One agent's way to its switch and its disk. A request that has left takes effect even if the
+ * agent has died since, for as long as the switch takes this connection for its master.
+ */
+final class SwitchConnection {
+  private final Cluster cluster;
+  private final Engine engine;
+  private final SwitchNode site;
+  private final AgentProcess agent;
+  private final Roles<SwitchConnection> roles;
+  private final Trouble stalled;
+  private final Pipe toSwitch;
+  private final Pipe toAgent;
+
+  SwitchConnection(Cluster cluster, AgentProcess agent, Roles<SwitchConnection> roles) {
+    this.cluster = cluster;
+    this.engine = cluster.engine();
+    this.site = agent.site();
+    this.agent = agent;
+    this.roles = roles;
+    stalled = new Trouble(engine);
+    toSwitch =
+        new Pipe(engine, this::latencyMicros, () -> !site.frozen().isOn() && !stalled.isOn());
+    toAgent = new Pipe(engine, this::latencyMicros, agent::isRunning);
+    roles.connect(this);
+  }
+
+  private long latencyMicros() {
+    return cluster.network().latencyMicros() / 10;
+  }
+
+  /** Its requests are held up, while those of other connections are served. */
+  Trouble stalled() {
+    return stalled;
+  }
+
+  /** False once the switch has rebooted. */
+  boolean isUp() {
+    return site.roles() == roles;
+  }
+
+  void close() {
+    toAgent.close();
+    toSwitch.send(() -> roles.disconnect(this));
+  }
+
+  void request(Effect.Request request) {
+    toSwitch.send(
+        () -> {
+          if (isUp()) {
+            Event.Reply reply = serve(request);
+            long decidedMicros = engine.nowMicros();
+            toAgent.send(() -> agent.deliver(reply, decidedMicros));
+            if (request instanceof Effect.Apply || request instanceof Effect.StoreEpoch) {
+              pass(request instanceof Effect.Apply ? Moment.BUNDLE_APPLIED : Moment.EPOCH_STORED);
+            }
+          }
+        });
+    if (request instanceof Effect.Apply) {
+      pass(Moment.BUNDLE_SENT);
+    }
+  }
+
+  private void pass(Moment moment) {
+    cluster.tripwire().pass(moment, null, site);
+  }
+
+  private Event.Reply serve(Effect.Request request) {
+    try {
+      return switch (request) {
+        case Effect.ReadFlows(var filters) ->
+            new Event.FlowsRead(
+                filters.stream().flatMap(filter -> site.tables().flows(filter).stream()).toList(),
+                List.of());
+        case Effect.RequestRole(var role, long generation) -> {
+          roles.request(this, role, generation).ifPresent(SwitchConnection::tellDemoted);
+          yield new Event.RoleKnown(roles.state(this));
+        }
+        case Effect.Apply apply -> {
+          roles.checkMayWrite(this);
+          site.apply(apply.bundle());
+          yield new Event.Applied();
+        }
+        case Effect.SetLimits(int capacity) -> setLimits(capacity);
+        case Effect.ReadDisk() -> site.readDisk();
+        case Effect.StoreGeneration(long generation) -> site.store(Epoch.NONE, generation);
+        case Effect.StoreEpoch(Epoch epoch) -> site.store(epoch, 0);
+      };
+    } catch (OpenFlowException refusal) {
+      engine.note(site, () -> "refuses " + agent + ": " + refusal.error());
+      return new Event.Refused(refusal.error());
+    }
+  }
+
+  private Event.Reply setLimits(int capacity) {
+    for (int table = 0; table < Layout.TABLE_COUNT; table++) {
+      if (Layout.limit(table, capacity) >= site.tables().size(table)) {
+        site.tables().setLimit(table, Layout.limit(table, capacity));
+      }
+    }
+    return new Event.LimitsSet(site.tables().limit(Layout.RULES));
+  }
+
+  /** Not every switch says so, and no agent may depend on it. */
+  private void tellDemoted() {
+    if (engine.dice().percent(50)) {
+      toAgent.send(() -> agent.deliver(new Event.Demoted(), engine.nowMicros()));
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.hitless.simulation.engine;
+
+import java.util.function.Supplier;
+
+/** Everything that a run can be failed for. The first five are the promises, in their order. */
+public enum Check {
+  /** A packet is handled under one committed version along its whole path. */
+  ONE_VERSION_PER_PACKET,
+  /** An acknowledged commit is in the ledger, once, as it was submitted, and takes effect. */
+  ACKNOWLEDGED_COMMIT_SURVIVES,
+  /** Edges stamp committed versions, never go back, and never show a refused commit. */
+  VERSIONS_IN_COMMIT_ORDER,
+  /** Nothing that a packet may still need is removed, and no packet is dropped unexcused. */
+  NO_COMMITTED_FLOW_REMOVED,
+  /** A switch that has accepted an epoch takes no write from an older one. */
+  OLD_EPOCH_REJECTED,
+  /** No packet meets another tenant's flow or leaves by another tenant's attachment. */
+  TENANT_ISOLATION,
+  /** No bundle overflows a table, and no switch is promised more than its capacity. */
+  TABLE_BOUNDS,
+  /** From an answer IN_FORCE on, every edge stamps that version or a later one. */
+  IN_FORCE_IS_TRUE,
+  /** At an answer COLLECTED, no switch holds anything for an older version. */
+  COLLECTED_IS_TRUE,
+  /** A read shows every commit that was made before it was asked. */
+  READS_ARE_LINEARIZABLE,
+  /** What was committed is valid, and what was refused had a cause. */
+  RIGHT_VERDICT,
+  /** Digests, room and flows that were kept up step by step equal those worked out afresh. */
+  INCREMENTAL_EQUALS_RECOMPUTED,
+  /** A ledger restored from its store equals the one in memory. */
+  RESTORED_EQUALS_MEMORY,
+  /** Replicas that have applied the same records hold the same state. */
+  REPLICAS_AGREE,
+  /** A healthy takeover, reconnection or agent restart reads back and rewrites nothing. */
+  QUIET_HANDOVER,
+  /** Once the faults stop, every request is answered and no garbage or pin is left. */
+  SETTLES,
+  /** A settled cluster appends and writes nothing. */
+  NO_BUSY_LOOP,
+  /** No core throws, or believes that the ledger has lost data, which it never does here. */
+  CORE_KEEPS_RUNNING;
+
+  public void require(boolean holds, Supplier<String> evidence) {
+    if (!holds) {
+      throw new Violation(this, evidence.get());
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.hitless.simulation.engine;
+
+/** Situations that the simulation means to bring about. A large run fails if it misses one. */
+public enum RarePath {
+  PROPOSAL_LOST,
+  PROPOSAL_REPEATED,
+  SNAPSHOT_INSTALLED,
+  /** A record landed after its author had lost the shard. */
+  ZOMBIE_RECORD_IGNORED,
+  /** A begin lost the race for room or an attachment in the log itself. */
+  BEGIN_LOST_RACE,
+  WAVE_SHARED,
+  WAVE_ABORTED,
+  WAVE_FINISHED_BY_NEW_OWNER,
+  /** A commit left behind a switch that had not confirmed it. */
+  MOVED_OFF_SILENT_SWITCH,
+  COLLECTED_PAST_A_PIN,
+  PIN_WIDENED,
+  PINNING_EDGE_EVICTED,
+  SWITCH_REMOVED_FROM_FABRIC,
+  ATTACHMENT_CHANGED_HANDS,
+  UNCONFIRMED_COMMIT_ROLLED_BACK,
+  LIVE_VERSIONS_AT_BOUND,
+  REBOOT_DURING_OPEN_WAVE,
+  STALE_WRITE_REJECTED,
+  STREAM_SUPERSEDED,
+  AGENT_DEMOTED,
+  ANSWERED_WITH_PENDING_EDGES,
+  ANSWERED_COLLECTED,
+  PACKET_DELIVERED,
+  PACKET_MET_BLANK_SWITCH,
+  STALE_PACKET_DROPPED
+}

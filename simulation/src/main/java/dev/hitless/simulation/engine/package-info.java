@@ -1,0 +1,2 @@
+/** Simulated time, chance and wires. One run is confined to one thread. */
+package dev.hitless.simulation.engine;

@@ -1,0 +1,51 @@
+package dev.hitless.simulation.fault;
+
+/** What can strike a run. Each is aimed at one controller, one switch, or the way between them. */
+public enum Fault {
+  CRASH_CONTROLLER,
+  CRASH_CONTROLLER_AND_LOSE_DISK,
+  CRASH_ALL_CONTROLLERS,
+  /** Hands its shards over first. */
+  UPGRADE_CONTROLLER,
+  /** Leaves the cluster, and later joins again with an empty disk. */
+  REPLACE_CONTROLLER,
+  PAUSE_CONTROLLER,
+  /** Cut off from its peers and the log, while it still reaches the switches: a zombie. */
+  ISOLATE_CONTROLLER,
+  CUT_PEERS_ONE_WAY,
+  SLOW_CONTROLLER,
+  LAG_REPLICA,
+  STRAY_PROPOSALS,
+  REPEAT_OLD_RECORDS,
+  WRONG_LEADER_HINTS,
+  ELECTION,
+  CRASH_AGENT,
+  CRASH_AGENT_AND_LOSE_DISK,
+  /** A new agent starts while the old one runs. */
+  OVERLAP_AGENT,
+  /** A new agent starts while the old one is paused, and the old one wakes. */
+  OVERLAP_PAUSED_AGENT,
+  PAUSE_AGENT,
+  BREAK_OPENFLOW,
+  /** A stream stalls with orders in it, and the agent opens another. */
+  REDIAL,
+  FREEZE_SWITCH,
+  /** The agent and its disk live on. */
+  REBOOT_SWITCH,
+  REBOOT_SWITCH_AND_LOSE_DISK,
+  CUT_CONTROL,
+  /** One controller's orders are held up, and its agent's reports still arrive. */
+  CUT_ORDERS,
+  /** Orders arrive, and their acknowledgements don't. */
+  CUT_REPORTS,
+  SLOW_CONTROL,
+  CORRUPT_RULE,
+  EVICT,
+  CHANGE_FABRIC,
+  /** It falls silent, every tenant moves off it, and it is evicted, removed and added again. */
+  RETIRE_SWITCH,
+  /**
+   * A zombie's best chance: a switch that only it reaches, and that may have forgotten its epoch.
+   */
+  SPLIT_BRAIN
+}

@@ -1,0 +1,154 @@
+package dev.hitless.simulation.fault;
+
+import dev.hitless.controller.event.Event;
+import dev.hitless.simulation.cluster.AgentProcess;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.Host;
+import dev.hitless.simulation.cluster.SwitchNode;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.workload.Administrator;
+import java.util.List;
+
+/** One fault's targets and length, and what each kind of fault does to them. */
+record Strike(
+    Cluster cluster,
+    Administrator administrator,
+    ControllerNode controller,
+    SwitchNode site,
+    long micros) {
+
+  void land(Fault fault) {
+    switch (fault) {
+      case CRASH_CONTROLLER -> crash(controller);
+      case CRASH_CONTROLLER_AND_LOSE_DISK -> crashAndLoseDisk();
+      case CRASH_ALL_CONTROLLERS -> cluster.controllers().forEach(this::crash);
+      case UPGRADE_CONTROLLER -> upgrade();
+      case REPLACE_CONTROLLER -> replace();
+      case PAUSE_CONTROLLER -> controller.host().paused().lastFor(micros);
+      case ISOLATE_CONTROLLER -> cutFromControllers(controller.host());
+      case CUT_PEERS_ONE_WAY -> cutPeersOneWay();
+      case SLOW_CONTROLLER -> controller.host().slow().lastFor(micros);
+      case LAG_REPLICA -> controller.lagging().lastFor(micros);
+      case STRAY_PROPOSALS -> controller.proposalsStray().lastFor(micros);
+      case REPEAT_OLD_RECORDS -> cluster.log().echoing().lastFor(micros);
+      case WRONG_LEADER_HINTS -> controller.misled().lastFor(micros);
+      case ELECTION -> cluster.log().elect();
+      case CRASH_AGENT -> killAgents();
+      case CRASH_AGENT_AND_LOSE_DISK -> killAgents().loseDisk();
+      case OVERLAP_AGENT -> target().startAgent();
+      case OVERLAP_PAUSED_AGENT -> pauseAgents().startAgent();
+      case PAUSE_AGENT -> pauseAgents();
+      case BREAK_OPENFLOW ->
+          target().agents().forEach(agent -> agent.reconnectLeavingBehind(micros));
+      case REDIAL -> target().agents().forEach(agent -> agent.redial(controller, micros));
+      case FREEZE_SWITCH -> target().frozen().lastFor(micros);
+      case REBOOT_SWITCH -> target().reboot();
+      case REBOOT_SWITCH_AND_LOSE_DISK -> killAgents().loseDisk().reboot();
+      case CUT_CONTROL -> cutFromControllers(target().host());
+      case CUT_ORDERS -> cut(controller.host(), target().host());
+      case CUT_REPORTS -> cut(target().host(), controller.host());
+      case SLOW_CONTROL -> target().host().slow().lastFor(micros);
+      case CORRUPT_RULE -> site.corrupt();
+      case EVICT -> administrator.evict(site.id());
+      case CHANGE_FABRIC -> administrator.changeFabric(site.id());
+      case RETIRE_SWITCH -> retire();
+      case SPLIT_BRAIN -> splitBrain();
+    }
+  }
+
+  private void retire() {
+    target().agents().forEach(AgentProcess::reconnect);
+    cutFromControllers(site.host());
+    administrator.retire(site.id(), micros);
+  }
+
+  private void splitBrain() {
+    Engine engine = cluster.engine();
+    cutFromControllers(controller.host());
+    long delay = engine.dice().percent(30) ? 0 : engine.dice().between(0, (int) micros);
+    var rest = new Strike(cluster, administrator, controller, site, micros - delay);
+    engine.after(delay, rest::leaveToZombie);
+  }
+
+  private void leaveToZombie() {
+    for (ControllerNode peer : cluster.controllers()) {
+      if (peer != controller) {
+        cut(peer.host(), target().host());
+      }
+    }
+    if (cluster.engine().dice().percent(60)) {
+      site.loseDisk().reboot();
+    }
+  }
+
+  private SwitchNode target() {
+    cluster.markTroubled(site);
+    return site;
+  }
+
+  private void crash(ControllerNode node) {
+    node.crash();
+    cluster.engine().after(micros, node::start);
+  }
+
+  private void crashAndLoseDisk() {
+    crash(controller);
+    controller.wipeDisk();
+  }
+
+  private void upgrade() {
+    long overAtMicros = cluster.engine().nowMicros() + micros;
+    controller
+        .process()
+        .ifPresent(
+            process ->
+                process.ask(
+                    id -> new Event.HandOver(id, micros / Engine.MILLISECOND),
+                    _ -> {
+                      if (cluster.engine().nowMicros() < overAtMicros) {
+                        controller.crash();
+                      }
+                    }));
+    cluster.engine().after(micros, controller::start);
+  }
+
+  private void replace() {
+    List<ControllerNode> members = cluster.members();
+    if (members.size() > 2 && members.remove(controller)) {
+      cluster.engine().after(micros, () -> members.add(controller));
+      crashAndLoseDisk();
+    }
+  }
+
+  private void cutPeersOneWay() {
+    boolean outwards = cluster.engine().dice().percent(50);
+    for (ControllerNode peer : cluster.engine().dice().someOf(cluster.controllers(), 70)) {
+      cut((outwards ? controller : peer).host(), (outwards ? peer : controller).host());
+    }
+  }
+
+  private void cutFromControllers(Host host) {
+    for (ControllerNode peer : cluster.controllers()) {
+      cut(host, peer.host());
+      cut(peer.host(), host);
+    }
+  }
+
+  private void cut(Host from, Host to) {
+    if (from != to) {
+      cluster.network().cut(from, to).lastFor(micros);
+    }
+  }
+
+  private SwitchNode killAgents() {
+    target().killAgents();
+    site.unattended().lastFor(micros);
+    return site;
+  }
+
+  private SwitchNode pauseAgents() {
+    target().agents().forEach(agent -> agent.paused().lastFor(micros));
+    return site;
+  }
+}

@@ -1,0 +1,2 @@
+/** What goes wrong during a run. */
+package dev.hitless.simulation.fault;

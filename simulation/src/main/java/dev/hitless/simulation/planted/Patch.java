@@ -1,0 +1,85 @@
+package dev.hitless.simulation.planted;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * One planted bug, as replacements in the sources. White space is ignored, so that a patch outlives
+ * reformatting; and each old text must occur exactly once, so that it doesn't outlive its meaning.
+ *
+ * <pre>
+ * # What the bug is.
+ * seeds 200
+ * file controller/src/main/java/dev/hitless/controller/rollout/Rollout.java
+ * - the old text
+ * + the new text
+ * </pre>
+ *
+ * @param seeds within which the simulation must catch it
+ */
+record Patch(String name, int seeds, List<Replacement> replacements) {
+  static final String SUFFIX = ".bug";
+
+  private static final Pattern SEEDS = Pattern.compile("^seeds (\\d+)$", Pattern.MULTILINE);
+  private static final Pattern REPLACEMENT =
+      Pattern.compile("^file (.+)\n((?:-.*\n)+)((?:\\+.*\n)*)", Pattern.MULTILINE);
+
+  record Replacement(String file, String before, String after) {}
+
+  static Patch read(Path file) throws IOException {
+    return parse(file.getFileName().toString().replace(SUFFIX, ""), Files.readString(file));
+  }
+
+  static Patch parse(String name, String text) {
+    var replacements = new ArrayList<Replacement>();
+    for (MatchResult each : REPLACEMENT.matcher(text).results().toList()) {
+      replacements.add(
+          new Replacement(each.group(1), unmarked(each.group(2)), unmarked(each.group(3))));
+    }
+    var seeds = SEEDS.matcher(text);
+    if (replacements.isEmpty() || !seeds.find()) {
+      throw new IllegalArgumentException(name + " needs a line of seeds, and a replacement");
+    }
+    return new Patch(name, Integer.parseInt(seeds.group(1)), replacements);
+  }
+
+  private static String unmarked(String lines) {
+    return lines.lines().map(line -> line.substring(1)).collect(Collectors.joining("\n"));
+  }
+
+  /** The patched text of each file that it touches. */
+  Map<Path, String> applyIn(Path root) throws IOException {
+    var patched = new LinkedHashMap<Path, String>();
+    for (Replacement replacement : replacements) {
+      Path file = root.resolve(replacement.file());
+      String source = patched.containsKey(file) ? patched.get(file) : Files.readString(file);
+      List<MatchResult> found = loosely(replacement.before()).matcher(source).results().toList();
+      if (found.size() != 1) {
+        throw new IllegalArgumentException(
+            "%s no longer applies: %s has this %d times. Plant the same bug in the code as it is now:%n%s"
+                .formatted(name, replacement.file(), found.size(), replacement.before()));
+      }
+      MatchResult place = found.getFirst();
+      patched.put(
+          file,
+          source.substring(0, place.start()) + replacement.after() + source.substring(place.end()));
+    }
+    return patched;
+  }
+
+  private static Pattern loosely(String text) {
+    return Pattern.compile(
+        text.replaceAll("\\s", "")
+            .chars()
+            .mapToObj(each -> Pattern.quote(Character.toString(each)))
+            .collect(Collectors.joining("\\s*")));
+  }
+}

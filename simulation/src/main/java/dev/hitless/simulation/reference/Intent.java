@@ -1,0 +1,143 @@
+package dev.hitless.simulation.reference;
+
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Entry;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** One version of a tenant's policy, in the plainest form. Immutable. */
+public final class Intent {
+  public static final Intent EMPTY = new Intent(List.of());
+
+  private final List<Item> items;
+  private final Map<SwitchId, Set<Entry>> bySwitch = new TreeMap<>();
+
+  private Intent(Collection<Item> items) {
+    this.items = List.copyOf(items);
+    for (Item item : items) {
+      bySwitch.computeIfAbsent(item.on(), _ -> new LinkedHashSet<>()).add(item.entry());
+    }
+  }
+
+  public Intent after(Amendment amendment) {
+    var byIdentity = new LinkedHashMap<Item, Item>();
+    if (!amendment.replace()) {
+      items.forEach(item -> byIdentity.put(item.identity(), item));
+    }
+    amendment.delete().forEach(item -> byIdentity.remove(item.identity()));
+    amendment.put().forEach(item -> byIdentity.put(item.identity(), item));
+    return new Intent(byIdentity.values());
+  }
+
+  public List<Item> items() {
+    return items;
+  }
+
+  public List<Item> attachments() {
+    return items.stream().filter(Item::isAttachment).toList();
+  }
+
+  public List<Item> rules() {
+    return items.stream().filter(item -> !item.isAttachment()).toList();
+  }
+
+  public Set<Entry> on(SwitchId id) {
+    return bySwitch.getOrDefault(id, Set.of());
+  }
+
+  public int ruleCountOn(SwitchId id) {
+    return (int) on(id).stream().filter(Rule.class::isInstance).count();
+  }
+
+  public boolean isEdge(SwitchId id) {
+    return on(id).size() > ruleCountOn(id);
+  }
+
+  public Optional<Attachment> attachmentAt(SwitchId id, int port, int vlan) {
+    for (Entry entry : on(id)) {
+      if (entry instanceof Attachment at && at.port() == port && at.vlan() == vlan) {
+        return Optional.of(at);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The rule that a packet meets on that switch. */
+  public Optional<Rule> ruleFor(SwitchId id, Packet packet) {
+    return on(id).stream()
+        .filter(entry -> entry instanceof Rule rule && packet.matches(rule.match()))
+        .map(Rule.class::cast)
+        .max(Comparator.comparingInt(Rule::priority));
+  }
+
+  /** The switch that the item sends to, if it is a rule that outputs onto a link. */
+  public static Optional<SwitchId> nextHop(Item item, Fabric fabric) {
+    return item.entry() instanceof Rule(_, _, Action.Output to) && !to.delivers()
+        ? fabric
+            .find(item.on())
+            .map(on -> on.links().get(to.port()))
+            .map(link -> link.peer().switchId())
+        : Optional.empty();
+  }
+
+  /** The first item that makes this an invalid policy for that fabric. */
+  public Optional<Item> flaw(Fabric fabric) {
+    return items.stream().filter(item -> !isValid(item, fabric)).findFirst();
+  }
+
+  private boolean isValid(Item item, Fabric fabric) {
+    Optional<Fabric.Switch> on = fabric.find(item.on());
+    return on.isPresent()
+        && switch (item.entry()) {
+          case Attachment at -> !on.get().links().containsKey(at.port());
+          case Rule rule ->
+              hasTarget(on.get(), rule)
+                  && on(item.on()).stream().noneMatch(other -> isAmbiguous(rule, other));
+        };
+  }
+
+  private boolean hasTarget(Fabric.Switch on, Rule rule) {
+    return !(rule.action() instanceof Action.Output to)
+        || (to.delivers()
+            ? attachmentAt(on.id(), to.port(), to.vlan()).isPresent()
+            : on.links().containsKey(to.port()));
+  }
+
+  private static boolean isAmbiguous(Rule rule, Entry entry) {
+    return entry instanceof Rule other
+        && rule.priority() == other.priority()
+        && !rule.action().equals(other.action())
+        && overlap(rule.match(), other.match());
+  }
+
+  private static boolean overlap(Match a, Match b) {
+    return overlap(a.ipSrc(), b.ipSrc())
+        && overlap(a.ipDst(), b.ipDst())
+        && agree(a.inPort(), b.inPort())
+        && agree(a.ipProto(), b.ipProto())
+        && agree(a.srcPort(), b.srcPort())
+        && agree(a.dstPort(), b.dstPort())
+        && agree(a.dscp(), b.dscp());
+  }
+
+  private static boolean overlap(Prefix a, Prefix b) {
+    return a.contains(b.address()) || b.contains(a.address());
+  }
+
+  static boolean agree(int a, int b) {
+    return a == Match.ANY || b == Match.ANY || a == b;
+  }
+}

@@ -1,0 +1,22 @@
+package dev.hitless.simulation.reference;
+
+import dev.hitless.policy.Match;
+
+/** The headers of a packet as it arrives at a switch. */
+public record Packet(int inPort, int ipSrc, int ipDst, int ipProto, int dstPort, int dscp) {
+  public static final int SRC_PORT = 1024;
+
+  public Packet arrivingAt(int port, int markedDscp) {
+    return new Packet(port, ipSrc, ipDst, ipProto, dstPort, markedDscp);
+  }
+
+  boolean matches(Match match) {
+    return match.ipSrc().contains(ipSrc)
+        && match.ipDst().contains(ipDst)
+        && Intent.agree(match.inPort(), inPort)
+        && Intent.agree(match.ipProto(), ipProto)
+        && Intent.agree(match.srcPort(), SRC_PORT)
+        && Intent.agree(match.dstPort(), dstPort)
+        && Intent.agree(match.dscp(), dscp);
+  }
+}

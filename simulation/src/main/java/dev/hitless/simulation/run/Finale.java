@@ -1,0 +1,136 @@
+package dev.hitless.simulation.run;
+
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.check.Rest;
+import dev.hitless.simulation.check.TenantHistory;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.SwitchNode;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.reference.Amendment;
+import dev.hitless.simulation.workload.Conversation;
+import dev.hitless.simulation.workload.Operators;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Stage;
+import java.util.List;
+
+/** One last trial of a settled cluster. */
+record Finale(Cluster cluster, Referee referee, Operators operators, Settling settling) {
+  enum Kind {
+    IDLE,
+    RESTART_CONTROLLER,
+    RESTART_AGENTS,
+    UPGRADE_AGENTS,
+    REBOOT,
+    FILL_A_TABLE,
+    OUTRUN_COLLECTION,
+    EMPTY_EVERY_TENANT
+  }
+
+  /** Longer than any stream's end takes to be noticed. */
+  private static final long AFTERMATH_MICROS = 6 * SECOND;
+
+  void play() {
+    Engine engine = cluster.engine();
+    Kind kind = engine.dice().oneOf(List.of(Kind.values()));
+    engine.note("scenario", () -> "finale " + kind);
+    engine.coverage().add(kind, 1);
+    SwitchNode site = engine.dice().oneOf(cluster.sites());
+    switch (kind) {
+      case IDLE -> hold(Rest.Demand.IDLE, () -> {});
+      case RESTART_CONTROLLER -> hold(Rest.Demand.QUIET_HANDOVER, this::restartController);
+      case RESTART_AGENTS ->
+          hold(Rest.Demand.QUIET_HANDOVER, () -> cluster.sites().forEach(SwitchNode::killAgents));
+      case UPGRADE_AGENTS ->
+          hold(Rest.Demand.QUIET_HANDOVER, () -> cluster.sites().forEach(SwitchNode::startAgent));
+      case REBOOT -> reboot(site);
+      case FILL_A_TABLE -> fill(site, engine.dice().oneOf(referee.histories()));
+      case OUTRUN_COLLECTION -> outrunCollection(engine.dice().oneOf(referee.histories()));
+      case EMPTY_EVERY_TENANT -> emptyEveryTenant();
+    }
+  }
+
+  private void hold(Rest.Demand demand, Runnable disturbance) {
+    cluster.engine().runFor(AFTERMATH_MICROS);
+    referee.rest().demand(demand);
+    disturbance.run();
+    cluster.engine().runFor(2 * SECOND);
+    settling.await("after the finale");
+  }
+
+  private void restartController() {
+    ControllerNode node = cluster.engine().dice().oneOf(cluster.controllers());
+    node.crash();
+    cluster.engine().after(cluster.engine().dice().spread(1_000, SECOND), node::start);
+  }
+
+  /** Tables that many writes have shaped must equal those that one rebuild makes. */
+  private void reboot(SwitchNode site) {
+    cluster.engine().runFor(AFTERMATH_MICROS);
+    List<String> before = Rest.canonical(site.flows());
+    site.loseDisk().reboot();
+    cluster.engine().runFor(SECOND);
+    settling.await("and one more after " + site + " rebooted", 4 * SECOND);
+    List<String> after = Rest.canonical(site.flows());
+    Check.INCREMENTAL_EQUALS_RECOMPUTED.require(
+        before.equals(after),
+        () ->
+            "a rebuild of %s lacks %s and adds %s"
+                .formatted(site, without(before, after), without(after, before)));
+  }
+
+  private static List<String> without(List<String> flows, List<String> others) {
+    return flows.stream().filter(flow -> !others.contains(flow)).toList();
+  }
+
+  /** No room has leaked: one rule too many is refused, and exactly what is free can be had. */
+  private void fill(SwitchNode site, TenantHistory tenant) {
+    int free = referee.ledger().fabric().require(site.id()).capacity();
+    for (TenantHistory each : referee.histories()) {
+      free -= each.at(each.latest()).ruleCountOn(site.id());
+    }
+    Answer tooMany = answerTo(operators.submit(tenant, Operators.filling(site.id(), free + 1)));
+    Check.TABLE_BOUNDS.require(
+        tooMany.hasRefused() && tooMany.getRefused().getReason() == Refusal.Reason.TABLE_FULL,
+        () -> "one rule more than " + site + " has room for was answered with " + tooMany);
+    requireCollected(operators.submit(tenant, Operators.filling(site.id(), free)));
+  }
+
+  /** Each new owner starts the grace period afresh, so live versions pile up to their bound. */
+  private void outrunCollection(TenantHistory tenant) {
+    for (int commit = 1; commit <= 2 * LiveSlice.MOST_ROWS; commit++) {
+      operators.submitSmall(tenant);
+      cluster.engine().runFor(operators.hotGapMicros());
+      if (commit % 10 == 0) {
+        cluster.controllers().forEach(ControllerNode::crash);
+        cluster.controllers().forEach(ControllerNode::start);
+        cluster.engine().runFor(SECOND / 5);
+      }
+    }
+    settling.await("after commits had outrun collection");
+  }
+
+  private void emptyEveryTenant() {
+    referee.histories().stream()
+        .map(tenant -> operators.submit(tenant, Amendment.replacingWith(List.of())))
+        .toList()
+        .forEach(this::requireCollected);
+  }
+
+  private void requireCollected(Conversation commit) {
+    Answer answer = answerTo(commit);
+    Check.RIGHT_VERDICT.require(
+        answer.getCommitted().getStage() == Stage.COLLECTED,
+        () -> commit + " fits a healthy fabric, and was answered with " + answer);
+  }
+
+  private Answer answerTo(Conversation commit) {
+    settling.await("after " + commit);
+    return commit.answer().orElseThrow();
+  }
+}

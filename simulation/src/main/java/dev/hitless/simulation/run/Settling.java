@@ -1,0 +1,56 @@
+package dev.hitless.simulation.run;
+
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.controller.core.Activity;
+import dev.hitless.controller.core.Controller;
+import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerProcess;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.workload.Operators;
+import java.util.Optional;
+
+/** Waits until nobody has anything left to do. */
+record Settling(Cluster cluster, Referee referee, Operators operators) {
+  private static final long LIMIT_MICROS = 30 * SECOND;
+
+  void await(String occasion) {
+    await(occasion, LIMIT_MICROS);
+  }
+
+  void await(String occasion, long limitMicros) {
+    Check.SETTLES.require(
+        cluster.engine().runUntil(() -> unfinished().isEmpty(), limitMicros),
+        () -> "%d s %s, %s".formatted(limitMicros / SECOND, occasion, unfinished().orElseThrow()));
+    cluster.engine().note("scenario", () -> "settled " + occasion);
+    referee
+        .rest()
+        .audit(cluster.runningControllers().stream().map(each -> each.core().ledger()).toList());
+  }
+
+  private Optional<String> unfinished() {
+    return referee
+        .rest()
+        .unfinished()
+        .or(() -> operators.anyUnanswered().map(call -> call + " has no answer"))
+        .or(
+            () ->
+                cluster.runningControllers().stream()
+                    .flatMap(each -> busy(each).stream())
+                    .findFirst());
+  }
+
+  private Optional<String> busy(ControllerProcess process) {
+    Controller core = process.core();
+    Activity activity = core.activity();
+    boolean idle =
+        core.isReady()
+            && process.isUpToDate()
+            && process.unansweredCalls() == 0
+            && activity.unreconciledSwitches() == 0
+            && activity.repairsQueued() == 0
+            && referee.ledger().fabric().switches().stream().allMatch(on -> core.reaches(on.id()));
+    return idle ? Optional.empty() : Optional.of(process + " is not at rest: " + activity);
+  }
+}

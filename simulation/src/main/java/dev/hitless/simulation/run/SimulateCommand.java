@@ -1,0 +1,120 @@
+package dev.hitless.simulation.run;
+
+import dev.hitless.simulation.engine.Timeline;
+import dev.hitless.simulation.engine.Violation;
+import dev.hitless.simulation.planted.PlantedCommand;
+import dev.hitless.simulation.run.Simulation.Outcome;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The deterministic simulation, from the command line. */
+@Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    subcommands = PlantedCommand.class,
+    description = "Runs the real cores under simulated faults. Exits 0 only if every check held.")
+public final class SimulateCommand implements Callable<Integer> {
+  /** From this many seeds on, a rare path that was never reached fails the run. */
+  private static final int LARGE_RUN = 1_000;
+
+  private static final int LINES_BEFORE_FAILURE = 60;
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run.")
+  private long seeds = LARGE_RUN;
+
+  @Option(
+      names = "--first-seed",
+      paramLabel = "S",
+      description = "The same seed gives the same run.")
+  private long firstSeed = 1;
+
+  @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--most-failures",
+      paramLabel = "N",
+      description = "Stop once so many have failed.")
+  private int mostFailures = 1;
+
+  @Option(
+      names = "--timeline",
+      description = "Print every step of the first seed, and run no other.")
+  private boolean timeline;
+
+  @Option(names = "--counters", description = "Print how often each rare path was reached.")
+  private boolean counters;
+
+  /**
+   * Lets the simulation run without the rest of the command line, as a test of determinism does.
+   */
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new SimulateCommand()).execute(args));
+  }
+
+  @Override
+  public Integer call() {
+    if (seeds < 1 || threads < 1 || mostFailures < 1) {
+      throw new ParameterException(
+          spec.commandLine(), "--seeds, --threads and --most-failures must be at least 1");
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    boolean passed = timeline ? tell(out, firstSeed, Integer.MAX_VALUE) : runAll(out);
+    out.flush();
+    return passed ? 0 : 1;
+  }
+
+  private boolean runAll(PrintWriter out) {
+    Instant start = Instant.now();
+    Campaign campaign = Campaign.run(firstSeed, seeds, threads, mostFailures);
+    List<Outcome> failures = campaign.failures();
+    if (counters) {
+      campaign.coverage().counts().forEach((path, count) -> out.printf("%,14d  %s%n", count, path));
+    }
+    if (!failures.isEmpty()) {
+      tell(out, failures.getFirst().seed(), LINES_BEFORE_FAILURE);
+      failures.stream()
+          .skip(1)
+          .forEach(each -> out.println(verdict(each).lines().findFirst().orElseThrow()));
+      out.printf(
+          "%d of %d seeds failed. For a whole timeline: hitless simulate --timeline --first-seed %d%n",
+          failures.size(), campaign.seedsRun(), failures.getFirst().seed());
+      return false;
+    }
+    out.printf(
+        "Seeds %d to %d passed every check, in %d s.%n",
+        firstSeed, firstSeed + seeds - 1, Duration.between(start, Instant.now()).toSeconds());
+    List<String> missed = seeds < LARGE_RUN ? List.of() : campaign.coverage().neverReached();
+    missed.forEach(path -> out.println("But no seed reached " + path + ", so it was not tested."));
+    return missed.isEmpty();
+  }
+
+  private static boolean tell(PrintWriter out, long seed, int lastLines) {
+    Timeline story = Timeline.kept();
+    Outcome outcome = Simulation.run(seed, story);
+    List<String> lines = story.lines();
+    lines.subList(Math.max(0, lines.size() - lastLines), lines.size()).forEach(out::println);
+    out.println(verdict(outcome));
+    return outcome.violation().isEmpty();
+  }
+
+  private static String verdict(Outcome outcome) {
+    Violation violation = outcome.violation().orElse(null);
+    return violation == null
+        ? "Seed " + outcome.seed() + " passed every check."
+        : "Seed %d broke %s: %s"
+            .formatted(outcome.seed(), violation.check(), violation.getMessage());
+  }
+}

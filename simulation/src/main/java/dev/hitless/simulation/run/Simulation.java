@@ -1,0 +1,106 @@
+package dev.hitless.simulation.run;
+
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.controller.event.Counters;
+import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.Tripwire;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Coverage;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.simulation.engine.Timeline;
+import dev.hitless.simulation.engine.Violation;
+import dev.hitless.simulation.fault.Fault;
+import dev.hitless.simulation.fault.Nemesis;
+import dev.hitless.simulation.scenario.Scenario;
+import dev.hitless.simulation.workload.Administrator;
+import dev.hitless.simulation.workload.Operators;
+import dev.hitless.simulation.workload.Traffic;
+import dev.hitless.wire.ledger.Refusal;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Optional;
+
+/** One seed: a cluster starts, commits and faults rain on it, they stop, and all must settle. */
+public final class Simulation {
+  /** How a seed's run ended. */
+  public record Outcome(long seed, Optional<Violation> violation, Coverage coverage) {}
+
+  private final Engine engine;
+  private final Scenario scenario;
+  private final Referee referee;
+  private final Cluster cluster;
+  private final Administrator administrator;
+  private final Operators operators;
+
+  private Simulation(Engine engine) {
+    this.engine = engine;
+    scenario = Scenario.draw(engine.dice());
+    referee = new Referee(engine, scenario);
+    cluster = new Cluster(engine, scenario, referee);
+    operators = new Operators(cluster, referee);
+    administrator = new Administrator(cluster, referee, operators);
+  }
+
+  public static Outcome run(long seed, Timeline timeline) {
+    var engine = new Engine(seed, timeline);
+    Violation found = null;
+    try {
+      new Simulation(engine).play();
+    } catch (Violation violation) {
+      found = violation;
+    } catch (RuntimeException crash) {
+      var trace = new StringWriter();
+      crash.printStackTrace(new PrintWriter(trace));
+      found = new Violation(Check.CORE_KEEPS_RUNNING, trace.toString());
+    }
+    return new Outcome(seed, Optional.ofNullable(found), engine.coverage());
+  }
+
+  /** Every path that a large run must reach, with a count of nought. */
+  static Coverage expectedPaths() {
+    var paths = new Coverage();
+    paths.expect(RarePath.values());
+    paths.expect(Counters.Name.values());
+    paths.expect(Fault.values());
+    paths.expect(Tripwire.Moment.values());
+    paths.expect(Finale.Kind.values());
+    for (Refusal.Reason reason : Refusal.Reason.values()) {
+      if (reason != Refusal.Reason.UNRECOGNIZED) {
+        paths.add(reason, 0);
+      }
+    }
+    return paths;
+  }
+
+  private void play() {
+    engine.note("scenario", scenario::toString);
+    cluster.start();
+    administrator.putFirstFabric();
+    new Traffic(cluster, referee).start();
+    storm();
+    var settling = new Settling(cluster, referee, operators);
+    settling.await("after the faults stopped");
+    administrator.putWholeFabric();
+    operators.lookUpEveryCommit();
+    settling.await("after every switch was put back in the fabric");
+    new Finale(cluster, referee, operators, settling).play();
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
+  private void storm() {
+    var nemesis = new Nemesis(cluster, administrator);
+    cluster.setStormy(!scenario.isCalm());
+    operators.start();
+    nemesis.start();
+    engine.runFor(scenario.stormMicros());
+    cluster.setStormy(false);
+    cluster.tripwire().disarm();
+    engine.note("scenario", () -> "no more faults");
+    // A stray proposal may be three seconds on its way.
+    engine.runFor(Math.max(nemesis.remainingMicros(), scenario.isCalm() ? 0 : 3 * SECOND));
+  }
+}

@@ -1,0 +1,2 @@
+/** One seed from start to end, many in parallel, and the command. */
+package dev.hitless.simulation.run;

@@ -1,0 +1,96 @@
+package dev.hitless.simulation.scenario;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.controller.event.Tuning;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.simulation.engine.Dice;
+import java.util.List;
+
+/**
+ * The shape of one run.
+ *
+ * @param cabling every switch, with the true size of its tables, and every cable
+ * @param vlans on each edge port; when there are few, tenants contend for attachments
+ * @param stormMicros how long commits and faults go on
+ * @param faults 0 for a calm run, in which no commit may time out
+ */
+public record Scenario(
+    Fabric cabling,
+    int controllers,
+    Tuning tuning,
+    int tenants,
+    int vlans,
+    int commits,
+    long stormMicros,
+    int faults,
+    Weather weather) {
+  /** Ports up to this one are never cabled. */
+  public static final int LINK_PORTS_ABOVE = 10;
+
+  /**
+   * How the network and the log behave between faults while the storm lasts.
+   *
+   * @param latencyMicros the most that a message usually takes
+   * @param hiccupPercent of messages take far longer
+   * @param lossPercent of proposals, messages between controllers and answers are lost, and as many
+   *     are repeated
+   */
+  public record Weather(long latencyMicros, int hiccupPercent, int lossPercent) {
+    public static final Weather FAIR = new Weather(MILLISECOND, 0, 0);
+  }
+
+  public static Scenario draw(Dice dice) {
+    boolean calm = dice.percent(8);
+    return new Scenario(
+        Blueprint.draw(dice),
+        dice.oneOf(1, 2, 3, 3, 3, 3, 3, 5),
+        drawTuning(dice),
+        dice.oneOf(1, 1, 2, 2, 3, 4, 6),
+        dice.oneOf(1, 3, 20, 20),
+        dice.oneOf(20, 40, 80, 160),
+        dice.oneOf(1, 2, 4, 8) * SECOND,
+        calm ? 0 : dice.oneOf(2, 5, 10, 20, 40),
+        calm
+            ? Weather.FAIR
+            : new Weather(
+                dice.oneOf(1, 3, 10, 40) * MILLISECOND,
+                dice.oneOf(0, 0, 1, 5),
+                dice.oneOf(0, 0, 2, 10)));
+  }
+
+  private static Tuning drawTuning(Dice dice) {
+    return new Tuning(
+        dice.oneOf(1, 2, 3, 7, 60),
+        dice.percent(75),
+        dice.oneOf(200, 400, 400),
+        dice.oneOf(0, 20, 100, 500, 500, 1_000),
+        dice.oneOf(500, 50_000, 50_000),
+        dice.percent(8) ? 24 : 20_000,
+        dice.percent(8) ? 4 : 1_000);
+  }
+
+  public boolean isCalm() {
+    return faults == 0;
+  }
+
+  public List<SwitchId> switchIds() {
+    return cabling.switches().stream().map(Fabric.Switch::id).toList();
+  }
+
+  @Override
+  public String toString() {
+    return "%d switches, %d controllers, %d tenants, %d commits and %d faults in %d s; %s; %s"
+        .formatted(
+            cabling.switches().size(),
+            controllers,
+            tenants,
+            commits,
+            faults,
+            stormMicros / SECOND,
+            weather,
+            tuning);
+  }
+}

@@ -1,0 +1,120 @@
+package dev.hitless.simulation.workload;
+
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.controller.event.Event;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.Transcript;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Dice;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.wire.api.FabricSpec;
+import dev.hitless.wire.api.LinkSpec;
+import dev.hitless.wire.api.SwitchSpec;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.PutFabric;
+
+/** Evicts switches, and makes the ledger's fabric one part or another of what is cabled. */
+public final class Administrator {
+  private final Cluster cluster;
+  private final Referee referee;
+  private final Operators operators;
+  private final Engine engine;
+  private final Dice dice;
+  private final FabricSpec cabling;
+
+  public Administrator(Cluster cluster, Referee referee, Operators operators) {
+    this.operators = operators;
+    this.cluster = cluster;
+    this.referee = referee;
+    engine = cluster.engine();
+    dice = engine.dice();
+    cabling = FabricSpecs.write(cluster.scenario().cabling());
+  }
+
+  public void putFirstFabric() {
+    insistOn(dice.percent(80) ? cabling : without(dice.oneOf(cluster.scenario().switchIds())));
+  }
+
+  public void putWholeFabric() {
+    insistOn(cabling);
+  }
+
+  private void insistOn(FabricSpec wanted) {
+    FabricSpec normal = FabricSpecs.write(FabricSpecs.read(wanted));
+    for (int attempt = 0; !isCurrent(normal); attempt++) {
+      Check.SETTLES.require(attempt < 10, () -> "a healthy cluster doesn't take a fabric");
+      put(wanted);
+      engine.runUntil(() -> isCurrent(normal), SECOND);
+    }
+  }
+
+  private boolean isCurrent(FabricSpec spec) {
+    return spec.equals(FabricSpecs.write(referee.ledger().fabric()));
+  }
+
+  public void evict(SwitchId id) {
+    send(AdminRecord.newBuilder().setEvict(id.value()).build());
+  }
+
+  /** Takes a switch out of the fabric as operators would, and has it back by the end. */
+  public void retire(SwitchId id, long micros) {
+    operators.moveEveryTenantOff(id);
+    engine.after(micros / 8, () -> evict(id));
+    engine.after(micros / 4, () -> evict(id));
+    engine.after(micros / 2, () -> put(without(id)));
+    engine.after(micros * 3 / 4, () -> put(dice.percent(50) ? without(id) : cabling));
+    engine.after(micros, () -> put(cabling));
+  }
+
+  /** May well be refused, since it takes no care of what the tenants use. */
+  public void changeFabric(SwitchId aim) {
+    FabricSpec.Builder next = cabling.toBuilder();
+    int link = dice.between(0, next.getLinksCount() - 1);
+    SwitchSpec.Builder any = next.getSwitchesBuilder(dice.between(0, next.getSwitchesCount() - 1));
+    switch (dice.between(0, 6)) {
+      case 0, 1 -> next = without(aim).toBuilder();
+      case 2 -> next.removeLinks(link);
+      case 3 -> any.setCapacity(dice.between(1, any.getCapacity()));
+      case 4 -> {
+        any.setDraining(dice.percent(50));
+        next.getLinksBuilder(link).setDraining(!any.getDraining());
+      }
+      default -> {}
+    }
+    put(next.build());
+  }
+
+  private FabricSpec without(SwitchId id) {
+    return FabricSpec.newBuilder()
+        .addAllSwitches(
+            cabling.getSwitchesList().stream()
+                .filter(on -> !on.getId().equals(id.value()))
+                .toList())
+        .addAllLinks(cabling.getLinksList().stream().filter(link -> !joins(link, id)).toList())
+        .build();
+  }
+
+  private static boolean joins(LinkSpec link, SwitchId id) {
+    return link.getA().getSwitch().equals(id.value()) || link.getB().getSwitch().equals(id.value());
+  }
+
+  private void put(FabricSpec fabric) {
+    var put =
+        PutFabric.newBuilder().setFabric(fabric).setBaseRevision(referee.ledger().fabricRevision());
+    send(AdminRecord.newBuilder().setPutFabric(put).build());
+  }
+
+  private void send(AdminRecord change) {
+    dice.oneOf(cluster.controllers())
+        .process()
+        .ifPresent(
+            process ->
+                process.ask(
+                    id -> new Event.Administered(id, change),
+                    answer -> engine.note("admin", () -> "is told " + Transcript.of(answer))));
+  }
+}

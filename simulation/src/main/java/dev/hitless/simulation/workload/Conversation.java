@@ -1,0 +1,77 @@
+package dev.hitless.simulation.workload;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.controller.event.Event;
+import dev.hitless.simulation.check.AnswerCheck;
+import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.Transcript;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One call, sent to any controller, and again to any other until a definite answer is heard. */
+public final class Conversation {
+  private final Cluster cluster;
+  private final Engine engine;
+  private final Referee referee;
+  private final Call call;
+  private @Nullable Answer heard;
+
+  Conversation(Cluster cluster, Referee referee, Call call) {
+    this.cluster = cluster;
+    this.engine = cluster.engine();
+    this.referee = referee;
+    this.call = call;
+  }
+
+  Call call() {
+    return call;
+  }
+
+  public Optional<Answer> answer() {
+    return Optional.ofNullable(heard);
+  }
+
+  /** An impatient client hedges: it asks again while earlier attempts are still under way. */
+  Conversation insist() {
+    askOnce();
+    boolean hedges = cluster.isStormy() && engine.dice().percent(25);
+    engine.after(
+        hedges ? engine.dice().spread(100, 300 * MILLISECOND) : SECOND,
+        () -> {
+          if (heard == null) {
+            insist();
+          }
+        });
+    return this;
+  }
+
+  void askOnce() {
+    ControllerNode node = engine.dice().oneOf(cluster.controllers());
+    AnswerCheck check = referee.expectAnswerTo(call);
+    engine.note("operator", () -> "asks " + node + " " + Transcript.of(call));
+    node.process()
+        .ifPresent(
+            process ->
+                process.ask(id -> new Event.Called(id, call), said -> hear(node, check, said)));
+  }
+
+  private void hear(ControllerNode node, AnswerCheck check, Answer answer) {
+    engine.note(node, () -> "answers " + this + " " + Transcript.of(answer));
+    check.judge(answer);
+    if (!answer.hasUndecided() && cluster.network().copies() > 0) {
+      heard = answer;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "%s %s %s".formatted(call.getKind(), call.getTenant(), call.getRequestId());
+  }
+}

@@ -1,0 +1,174 @@
+package dev.hitless.simulation.workload;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.simulation.check.AnswerCheck;
+import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.check.TenantHistory;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.engine.Dice;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.Volume;
+import dev.hitless.simulation.reference.Amendment;
+import dev.hitless.simulation.reference.Request;
+import dev.hitless.simulation.scenario.Scenario;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Submits the commits of a run, alone and in bursts, and asks after them. */
+public final class Operators {
+  private static final int HOT_COMMITS = 120;
+  private static final List<Stage> STAGES =
+      List.of(Stage.COMMITTED, Stage.IN_FORCE, Stage.IN_FORCE, Stage.COLLECTED);
+
+  private final List<Conversation> insisting = new ArrayList<>();
+  private final List<Call> commits = new ArrayList<>();
+  private final Cluster cluster;
+  private final Referee referee;
+  private final Engine engine;
+  private final Dice dice;
+  private final List<Amendments.Kind> kinds;
+  private final int hastyPercent;
+
+  public Operators(Cluster cluster, Referee referee) {
+    this.cluster = cluster;
+    this.referee = referee;
+    engine = cluster.engine();
+    dice = engine.dice();
+    kinds = dice.lopsided(List.of(Amendments.Kind.values()));
+    hastyPercent = dice.oneOf(0, 10, 50);
+  }
+
+  public void start() {
+    Scenario scenario = cluster.scenario();
+    for (int left = scenario.commits(); left > 0; ) {
+      int burst = Math.min(left, dice.percent(90) ? 1 : dice.oneOf(2, 3, 5, 10, 45));
+      left -= burst;
+      long atMicros = dice.between(0, (int) scenario.stormMicros());
+      long gapMicros = dice.spread(100, 40 * MILLISECOND);
+      List<TenantHistory> involved =
+          dice.percent(70) ? List.of(dice.oneOf(referee.histories())) : referee.histories();
+      for (int i = 0; i < burst; i++) {
+        engine.after(
+            Math.min(atMicros + i * gapMicros, scenario.stormMicros()),
+            () -> submitAny(dice.oneOf(involved), kinds));
+      }
+    }
+    if (dice.percent(20)) {
+      runHot(dice.oneOf(referee.histories()), scenario.stormMicros());
+    }
+  }
+
+  private void runHot(TenantHistory tenant, long stormMicros) {
+    for (int i = 0; i < HOT_COMMITS && i * hotGapMicros() < stormMicros; i++) {
+      engine.after(i * hotGapMicros(), () -> submitSmall(tenant));
+    }
+  }
+
+  /** Between commits that come faster than their versions are collected. */
+  public long hotGapMicros() {
+    return Math.max(5, cluster.scenario().tuning().graceMs() / 16) * MILLISECOND;
+  }
+
+  public void submitSmall(TenantHistory tenant) {
+    submitAny(
+        tenant, List.of(Amendments.Kind.REMARK, Amendments.Kind.FILTER, Amendments.Kind.NOTHING));
+  }
+
+  private void submitAny(TenantHistory tenant, List<Amendments.Kind> choice) {
+    Amendment amendment =
+        amendments(tenant).draw(dice.oneOf(choice), cluster.anyTroubledSwitch().id());
+    Call.Builder call = commit(tenant, amendment).setWait(dice.oneOf(STAGES));
+    if (dice.percent(hastyPercent)) {
+      call.setTimeoutMs((int) dice.spread(1, 1_500));
+    }
+    switch (dice.between(0, 39)) {
+      case 0, 1, 2 ->
+          call.setBaseVersion(Math.max(0, tenant.latest() + dice.oneOf(0, 0, 0, 1, -1)));
+      case 3, 4 -> call.clearChange().setRollbackTo(dice.between(1, tenant.latest() + 1));
+      case 5, 6 -> call.setConfirmWithinMs(dice.spread(1, 2_000));
+      case 7 -> call.clearChange().setMalformed("priority must be 1 to 60,000");
+      case 8 -> converse(call.clone().setKind(Call.Kind.VALIDATE).build()).askOnce();
+      default -> {}
+    }
+    Conversation conversation = register(tenant, call.build(), amendment);
+    if (dice.percent(10)) {
+      conversation.askOnce();
+    } else {
+      insisting.add(conversation.insist());
+    }
+    if (dice.percent(40)) {
+      engine.after(dice.spread(MILLISECOND, 2 * SECOND), () -> askAgain(conversation.call()));
+    }
+  }
+
+  private Amendments amendments(TenantHistory tenant) {
+    return new Amendments(
+        dice, cluster.scenario().vlans(), referee.ledger().fabric(), tenant.versions());
+  }
+
+  void moveEveryTenantOff(SwitchId id) {
+    referee.histories().forEach(tenant -> submit(tenant, amendments(tenant).leave(id)));
+  }
+
+  private void askAgain(Call commit) {
+    Call.Kind kind = dice.oneOf(List.of(Call.Kind.COMMIT, Call.Kind.LOOKUP, Call.Kind.STATUS));
+    converse(kind == Call.Kind.COMMIT ? commit : question(commit, kind)).askOnce();
+  }
+
+  private static Call question(Call commit, Call.Kind kind) {
+    return Call.newBuilder()
+        .setKind(kind)
+        .setTenant(commit.getTenant())
+        .setRequestId(kind == Call.Kind.LOOKUP ? commit.getRequestId() : "")
+        .setTimeoutMs(2_000)
+        .build();
+  }
+
+  private Call.Builder commit(TenantHistory tenant, Amendment amendment) {
+    return Call.newBuilder()
+        .setTenant(tenant.id().value())
+        .setRequestId("r" + (commits.size() + 1))
+        .setChange(PackedChanges.pack(amendment.toChange()))
+        .setTimeoutMs(AnswerCheck.AMPLE_TIMEOUT_MS);
+  }
+
+  private Conversation register(TenantHistory tenant, Call call, Amendment amendment) {
+    commits.add(call);
+    engine.coverage().add(Volume.COMMITS_SUBMITTED, 1);
+    tenant.submit(new Request(call, amendment));
+    engine.note("operator", () -> call.getRequestId() + " is " + amendment);
+    return converse(call);
+  }
+
+  private Conversation converse(Call call) {
+    return new Conversation(cluster, referee, call);
+  }
+
+  /** Submits a plain commit that waits to be collected. */
+  public Conversation submit(TenantHistory tenant, Amendment amendment) {
+    Call call = commit(tenant, amendment).setWait(Stage.COLLECTED).build();
+    insisting.add(register(tenant, call, amendment).insist());
+    return insisting.getLast();
+  }
+
+  /** Rules that no other change has, and that only take up room. */
+  public static Amendment filling(SwitchId id, int rules) {
+    return Amendment.putting(Amendments.padding(id, 1_000, rules));
+  }
+
+  public void lookUpEveryCommit() {
+    commits.forEach(call -> insisting.add(converse(question(call, Call.Kind.LOOKUP)).insist()));
+  }
+
+  public Optional<Conversation> anyUnanswered() {
+    insisting.removeIf(conversation -> conversation.answer().isPresent());
+    return insisting.stream().findFirst();
+  }
+}

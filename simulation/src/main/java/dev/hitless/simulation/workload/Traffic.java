@@ -1,0 +1,89 @@
+package dev.hitless.simulation.workload;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.Probe;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.simulation.check.Journey;
+import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.check.TenantHistory;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Dice;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.Volume;
+import dev.hitless.simulation.reference.Item;
+import dev.hitless.simulation.reference.Packet;
+import dev.hitless.softswitch.pipeline.Verdict;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Sends real frames through the switches' real pipelines, and holds some between two hops. */
+public final class Traffic {
+  private static final int MOST_HOPS = 8;
+
+  private final Cluster cluster;
+  private final Referee referee;
+  private final Engine engine;
+  private final Dice dice;
+
+  public Traffic(Cluster cluster, Referee referee) {
+    this.cluster = cluster;
+    this.referee = referee;
+    engine = cluster.engine();
+    dice = engine.dice();
+  }
+
+  public void start() {
+    engine.repeat(() -> (cluster.isStormy() ? 8 : 80) * MILLISECOND, () -> true, this::send);
+  }
+
+  /** Enters where a recent version has an attachment, which may have changed hands since. */
+  private void send() {
+    TenantHistory tenant = dice.oneOf(referee.histories());
+    List<Item> places =
+        tenant.at(Math.max(0, tenant.latest() - dice.oneOf(0, 0, 1, 3))).attachments();
+    if (places.isEmpty()) {
+      return;
+    }
+    Item entry = dice.oneOf(places);
+    var place = (Attachment) entry.entry();
+    int source = Amendments.address(100);
+    int target = Amendments.address(dice.between(0, Amendments.HOSTS - 1));
+    int port = dice.oneOf(80, Amendments.SERVICE_PORT);
+    var packet = new Packet(place.port(), source, target, Match.TCP, port, 0);
+    byte[] frame =
+        new Probe(0, -1, place.vlan(), source, target, Match.TCP, Packet.SRC_PORT, port).toFrame();
+    engine.coverage().add(Volume.PACKETS_SENT, 1);
+    Optional<Journey> journey = referee.enter(entry.on(), place);
+    if (journey.isPresent()) {
+      hop(journey.get(), entry.on(), packet, frame, 1);
+    } else {
+      Check.TENANT_ISOLATION.require(
+          cluster.site(entry.on()).forward(place.port(), frame).departures().isEmpty(),
+          () -> "a packet got in at " + entry + ", which admits nobody");
+    }
+  }
+
+  private void hop(Journey journey, SwitchId on, Packet packet, byte[] frame, int hops) {
+    Verdict verdict = cluster.site(on).forward(packet.inPort(), frame);
+    if (!journey.judge(on, packet, verdict) || hops == MOST_HOPS) {
+      return;
+    }
+    Verdict.Departure left = verdict.departures().getFirst();
+    Fabric.LinkEnd link =
+        Objects.requireNonNull(cluster.scenario().cabling().require(on).links().get(left.port()));
+    int dscp = (int) Headers.of(left.frame()).get(Field.IP_DSCP);
+    Packet next = packet.arrivingAt(link.peer().number(), dscp);
+    engine.after(
+        dice.percent(30) ? dice.spread(MILLISECOND, 10 * SECOND) : dice.between(10, 500),
+        () -> hop(journey, link.peer().switchId(), next, left.frame(), hops + 1));
+  }
+}
