@@ -16,9 +16,8 @@ import java.util.stream.Stream;
  * What Open vSwitch's database says about a bridge.
  *
  * @param evictingTables those of the agent's tables that make room by dropping entries
- * @param caches whether the datapath keeps a flow cache
  */
-record BridgeSettings(String name, boolean secure, List<Integer> evictingTables, boolean caches) {
+record BridgeSettings(String name, boolean secure, List<Integer> evictingTables) {
 
   /** Reads the named bridge, or the only one if none has that name. */
   static BridgeSettings read(Path socket, String name) throws IOException {
@@ -36,15 +35,8 @@ record BridgeSettings(String name, boolean secure, List<Integer> evictingTables,
               .map(pair -> pair.get(0).getAsInt())
               .filter(table -> table < Layout.TABLE_COUNT)
               .toList();
-      boolean caches =
-          rows(database, "Open_vSwitch").stream()
-              .flatMap(root -> pairs(root.get("other_config")))
-              .noneMatch(pair -> is(pair.get(0), "flow-limit") && is(pair.get(1), "0"));
       return new BridgeSettings(
-          bridge.get("name").getAsString(),
-          is(bridge.get("fail_mode"), "secure"),
-          evictingTables,
-          caches);
+          bridge.get("name").getAsString(), is(bridge.get("fail_mode"), "secure"), evictingTables);
     }
   }
 

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A bridge of Open vSwitch. Its flow cache goes on using the old entries for a while after a bundle
- * is confirmed, so unless the cache is off it is purged each time. See journal/flow-cache-lag.md.
+ * is confirmed, so it is purged each time. See journal/flow-cache-lag.md.
  */
 final class OpenVswitch implements Vendor {
   private static final Logger log = LoggerFactory.getLogger(OpenVswitch.class);
@@ -56,9 +56,7 @@ final class OpenVswitch implements Vendor {
 
   @Override
   public CompletableFuture<Void> settle() {
-    return bridge.caches()
-        ? CompletableFuture.runAsync(this::purge, Thread::startVirtualThread)
-        : CompletableFuture.completedFuture(null);
+    return CompletableFuture.runAsync(this::purge, Thread::startVirtualThread);
   }
 
   private void purge() {

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  */
 final class Turnstile {
   /** After this the next goes ahead anyway, so that a frozen switch holds up no other. */
-  private static final long TURN_LIMIT_MS = 1_000;
+  private static final long TURN_LIMIT_MS = 3_000;
 
   /** The next waits this long, while the controllers survey the switch and catch up on writes. */
   private static final long SPACING_MS = 10;

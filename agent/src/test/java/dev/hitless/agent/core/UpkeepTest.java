@@ -102,6 +102,20 @@ class UpkeepTest {
   }
 
   @Test
+  void findingAStrayBringsTheRestOfTheCycleForward() {
+    Rig.Running agent = rig.serving();
+    agent.ask(write(1, 7, settled(1, forwarding(0, 1))));
+    Flow rule = rig.flowsIn(Layout.RULES).getFirst();
+    long inFirstPart = 32;
+    var overwritten = new Flow(rule.table(), rule.priority(), inFirstPart, rule.match(), List.of());
+    rig.tables.apply(List.of(FlowMod.add(overwritten)));
+    agent.tell(new Event.RereadDue());
+    agent.settle();
+
+    assertThat(agent.reports.getLast().hasDrifted()).isTrue();
+  }
+
+  @Test
   void laterTablesAreNeverTouched() {
     var theirs = new Flow(Layout.TABLE_COUNT, 5, 7, Match.ANY, List.of());
     rig.tables.apply(List.of(FlowMod.add(theirs)));
