@@ -59,3 +59,10 @@ known greatest size, from which the capacities follow. The price is that policie
 The first rule for `either` in `chaos` (blocked for over half of the deadline, with a fault every 4 s) excused 60% of the
 commits at 48 switches, and all of them in a 20 s run at 12 switches, which a test caught. Now a commit must get through
 if it has any clear 2.5 s, and faults are a little sparser; 39% remain `either`.
+
+**A wrong guess.** I spaced controller faults by how long I thought a restart takes. The first real runs at 48 switches,
+shortened and on a machine with a load of 200, broke no promise but reported 52 (`release`) and 28 (`chaos`) wrong
+refusals. The logs showed the leader being killed while the upgrade, which took 99 s or more, had another controller down: no
+majority for 13 s, against a deadline of 10. The workload was wrong to expect those commits. Wider gaps would only move the
+guess, and excusing commits whenever the lab sees no majority would also excuse a slow restart. So such faults now carry
+`afterRecovery` and wait. `ChaosIT` strips that mark and gives commits more time instead, so the pile-ups stay tested.

@@ -29,6 +29,7 @@ class ChaosIT {
     try (var lab = new TestLab(scratch, "lab")) {
       lab.lab("generate chaos --scale 0.001 --seed 1 --seconds 120 --out w").succeeded();
       allowForASlowMachine(Workload.in(scratch.resolve("w")).commitFile());
+      letFaultsPileUp(scratch.resolve("w/faults.jsonl"));
 
       lab.lab(
               "run --dir DIR --workload w --report report.json --switches-per-process 1"
@@ -41,6 +42,11 @@ class ChaosIT {
       assertThat(lab.report().at("/setting/witnessedSwitches").asInt()).isEqualTo(10);
       assertThat(lab.processes()).isEmpty();
     }
+  }
+
+  /** With time to spare, commits must also survive a kill that lands on another's restart. */
+  private static void letFaultsPileUp(Path faults) throws IOException {
+    Files.writeString(faults, Files.readString(faults).replace(",\"afterRecovery\":true", ""));
   }
 
   /**

@@ -102,8 +102,12 @@ final class ControllerFaults {
     return new Occurrence(fault, controllers.names(), Span.since(from));
   }
 
+  synchronized boolean allPresent() {
+    return controllers.names().stream().noneMatch(absent::has);
+  }
+
   private synchronized boolean claimAlone(String name) {
-    if (controllers.names().stream().anyMatch(absent::has)) {
+    if (!allPresent()) {
       return false;
     }
     absent.take(List.of(name));

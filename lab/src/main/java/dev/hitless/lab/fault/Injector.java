@@ -10,19 +10,23 @@ import dev.hitless.lab.process.Build;
 import dev.hitless.lab.process.Jvm;
 import dev.hitless.lab.workload.Fault;
 import dev.hitless.lab.workload.Workload.Scheduled;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
  * Does a workload's faults to a lab on this machine, each at its time, whether or not earlier ones
- * are over.
+ * are over, unless it asks to wait for them.
  *
  * @param upgrades the builds that successive upgrades go to; the last serves for all later ones
  */
 public record Injector(
     Lab lab, Network network, List<Scheduled> schedule, List<Build> upgrades, FaultLog log)
     implements Faults {
+  private static final Duration RECOVERY_PATIENCE = Duration.ofMinutes(20);
 
   @Override
   public void beforeClockStarts() {
@@ -35,14 +39,31 @@ public record Injector(
   public void run(long startNanos, Observer observer, Supplier<String> leader) {
     var ofControllers = new ControllerFaults(lab, network, log, leader);
     var ofSwitches = new SwitchFaults(lab, network, observer, log);
+    Set<Scheduled> over = ConcurrentHashMap.newKeySet();
     Parallel.forEach(
         schedule,
         schedule.size(),
         one -> {
           Waiting.untilNanos(startNanos + TimeUnit.MILLISECONDS.toNanos(one.atMs()));
-          Progress.say("%7.1f s  %s".formatted(one.atMs() / 1000.0, one.fault().name()));
+          if (one.afterRecovery()) {
+            awaitRecovery(one, over, ofControllers);
+          }
+          double seconds = (System.nanoTime() - startNanos) / 1e9;
+          Progress.say("%7.1f s  %s".formatted(seconds, one.fault().name()));
           log.add(inflict(one, ofControllers, ofSwitches));
+          over.add(one);
         });
+  }
+
+  private void awaitRecovery(Scheduled next, Set<Scheduled> over, ControllerFaults controllers) {
+    List<Scheduled> earlier =
+        schedule.stream()
+            .filter(one -> one.atMs() < next.atMs() && one.fault() instanceof Fault.OnControllers)
+            .toList();
+    Waiting.require(
+        RECOVERY_PATIENCE,
+        () -> over.containsAll(earlier) && controllers.allPresent(),
+        () -> "the controllers haven't recovered, so " + next.fault().name() + " can't begin");
   }
 
   private Occurrence inflict(Scheduled one, ControllerFaults controllers, SwitchFaults switches) {

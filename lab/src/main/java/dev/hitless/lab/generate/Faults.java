@@ -33,6 +33,15 @@ final class Faults {
     faults.add(new Timed(atMs, line));
   }
 
+  /**
+   * For a fault that commits are expected to ride out. They can only if it leaves a majority, and
+   * how long the controllers take to get over the last one isn't known here.
+   */
+  void addAfterRecovery(long atMs, String verb, Map<String, ?> fields) {
+    add(atMs, verb, fields);
+    faults.getLast().line().put("afterRecovery", true);
+  }
+
   void blockAll(long fromMs, long forMs) {
     block(List.of(), fromMs, forMs);
   }

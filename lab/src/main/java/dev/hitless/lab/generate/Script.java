@@ -76,8 +76,10 @@ final class Script {
     int batch = Math.max(1, clos.switches().size() / 50);
     faults.add(around(0.05), "upgradeControllers", Map.of());
     faults.add(around(0.35), "upgradeAgents", Map.of("batch", batch));
-    faults.add(around(0.70), "killController", Map.of("target", "leader", "forMs", 3_000));
-    faults.add(around(0.90), "pauseController", Map.of("target", "leader", "forMs", 10_000));
+    faults.addAfterRecovery(
+        around(0.70), "killController", Map.of("target", "leader", "forMs", 3_000));
+    faults.addAfterRecovery(
+        around(0.90), "pauseController", Map.of("target", "leader", "forMs", 10_000));
   }
 
   /** The second round has a label of its own, so that the first can be read off the classes. */

@@ -26,13 +26,15 @@ public sealed interface Fault {
     List<String> switches();
   }
 
-  record KillController(Target target, Duration length, Disk disk) implements Fault {}
+  sealed interface OnControllers extends Fault {}
 
-  record PauseController(Target target, Duration length) implements Fault {}
+  record KillController(Target target, Duration length, Disk disk) implements OnControllers {}
 
-  record IsolateController(Target target, Duration length) implements Fault {}
+  record PauseController(Target target, Duration length) implements OnControllers {}
 
-  record UpgradeControllers() implements Fault {}
+  record IsolateController(Target target, Duration length) implements OnControllers {}
+
+  record UpgradeControllers() implements OnControllers {}
 
   record KillAgents(List<String> switches, Duration length) implements OnSwitches {}
 
