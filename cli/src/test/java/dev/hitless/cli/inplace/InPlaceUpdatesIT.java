@@ -70,7 +70,8 @@ class InPlaceUpdatesIT {
     Preparation.prepare(dir, layout, workload);
     var supervisor = new Supervisor(dir.root(), Supervisor.Lifetime.BOUND);
     var site =
-        new Site(dir, layout, workload.fabric(), supervisor, new Jvm(Build.current(), Map.of()));
+        new Site(
+            dir, layout, workload.fabric(), supervisor, new Jvm(Build.current(), false, Map.of()));
     try (var _ = new Teardown(site)) {
       Lab lab = Lab.at(site, Routes.DIRECT);
       lab.switches().start(layout.groups());

@@ -1,6 +1,7 @@
 package dev.hitless.lab.command;
 
 import dev.hitless.checker.model.Fabric;
+import dev.hitless.lab.drive.Training;
 import dev.hitless.lab.layout.LabDir;
 import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Site;
@@ -17,6 +18,8 @@ import picocli.CommandLine.Option;
 
 /** The options that say how a lab's processes are started. */
 final class JvmOptions {
+  private static final int SWITCHES_WORTH_TRAINING = 30;
+
   @Option(
       names = "--class-path",
       paramLabel = "PATH",
@@ -32,10 +35,26 @@ final class JvmOptions {
   @Option(names = "--switch-jvm", paramLabel = "FLAG", description = "An extra JVM flag.")
   private List<String> switchFlags = new ArrayList<>();
 
+  @Option(
+      names = "--aot",
+      negatable = true,
+      description =
+          "Start from ahead-of-time caches, which are made once for each build. Default: only for a lab of more than 30 switches.")
+  private @Nullable Boolean aot;
+
+  /** Another build, made ready to be started as this site's is. */
+  static Build build(String classPath, Site site) {
+    Build build = Build.of(classPath);
+    return site.jvm().cached() ? Training.of(build) : build;
+  }
+
   Site site(LabDir dir, Layout layout, Fabric fabric, Lifetime lifetime) {
+    Build build = classPath == null ? Build.current() : Build.of(classPath);
+    boolean cached = aot != null ? aot : fabric.capacities().size() > SWITCHES_WORTH_TRAINING;
     var jvm =
         new Jvm(
-            classPath == null ? Build.current() : Build.of(classPath),
+            cached ? Training.of(build) : build,
+            cached,
             Map.of(
                 Role.CONTROLLER,
                 controllerFlags,

@@ -6,10 +6,15 @@ import dev.hitless.lab.deploy.Routes;
 import dev.hitless.lab.layout.LabDir;
 import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Shape;
+import dev.hitless.lab.layout.Site;
+import dev.hitless.lab.process.Build;
+import dev.hitless.lab.process.Jvm;
+import dev.hitless.lab.process.Supervisor;
 import dev.hitless.lab.process.Supervisor.Lifetime;
 import dev.hitless.lab.workload.Workload;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,7 +58,9 @@ final class PrepareCommand extends LabStep {
     var hosts = new Shape.Hosts(controllerHosts, switchHosts, firstPort);
     Layout layout = shape.shape(workload).across(hosts, workload.fabric());
     Preparation.prepare(dir, layout, workload);
-    Lab.at(new JvmOptions().site(dir, layout, workload.fabric(), Lifetime.DETACHED), Routes.DIRECT)
+    var supervisor = new Supervisor(dir.root(), Lifetime.DETACHED);
+    var jvm = new Jvm(Build.current(), false, Map.of());
+    Lab.at(new Site(dir, layout, workload.fabric(), supervisor, jvm), Routes.DIRECT)
         .describe()
         .write(dir.labFile());
     System.out.println(

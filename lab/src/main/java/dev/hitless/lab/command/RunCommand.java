@@ -125,10 +125,11 @@ final class RunCommand extends LabStep {
   private Driven driveOwn(LabDir dir, Traffic traffic) {
     Workload workload = traffic.workload();
     List<Workload.Scheduled> schedule = workload.faults();
-    List<Build> builds = upgrades.stream().map(Build::of).toList();
+
     Layout layout = shape.shape(workload).onThisMachine(dir, workload.fabric());
     Preparation.prepare(dir, layout, workload);
     Site site = jvm.site(dir, layout, workload.fabric(), Lifetime.BOUND);
+    List<Build> builds = upgrades.stream().map(path -> JvmOptions.build(path, site)).toList();
     try (var network = new Network(site, schedule.stream().map(one -> one.fault()).toList());
         var _ = new Teardown(site)) {
       Lab lab = Lab.at(site, network);

@@ -20,7 +20,7 @@ import java.util.stream.DoubleStream;
  */
 final class Floors {
   private static final int SAMPLES = 100;
-  private static final int UNTIMED_SAMPLES = 10;
+
   private static final Duration PAUSE = Duration.ofMillis(5);
 
   /** On a slow machine a class gets fewer samples, and the report says how many. */
@@ -48,9 +48,7 @@ final class Floors {
 
   private static Spread measure(HitlessClient client, int switches) {
     FloorRequest request = FloorRequest.newBuilder().setSwitchCount(switches).build();
-    for (int sample = 0; sample < UNTIMED_SAMPLES; sample++) {
-      timeMs(client, request);
-    }
+    timeMs(client, request);
     long end = System.nanoTime() + TIME_PER_CLASS.toNanos();
     DoubleStream.Builder times = DoubleStream.builder();
     for (int sample = 0; sample < SAMPLES && System.nanoTime() < end; sample++) {

@@ -54,7 +54,7 @@ final class SwitchFaults {
 
   Occurrence upgradeAgents(Fault.UpgradeAgents fault, Jvm next) {
     long from = WallClock.nanos();
-    List<String> ids = lab.site().layout().switchIds();
+    List<String> ids = List.copyOf(lab.site().fabric().capacities().keySet());
     ids.stream()
         .gather(Gatherers.windowFixed(fault.batch()))
         .forEach(batch -> agents.upgrade(batch, next));

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.ToIntFunction;
-import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -68,7 +68,7 @@ public record Shape(
     return layout(fabric, sites(hosts, _ -> ports.next()), groups, perProcess);
   }
 
-  /** Each host gets a run of neighbouring switches. The hosts decide the number of controllers. */
+  /** The hosts decide the number of controllers. */
   public Layout across(Hosts hosts, Fabric fabric) {
     Map<String, Integer> used = new HashMap<>();
     List<ControllerSite> sites =
@@ -114,8 +114,17 @@ public record Shape(
     return sites;
   }
 
+  /** Deals them out like cards, so that no process gets all the busy switches of one tier. */
   private static List<List<String>> split(Fabric fabric, int size) {
-    return fabric.capacities().keySet().stream().gather(Gatherers.windowFixed(size)).toList();
+    List<String> ids = List.copyOf(fabric.capacities().keySet());
+    int parts = Math.ceilDiv(ids.size(), size);
+    return IntStream.range(0, parts)
+        .mapToObj(
+            part ->
+                IntStream.iterate(part, i -> i < ids.size(), i -> i + parts)
+                    .mapToObj(ids::get)
+                    .toList())
+        .toList();
   }
 
   private static long availableBytes() {

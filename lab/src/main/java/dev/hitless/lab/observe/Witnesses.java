@@ -15,14 +15,13 @@ import java.util.stream.Stream;
  * What the agents say that they did, read from their own logs.
  *
  * @param switches those whose agents' logs were found
- * @param readBack rules sent to a controller
  * @param repaired flow entries that an agent rewrote because they had drifted
  * @param rejected writes and fences that carried a stale epoch
  */
-public record Witnesses(Set<String> switches, Tally readBack, Tally repaired, Tally rejected) {
+public record Witnesses(Set<String> switches, Tally repaired, Tally rejected) {
   /** Reads every log in the folder, and hands over what the fences let through. */
   public static Witnesses read(Path dir, Consumer<Event> history) {
-    var witnesses = new Witnesses(new HashSet<>(), new Tally(), new Tally(), new Tally());
+    var witnesses = new Witnesses(new HashSet<>(), new Tally(), new Tally());
     try (Stream<Path> files = Files.isDirectory(dir) ? Files.list(dir) : Stream.empty()) {
       for (Path file : files.sorted().toList()) {
         try (Stream<String> lines = Files.lines(file)) {
@@ -44,7 +43,7 @@ public record Witnesses(Set<String> switches, Tally readBack, Tally repaired, Ta
       case "epoch" -> history.accept(new Event.AgentAccepted(id, nanos, number(words, 3), false));
       case "accepted" -> history.accept(new Event.AgentAccepted(id, nanos, number(words, 3), true));
       case "rejected" -> rejected.add(nanos, 1);
-      case "read" -> readBack.add(nanos, number(words, 3));
+
       case "repaired" -> repaired.add(nanos, number(words, 3));
       default -> {}
     }

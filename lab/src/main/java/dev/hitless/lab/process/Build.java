@@ -40,6 +40,11 @@ public record Build(Path dir) {
     return Scratch.locked(builds.resolve("lock"), () -> freeze(builds, entries));
   }
 
+  /** Where the ahead-of-time cache of this role is, once the build is trained. */
+  public Path cache(Role role) {
+    return dir.resolve(role.plural() + ".aot");
+  }
+
   public String classPath() {
     return list(dir.resolve("lib")).stream()
         .map(Path::toString)

@@ -8,9 +8,10 @@ import java.util.Map;
 /**
  * The command line that starts a hitless process, with JVM flags to fit its role and size.
  *
+ * @param cached whether to start from the build's ahead-of-time caches, which must then exist
  * @param extraFlags come last, so they win
  */
-public record Jvm(Build build, Map<Role, List<String>> extraFlags) {
+public record Jvm(Build build, boolean cached, Map<Role, List<String>> extraFlags) {
   private static final String MAIN_CLASS = "dev.hitless.cli.Hitless";
   private static final long MEBIBYTE = 1 << 20;
   private static final List<String> COMMON =
@@ -30,14 +31,25 @@ public record Jvm(Build build, Map<Role, List<String>> extraFlags) {
   public record Load(int switches, long capacity) {}
 
   public Jvm withBuild(Build other) {
-    return new Jvm(other, extraFlags);
+    return new Jvm(other, cached, extraFlags);
   }
 
   public List<String> command(Role role, Load load, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON);
-    command.addAll(role == Role.CONTROLLER ? controllerFlags(load) : switchSideFlags(load));
+    command.addAll(
+        switch (role) {
+          case CONTROLLER -> controllerFlags(load);
+          case AGENT -> agentFlags(load);
+          case SWITCH -> switchFlags(load);
+        });
+    if (cached) {
+      command.add("-XX:AOTCache=" + build.cache(role));
+      // Mapped at a random address, the cache is patched, and so no longer shared between
+      // processes.
+      command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
+    }
     command.addAll(extraFlags.getOrDefault(role, List.of()));
     command.addAll(List.of("-cp", build.classPath(), MAIN_CLASS));
     command.addAll(arguments);
@@ -49,20 +61,26 @@ public record Jvm(Build build, Map<Role, List<String>> extraFlags) {
     return List.of("-Xmx" + heap + "m", "-XX:+UseZGC");
   }
 
-  private static List<String> switchSideFlags(Load load) {
-    String heap = "-Xmx" + (256 + 400 * load.capacity() / MEBIBYTE) + "m";
-    if (load.switches() == 1) {
-      // A lab has hundreds of these, each nearly idle, so they are tuned for memory and start-up.
-      return List.of(
-          heap,
-          "-Xms24m",
-          "-Xmn12m",
-          "-XX:+UseSerialGC",
-          "-XX:TieredStopAtLevel=1",
-          "-XX:ActiveProcessorCount=1");
-    }
-    int cores = Math.clamp(load.switches() / 16, 2, 8);
+  // Agents are replaced often and do little each time, so the optimising compiler never pays.
+  private static List<String> agentFlags(Load load) {
+    return small(load, 256 + 200 * load.capacity() / MEBIBYTE, true);
+  }
+
+  private static List<String> switchFlags(Load load) {
+    return small(load, 256 + 250 * load.capacity() / MEBIBYTE, load.switches() == 1);
+  }
+
+  /** A lab has up to hundreds of these, so they are tuned for memory and for start-up. */
+  private static List<String> small(Load load, long heapMiB, boolean quickCompilerOnly) {
+    boolean alone = load.switches() == 1;
     return List.of(
-        heap, "-Xms64m", "-Xmn32m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=" + cores);
+        "-Xmx" + heapMiB + "m",
+        alone ? "-Xms24m" : "-Xms64m",
+        alone ? "-Xmn12m" : "-Xmn32m",
+        "-XX:+UseSerialGC",
+        "-XX:SurvivorRatio=2",
+        "-XX:MetaspaceSize=64m",
+        "-XX:TieredStopAtLevel=" + (quickCompilerOnly ? 1 : 4),
+        "-XX:ActiveProcessorCount=" + (alone ? 1 : Math.clamp(load.switches() / 16, 2, 8)));
   }
 }

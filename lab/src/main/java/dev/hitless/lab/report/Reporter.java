@@ -27,6 +27,9 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
   /** Repair that a fault causes may come this long after it. */
   private static final Duration AFTERMATH = Duration.ofSeconds(5);
 
+  /** Not a measurement: an agent's stream carries digests, and has no message for reading rules. */
+  private static final long RULES_READ_BACK = 0;
+
   private static final int SLOWEST_LISTED = 100;
   private static final int NAMES_LISTED = 5;
 
@@ -122,7 +125,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
 
   private Report.Repair repair(long fromNanos, long untilNanos) {
     return new Report.Repair(
-        run.witnesses().readBack().between(fromNanos, untilNanos),
+        RULES_READ_BACK,
         sawTables() ? run.tables().rewritten().between(fromNanos, untilNanos) : null,
         run.witnesses().repaired().between(fromNanos, untilNanos),
         run.witnesses().rejected().between(fromNanos, untilNanos));

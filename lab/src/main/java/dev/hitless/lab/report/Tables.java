@@ -28,9 +28,7 @@ final class Tables {
 
   static List<List<String>> faults(Report report) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(
-        List.of(
-            "Fault", "at s", "for s", "slowest ms", "read back", "rewritten", "stale rejected"));
+    rows.add(List.of("Fault", "at s", "for s", "slowest ms", "rewritten", "stale rejected"));
     for (Report.FaultCost fault : report.faults()) {
       rows.add(
           List.of(
@@ -38,7 +36,6 @@ final class Tables {
               format("%.1f", fault.atMs() / 1000),
               format("%.1f", (fault.untilMs() - fault.atMs()) / 1000),
               ms(fault.slowestCommitMs()),
-              format("%,d", fault.repair().rulesReadBack()),
               fault.repair().rulesRewritten() == null
                   ? "unseen"
                   : format("%,d", fault.repair().rulesRewritten()),
