@@ -9,9 +9,10 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** One stream to a controller. Confined to its agent's loop, where the listener is called too. */
+/** One stream to a controller. Confined to its dialer's loop, where the listener is called too. */
 final class Call {
   /** A controller that sends orders and reads no answers loses its stream past this. */
   private static final long MOST_UNREAD_BYTES = 64L << 20;
@@ -19,20 +20,24 @@ final class Call {
   interface Listener {
     void onReady(Call call);
 
-    void onOrders(Call call, Orders orders);
+    /** Nothing more is read from the stream until the future is done. */
+    CompletableFuture<Void> onOrders(Orders orders);
 
     void onEnded(Call call, Status status);
   }
 
   private final ManagedChannel channel;
+  private final Executor loop;
   private final ClientCall<Reports, Orders> grpc;
   private long heardNanos = System.nanoTime();
   private long unreadBytes;
+  private CompletableFuture<Void> taken = CompletableFuture.completedFuture(null);
   private boolean ready;
   private boolean ended;
 
   Call(ManagedChannel channel, Executor loop, Listener listener) {
     this.channel = channel;
+    this.loop = loop;
     grpc =
         channel.newCall(AgentStreamGrpc.getConnectMethod(), CallOptions.DEFAULT.withExecutor(loop));
     grpc.start(new Callbacks(listener), new Metadata());
@@ -43,8 +48,14 @@ final class Call {
     return channel;
   }
 
+  /** Counts only the time spent listening. */
   Duration silence() {
-    return Duration.ofNanos(System.nanoTime() - heardNanos);
+    return taken.isDone() ? Duration.ofNanos(System.nanoTime() - heardNanos) : Duration.ZERO;
+  }
+
+  private void readNext() {
+    heardNanos = System.nanoTime();
+    grpc.request(1);
   }
 
   void send(Reports reports) {
@@ -92,9 +103,7 @@ final class Call {
     public void onMessage(Orders orders) {
       onReady();
       if (!ended) {
-        heardNanos = System.nanoTime();
-        listener.onOrders(Call.this, orders);
-        grpc.request(1);
+        taken = listener.onOrders(orders).thenRunAsync(Call.this::readNext, loop);
       }
     }
 

@@ -7,13 +7,14 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a stream to one controller. Confined to its agent's loop.
+ * Keeps a stream to one controller. Confined to its dialer's loop.
  *
  * <p>A silent stream may lead into a black hole, or to a controller that is only paused. So it is
  * kept until a new connection works: a pause costs no handshakes, and a dead path is replaced.
@@ -107,18 +108,18 @@ final class Link implements Call.Listener {
   }
 
   @Override
-  public void onOrders(Call call, Orders orders) {
+  public CompletableFuture<Void> onOrders(Orders orders) {
     if (!heard) {
       heard = true;
       complaint = "";
       dialer.redialer().reached(address);
     }
-    if (orders.getOrdersCount() > 0) {
-      owner.emit(new Event.Received(stream, orders.getOrdersList()));
-    }
     if (orders.getControllersCount() > 0) {
       owner.follow(orders.getControllersList());
     }
+    return orders.getOrdersCount() == 0 || closed
+        ? CompletableFuture.completedFuture(null)
+        : owner.emit(new Event.Received(stream, orders.getOrdersList()));
   }
 
   @Override

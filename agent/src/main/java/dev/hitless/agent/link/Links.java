@@ -12,33 +12,39 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One agent's streams to all controllers. Confined to its loop. */
+/**
+ * One agent's streams to all controllers. They have a thread apart from the core's, so that signs
+ * of life go on while that works on a very large slice. Any thread may call the public methods.
+ */
 public final class Links implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Links.class);
   private static final long BEAT_MS = 500;
   private static final int MOST_CONTROLLERS = 64;
 
   private final Dialer dialer;
-  private final Consumer<Event> events;
+  private final Function<Event, CompletableFuture<Void>> core;
   private final Map<ControllerAddress, Link> links = new LinkedHashMap<>();
   private final CompletableFuture<Void> tried = new CompletableFuture<>();
   private final ScheduledFuture<?> beat;
-  private Controllers controllers;
+  private volatile Controllers controllers;
 
-  public Links(Dialer dialer, Controllers controllers, Consumer<Event> events) {
+  /** The core takes each event in turn, and completes the future once it has. */
+  public Links(
+      Dialer dialer, Controllers controllers, Function<Event, CompletableFuture<Void>> core) {
     this.dialer = dialer;
     this.controllers = controllers;
-    this.events = events;
+    this.core = core;
     long phase = ThreadLocalRandom.current().nextLong(BEAT_MS);
     beat =
         dialer
             .loop()
             .scheduleWithFixedDelay(
                 () -> links.values().forEach(Link::beat), phase, BEAT_MS, TimeUnit.MILLISECONDS);
-    dialMissing();
+    dialer.loop().execute(this::dialMissing);
   }
 
   /**
@@ -55,16 +61,22 @@ public final class Links implements AutoCloseable {
 
   public void send(long stream, List<Report> reports) {
     Reports batch = Reports.newBuilder().addAllReports(reports).build();
-    links.values().forEach(link -> link.carrying(stream).ifPresent(call -> call.send(batch)));
+    withCall(stream, call -> call.send(batch));
   }
 
   /** The link then dials again. */
   public void end(long stream) {
-    links.values().forEach(link -> link.carrying(stream).ifPresent(Call::hangUp));
+    withCall(stream, Call::hangUp);
   }
 
-  void emit(Event event) {
-    events.accept(event);
+  private void withCall(long stream, Consumer<Call> action) {
+    dialer
+        .loop()
+        .execute(() -> links.values().forEach(link -> link.carrying(stream).ifPresent(action)));
+  }
+
+  CompletableFuture<Void> emit(Event event) {
+    return core.apply(event);
   }
 
   void linkTried() {
@@ -104,6 +116,6 @@ public final class Links implements AutoCloseable {
   @Override
   public void close() {
     beat.cancel(false);
-    links.values().forEach(Link::close);
+    dialer.loop().execute(() -> links.values().forEach(Link::close));
   }
 }

@@ -2,6 +2,7 @@ package dev.hitless.agent.process;
 
 import dev.hitless.agent.disk.Witness;
 import dev.hitless.agent.link.Redialer;
+import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -14,6 +15,7 @@ import java.util.concurrent.Executor;
  */
 record Facilities(
     Executor disk,
+    EventLoopGroup linkLoops,
     Redialer redialer,
     Witness witness,
     Duration rereadPeriod,

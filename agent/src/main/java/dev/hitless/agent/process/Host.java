@@ -31,6 +31,7 @@ final class Host implements AutoCloseable {
   private record Seat(Assignment assignment, Turnstile turnstile) {}
 
   private final EventLoopGroup loops;
+  private final EventLoopGroup linkLoops;
   private final ExecutorService disk;
   private final Facilities facilities;
   private final Map<SwitchId, Seat> seats = new LinkedHashMap<>();
@@ -40,12 +41,14 @@ final class Host implements AutoCloseable {
   Host(List<Assignment> assignments, Witness witness, Duration rereadPeriod) {
     int threads = Math.min(MOST_THREADS, Math.ceilDiv(assignments.size(), AGENTS_PER_THREAD));
     loops = Endpoint.newLoops(threads, "agent");
+    linkLoops = Endpoint.newLoops(Math.ceilDiv(threads, 2), "links");
     disk =
         Executors.newFixedThreadPool(
             Math.min(MOST_DISK_THREADS, assignments.size()),
             new DefaultThreadFactory("disk", true));
     var rehearsed = CompletableFuture.runAsync(Rehearsal::run, disk);
-    facilities = new Facilities(disk, new Redialer(loops), witness, rereadPeriod, rehearsed);
+    facilities =
+        new Facilities(disk, linkLoops, new Redialer(linkLoops), witness, rereadPeriod, rehearsed);
     List<Turnstile> turnstiles =
         Stream.generate(() -> new Turnstile(loops.next())).limit(threads).toList();
     for (Assignment assignment : assignments) {
@@ -107,6 +110,7 @@ final class Host implements AutoCloseable {
   public void close() {
     switches().forEach(this::stop);
     disk.close();
+    linkLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 }

@@ -62,8 +62,17 @@ final class Session {
     this.loop = loop;
     this.agent = agent;
     this.device = device;
-    var dialer = new Dialer(assignment.id(), assignment.tls(), loop, facilities.redialer());
-    links = new Links(dialer, assignment.controllers(), this::handle);
+    var dialer =
+        new Dialer(
+            assignment.id(),
+            assignment.tls(),
+            facilities.linkLoops().next(),
+            facilities.redialer());
+    links =
+        new Links(
+            dialer,
+            assignment.controllers(),
+            event -> CompletableFuture.runAsync(() -> handle(event), loop));
     long step = facilities.rereadPeriod().toNanos() / Part.COUNT;
     long phase = ThreadLocalRandom.current().nextLong(step);
     rereads =
