@@ -21,6 +21,7 @@ import dev.hitless.cli.inspect.StatusCommand;
 import dev.hitless.cli.inspect.WatchCommand;
 import dev.hitless.cli.packet.ProbeCommand;
 import dev.hitless.cli.packet.TraceCommand;
+import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.FailureHandler;
 import dev.hitless.controller.node.ControllerCommand;
@@ -33,6 +34,8 @@ import java.util.List;
 import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 
 /** The entry point of every hitless process. */
 @Command(
@@ -95,6 +98,19 @@ public final class Hitless {
     }
     root.getCommandSpec().usageMessage().exitCodeList(exitCodes);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionStrategy(Hitless::execute)
         .setExecutionExceptionHandler(new FailureHandler());
+  }
+
+  private static int execute(ParseResult parsed) {
+    try {
+      return new RunLast().execute(parsed);
+    } finally {
+      for (CommandLine each : parsed.asCommandLineList()) {
+        if (each.getCommand() instanceof ClusterCommand command) {
+          command.disconnect();
+        }
+      }
+    }
   }
 }

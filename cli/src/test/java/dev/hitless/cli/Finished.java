@@ -3,6 +3,8 @@ package dev.hitless.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +31,18 @@ record Finished(int code, String out, String err) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException(e);
     }
+  }
+
+  /** Spares a command the start of a JVM. */
+  static Finished inProcess(String... args) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int code =
+        Hitless.commandLine(args)
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(err, true))
+            .execute(args);
+    return new Finished(code, out.toString(), err.toString());
   }
 
   /** Gives the standard output. */

@@ -5,9 +5,11 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.Version;
 import dev.hitless.wire.api.ActionSpec;
 import dev.hitless.wire.api.AttachmentSpec;
 import dev.hitless.wire.api.Items;
@@ -55,6 +57,11 @@ public final class PolicySpecs {
         RuleSpec::getSwitch,
         spec -> change.put(new SwitchId(spec.getSwitch()), rule(spec)));
     return change.build(replace);
+  }
+
+  /** A policy of just these items, for a client that looks at rules and not at versions. */
+  public static Policy whole(Items items) {
+    return Policy.NONE.after(read(items, Items.getDefaultInstance(), true), new Version(1));
   }
 
   private static int size(Items items) {

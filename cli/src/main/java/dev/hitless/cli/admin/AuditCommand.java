@@ -16,6 +16,8 @@ import picocli.CommandLine.Option;
     description = "Show recent changes and denials, newest first.",
     footer = "  hitless audit --limit 1000 | grep FORBIDDEN")
 public final class AuditCommand extends ClusterCommand implements Runnable {
+  private static final int LONGEST_DETAIL = 100;
+
   @Option(names = "--limit", paramLabel = "N", description = "The newest N (default: 50).")
   private int limit = 50;
 
@@ -44,6 +46,10 @@ public final class AuditCommand extends ClusterCommand implements Runnable {
         entry.getCall(),
         entry.getOutcome(),
         entry.getSubject(),
-        entry.getDetail());
+        shortened(entry.getDetail()));
+  }
+
+  private static String shortened(String detail) {
+    return detail.length() <= LONGEST_DETAIL ? detail : detail.substring(0, LONGEST_DETAIL) + "...";
   }
 }

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "restore",
     description = {
       "Show what a restored ledger would change on the switches, then let it.",
-      "Controllers started with --restore-from write nothing until you confirm."
+      "Controllers whose disks were filled by --restore-from write nothing until you confirm."
     },
     footer = {"  hitless restore", "  hitless restore --confirm"})
 public final class RestoreCommand extends ClusterCommand implements Runnable {

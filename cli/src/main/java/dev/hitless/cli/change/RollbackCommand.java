@@ -1,6 +1,7 @@
 package dev.hitless.cli.change;
 
 import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.wire.api.CommitRequest;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,12 +30,12 @@ public final class RollbackCommand extends ClusterCommand implements Runnable {
     var request = CommitRequest.newBuilder().setTenant(tenant);
     if (version == null) {
       int latest = session().summary(tenant, null).getVersion();
+      if (latest == 1) {
+        throw CommandFailure.notSent(tenant + " has no earlier version. To empty it, give --to 0");
+      }
       request.setBaseVersion(latest).setRollbackTo(latest - 1);
     } else {
       request.setRollbackTo(version);
-    }
-    if (request.getRollbackTo() > 0) {
-      request.setSource(session().summary(tenant, request.getRollbackTo()).getSource());
     }
     request.setComment("roll back to version " + request.getRollbackTo());
     Submission.commit(this, options.complete(request));

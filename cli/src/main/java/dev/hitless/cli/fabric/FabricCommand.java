@@ -72,7 +72,11 @@ public final class FabricCommand extends ClusterCommand {
 
   @Command(description = "Add switches and links.")
   void add(
-      @Parameters(arity = "1..*", paramLabel = "SWITCH|SWITCH:PORT=SWITCH:PORT") List<String> items,
+      @Parameters(
+              arity = "1..*",
+              paramLabel = "ITEM",
+              description = "A switch, or a link as SWITCH:PORT=SWITCH:PORT.")
+          List<String> items,
       @Option(names = "--capacity", paramLabel = "RULES", description = "Of each new switch.")
           int capacity) {
     var edit = EditFabricRequest.newBuilder();

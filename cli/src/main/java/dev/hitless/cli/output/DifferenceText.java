@@ -33,7 +33,9 @@ public final class DifferenceText {
   private DifferenceText() {}
 
   public static String of(Difference difference) {
-    Change change = PolicySpecs.read(difference.getPut(), difference.getDelete(), false);
+    Change change =
+        PolicySpecs.whole(difference.getDelete())
+            .differenceTo(PolicySpecs.whole(difference.getPut()));
     if (change.edits().isEmpty()) {
       return "No differences.\n";
     }

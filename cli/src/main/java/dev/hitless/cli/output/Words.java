@@ -52,8 +52,7 @@ public final class Words {
   public static String standing(CommitStatus status) {
     String subject = status.getTenant() + ": version " + status.getVersion();
     return switch (status.getState()) {
-      case IN_FORCE -> subject + " is in force.";
-      case COLLECTED -> subject + " is in force, and the older versions' rules are gone.";
+      case IN_FORCE, COLLECTED -> subject + " is in force.";
       default ->
           subject
               + " is committed, and in force at "

@@ -158,6 +158,12 @@ public final class ProbeCommand extends ClusterCommand implements Callable<Integ
     if (trace.ending() == Ending.DROPPED && trace.table() == Layout.RULES) {
       return "Dropped by a rule on " + at + ".";
     }
+    if (trace.ending() == Ending.MISSED && trace.table() == Layout.RULES) {
+      return "Dropped on " + at + ": no rule matches.";
+    }
+    if (trace.table() == Layout.ATTACHMENTS) {
+      return "Dropped on " + at + ": the tenant has no attachment there.";
+    }
     String how = trace.ending().name().toLowerCase(Locale.ROOT).replace('_', ' ');
     return "Dropped on %s: %s, in table %d.".formatted(at, how, trace.table());
   }

@@ -4,9 +4,7 @@ import dev.hitless.cli.packet.PacketOptions.Sending;
 import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.network.trace.Journey;
 import dev.hitless.policy.Action;
-import dev.hitless.policy.Change;
 import dev.hitless.policy.Policy;
-import dev.hitless.policy.Version;
 import dev.hitless.protocol.PolicySpecs;
 import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.TenantPolicy;
@@ -58,13 +56,11 @@ public final class TraceCommand extends ClusterCommand implements Callable<Integ
   }
 
   private static Policy policyOf(TenantPolicy stored) {
-    Items items =
+    return PolicySpecs.whole(
         Items.newBuilder()
             .addAllAttachments(stored.getAttachmentsList())
             .addAllRules(stored.getRulesList())
-            .build();
-    Change all = PolicySpecs.read(items, Items.getDefaultInstance(), false);
-    return Policy.NONE.after(all, new Version(stored.getVersion()));
+            .build());
   }
 
   private static String ending(Journey journey) {

@@ -33,6 +33,7 @@ public abstract class ClusterCommand {
   @Option(
       names = {"-o", "--output"},
       scope = INHERIT,
+      order = ClusterOptions.LAST_IN_HELP,
       paramLabel = "FORMAT",
       description = "table (the default) or json.")
   private Format format = Format.TABLE;
@@ -40,6 +41,7 @@ public abstract class ClusterCommand {
   @Option(
       names = {"-h", "--help"},
       scope = INHERIT,
+      order = ClusterOptions.LAST_IN_HELP,
       usageHelp = true,
       description = "Show this help.")
   boolean help;
@@ -77,5 +79,11 @@ public abstract class ClusterCommand {
   /** For progress and advice, which scripts don't parse. */
   public final PrintWriter err() {
     return spec.commandLine().getErr();
+  }
+
+  public final void disconnect() {
+    if (session != null) {
+      session.close();
+    }
   }
 }

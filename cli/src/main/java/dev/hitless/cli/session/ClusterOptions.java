@@ -19,9 +19,12 @@ import picocli.CommandLine.Option;
  * --lab} the environment is ignored, so that a command meant for a lab never reaches production.
  */
 final class ClusterOptions {
+  static final int LAST_IN_HELP = 100;
+
   @Option(
       names = "--controller",
       scope = INHERIT,
+      order = LAST_IN_HELP,
       paramLabel = "URL,...",
       description = "The controllers (or HITLESS_CONTROLLERS).")
   private @Nullable String controllers;
@@ -29,6 +32,7 @@ final class ClusterOptions {
   @Option(
       names = "--ca",
       scope = INHERIT,
+      order = LAST_IN_HELP,
       paramLabel = "FILE",
       description = "The authority to trust (or HITLESS_CA).")
   private @Nullable Path authority;
@@ -36,6 +40,7 @@ final class ClusterOptions {
   @Option(
       names = "--token-file",
       scope = INHERIT,
+      order = LAST_IN_HELP,
       paramLabel = "FILE",
       description = "Holds your token (or HITLESS_TOKEN_FILE, or HITLESS_TOKEN itself).")
   private @Nullable Path tokenFile;
@@ -43,6 +48,7 @@ final class ClusterOptions {
   @Option(
       names = "--lab",
       scope = INHERIT,
+      order = LAST_IN_HELP,
       paramLabel = "DIR",
       description = "A running lab, in place of those three (or HITLESS_LAB).")
   private @Nullable Path labFolder;

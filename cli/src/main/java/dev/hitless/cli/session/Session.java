@@ -18,7 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** Blocking calls to a cluster, for the life of the process. */
+/** Blocking calls to a cluster, for the length of one command. */
 public final class Session {
   private static final int CONTACT_SECONDS = 10;
 
@@ -94,5 +94,9 @@ public final class Session {
   private static GetTenantRequest.Builder request(String tenant, @Nullable Integer version) {
     var request = GetTenantRequest.newBuilder().setTenant(tenant);
     return version == null ? request : request.setVersion(version);
+  }
+
+  void close() {
+    client.close();
   }
 }

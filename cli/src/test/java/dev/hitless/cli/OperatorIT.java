@@ -1,0 +1,209 @@
+package dev.hitless.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hitless.lab.layout.LabFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The operator's commands against one real lab. Each test has tenants and VLANs of its own. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OperatorIT {
+  private static final Duration LONG = Duration.ofMinutes(2);
+  private static final int REFUSED = 3;
+  private static final int DROPPED = 5;
+  private static final String PATIENTLY = " --timeout 2m";
+
+  @TempDir private static Path scratch;
+  private static ExampleLab lab;
+
+  @BeforeAll
+  static void up() {
+    lab = new ExampleLab(scratch);
+  }
+
+  @AfterAll
+  static void down() {
+    lab.close();
+  }
+
+  @Test
+  void examplesDoWhatTheySayOnRealSwitches() {
+    for (String file : new String[] {"shop.yaml", "bank.yaml", "rules.json"}) {
+      assertThat(lab.run("apply -f " + ExampleLab.EXAMPLES.resolve(file) + PATIENTLY).succeeded())
+          .contains("version 1 is in force");
+    }
+    assertThat(route("shop --from web-1 --to db --port 5432")).endsWith("leaf-3");
+    assertThat(route("bank --from teller --to accounts --port 8443"))
+        .matches("leaf-1 spine-1 fw-. spine-1 leaf-3");
+    assertThat(route("raw --from leaf-1:3:30 --to 10.0.2.9")).isEqualTo("leaf-1 spine-1 leaf-2");
+    assertThat(lab.run("probe shop --from office --to db").exitedWith(DROPPED)).contains("leaf-4");
+    assertThat(lab.run("trace bank --from teller --to internet --port 25").exitedWith(DROPPED))
+        .contains("Dropped by a rule on leaf-1");
+
+    assertThat(lab.run("get").succeeded()).containsPattern("bank +1 ");
+    assertThat(lab.run("get raw").succeeded()).contains("setDscp=12 output=49");
+    assertThat(lab.run("switch show leaf-1").succeeded()).contains("shop", "spine-1:1");
+    assertThat(lab.run("status").succeeded()).contains("Controllers", "Fullest table");
+    assertThat(lab.run("fabric remove leaf-3").exitedWith(REFUSED)).contains("bank");
+
+    LabFile file = lab.file();
+    String page = file.controllers().getFirst().url() + "/#tenant=bank&token=" + file.token();
+    assertThat(Chromium.render(page, "web-page", scratch))
+        .contains("title=\"fw-1: ", "bank, from version 0 to 1", "+ leaf-4 attachment port=2");
+  }
+
+  @Test
+  void planIsAppliedOnlyWhileFreshAndCanBeRolledBack() throws IOException {
+    String first = shop("plans", 11);
+    lab.run("apply -f " + lab.write("first.yaml", first) + PATIENTLY).succeeded();
+    Path edited = lab.write("edited.yaml", first.replace("[80, 443]", "443"));
+    Path plan = scratch.resolve("edit.plan");
+    assertThat(lab.run("plan -f " + edited + " --save " + plan).succeeded())
+        .contains("against version 1", "  - rule", "0 to add, 0 to change, 4 to remove", "PEAK");
+
+    String apply = "apply -f " + plan + PATIENTLY;
+    lab.run(apply + " --request-id once -m", "no plain HTTP").succeeded();
+    assertThat(lab.json(apply + " --request-id once").get("version").asInt()).isEqualTo(2);
+    assertThat(lab.run(apply).exitedWith(REFUSED)).contains("CONFLICT");
+    assertThat(lab.run("status plans once").succeeded()).contains("version 2");
+
+    assertThat(lab.run("diff plans").succeeded()).contains("4 to remove", "dstPort=80 -> output=");
+    assertThat(lab.run("rollback plans" + PATIENTLY).succeeded()).contains("version 3");
+    assertThat(lab.run("diff plans 1").succeeded()).contains("No differences");
+    assertThat(lab.run("get plans --source").succeeded()).isEqualTo(first);
+    assertThat(lab.run("history plans").succeeded()).contains("no plain HTTP", "roll back to");
+    assertThat(lab.run("watch plans --count 1").succeeded()).contains("plans version");
+  }
+
+  @Test
+  void unconfirmedChangeRollsBackThoughItsControllerIsKilled() throws IOException {
+    String safe = shop("careful", 12);
+    Path kept = lab.write("safe.yaml", safe);
+    lab.run("apply -f " + kept + " --confirm-within 1h" + PATIENTLY).succeeded();
+    assertThat(lab.run("status careful").succeeded()).contains("unless confirmed");
+    lab.run("confirm careful" + PATIENTLY).succeeded();
+    lab.run("confirm careful").exitedWith(REFUSED);
+
+    Path risky = lab.write("risky.yaml", safe.replace("5432", "5433"));
+    JsonNode owners = lab.json("cluster status").get("shardOwners");
+    int shard = lab.json("status careful").get("tenantNumber").asInt() % owners.size();
+    lab.run("apply -f " + risky + " --confirm-within 5s" + PATIENTLY).succeeded();
+    lab.kill(owners.get(shard).asText());
+
+    await().atMost(LONG).until(() -> lab.json("status careful").get("inForceVersion").asInt() == 4);
+    assertThat(lab.run("diff careful 1").succeeded()).contains("No differences");
+    assertThat(route("careful --from web-1 --to db --port 5432")).endsWith("leaf-3");
+    lab.restart(owners.get(shard).asText());
+  }
+
+  @Test
+  void silentEdgeIsNamedAndCanBeEvicted() throws IOException {
+    String network = shop("lagging", 13);
+    lab.run("apply -f " + lab.write("before.yaml", network) + PATIENTLY).succeeded();
+    // Only web-1's switch changes; the office's must merely flip.
+    String elsewhere =
+        network.replace("rules:", "rules:\n  - deny: {from: web-1, to: db, protocol: icmp}");
+    String there = network.replace("[80, 443]", "8080");
+    lab.signalAgent("STOP", "leaf-4");
+    try {
+      lab.run("apply --wait committed -f " + lab.write("elsewhere.yaml", elsewhere) + PATIENTLY)
+          .succeeded();
+      await()
+          .atMost(LONG)
+          .until(
+              () -> lab.run("status lagging").out().contains("3 of 4 edges; waiting for leaf-4"));
+      await()
+          .atMost(LONG)
+          .until(() -> lab.run("switch list --unreachable").out().contains("leaf-4"));
+      // Last, since a begun change leaves leaf-4 a leftover that every later commit needs.
+      assertThat(
+              lab.run("apply --timeout 3s -f " + lab.write("there.yaml", there))
+                  .exitedWith(REFUSED))
+          .contains("leaf-4");
+      lab.run("switch evict leaf-4").succeeded();
+      assertThat(lab.run("switch show leaf-4").succeeded()).contains("evicted");
+    } finally {
+      lab.signalAgent("CONT", "leaf-4");
+    }
+    await().atMost(LONG).until(() -> !lab.json("switch show leaf-4").get("evicted").asBoolean());
+  }
+
+  @Test
+  void applyingAgainMovesATenantOffADrainedSwitch() throws IOException {
+    String apply = "apply -f " + lab.write("moving.yaml", shop("moving", 14)) + PATIENTLY;
+    lab.run(apply).succeeded();
+    String packet = "moving --from web-1 --to db";
+    String spine = route(packet).split(" ")[1];
+    lab.run("fabric drain " + spine).succeeded();
+    try {
+      lab.run(apply).succeeded();
+      assertThat(route(packet)).doesNotContain(spine);
+    } finally {
+      lab.run("fabric undrain " + spine).succeeded();
+    }
+
+    lab.run("fabric add spare-1 spare-2 spare-1:1=spare-2:1 --capacity 10").succeeded();
+    lab.run("fabric capacity spare-1 20").succeeded();
+    assertThat(lab.run("fabric get").succeeded()).containsPattern("spare-1 +20");
+    assertThat(
+            lab.json("fabric apply -f " + ExampleLab.EXAMPLES.resolve("fabric.json"))
+                .get("switchCount")
+                .asInt())
+        .isEqualTo(8);
+  }
+
+  @Test
+  void tokenIsGoodForItsTenantsUntilRevoked() throws IOException {
+    String secret = lab.run("token create ana --role operator --tenant ana-*").succeeded();
+    String asAna = PATIENTLY + " --token-file " + lab.write("ana.token", secret);
+    String own = "apply -f " + lab.write("own.yaml", shop("ana-1", 15)) + asAna;
+    lab.run(own).succeeded();
+    lab.run("apply -f " + lab.write("other.yaml", shop("other", 16)) + asAna).exitedWith(REFUSED);
+    assertThat(lab.run("token list").succeeded()).contains("ana-*").doesNotContain(secret.strip());
+    lab.run("token revoke ana").succeeded();
+    await().atMost(LONG).until(() -> lab.run(own).code() == REFUSED);
+    assertThat(lab.run("audit --limit 1000").succeeded()).containsPattern("ana .* FORBIDDEN");
+  }
+
+  @Test
+  void controllerHandsOverAndTheLedgerIsBackedUp() {
+    lab.run("cluster handover c1").succeeded();
+    await().atMost(LONG).until(() -> shardsOf("c1") == 0);
+    lab.run("cluster handover c1 --resume").succeeded();
+    await().atMost(LONG).until(() -> shardsOf("c1") > 0);
+    lab.run("cluster remove c9").exitedWith(REFUSED);
+    assertThat(Path.of(lab.json("backup").get("directory").asText())).isNotEmptyDirectory();
+  }
+
+  private static int shardsOf(String controller) {
+    return (int)
+        lab.json("cluster status")
+            .get("shardOwners")
+            .valueStream()
+            .filter(owner -> owner.asText().equals(controller))
+            .count();
+  }
+
+  /** The switches that a real frame crosses, which must be just what trace foretells. */
+  private static String route(String packet) {
+    JsonNode probed = lab.json("probe " + packet);
+    assertThat(probed).isEqualTo(lab.json("trace " + packet));
+    return String.join(" ", probed.findValuesAsText("switch"));
+  }
+
+  private static String shop(String tenant, int vlan) throws IOException {
+    return ExampleLab.example("shop.yaml")
+        .replace("tenant: shop", "tenant: " + tenant)
+        .replace("vlan: 10", "vlan: " + vlan);
+  }
+}
