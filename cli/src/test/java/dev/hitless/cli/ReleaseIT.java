@@ -1,0 +1,34 @@
+package dev.hitless.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReleaseIT {
+  @TempDir private Path scratch;
+
+  @Test
+  void archiveRunsThroughALinkAndItsSampleSettingsAreGood() {
+    var script =
+        new ProcessBuilder(
+            "sh",
+            "-ec",
+            """
+            mkdir opt
+            tar -xzf "$(HITLESS_LIB=$ROOT/cli/target/lib "$ROOT/scripts/package" .)" \
+              -C opt --strip-components 1
+            ln -s opt/bin/hitless hitless
+            ./hitless certs --dir pki --controller c1
+            sed "s|/etc/hitless/||; s|/var/lib/||" opt/etc/controller.conf >controller.conf
+            ./hitless controller --config controller.conf --check
+            ./hitless agent @opt/etc/agent.args --help
+            ls opt/systemd
+            """);
+    script.environment().put("ROOT", System.getProperty("hitless.root"));
+    script.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    assertThat(Finished.run(script.directory(scratch.toFile()), scratch).succeeded())
+        .contains("controller.conf are good", "hitless-controller.service");
+  }
+}
