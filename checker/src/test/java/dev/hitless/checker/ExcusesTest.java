@@ -64,6 +64,14 @@ class ExcusesTest {
   }
 
   @Test
+  void aSlowProbeThatASwitchSawEndOnACutLinkIsExcused() {
+    var hops = List.of(new Event.Hop("acme", Scene.GO_NORTH));
+    var lost = new Event.Probe("acme", IN, PACKET, 0, nanos(1_200), true, hops, new Ending.Lost());
+    new Scene().record(lost).outage(Kind.LINK_CUT, "west", 10, 1_100, 6_000).isClean();
+    new Scene().record(lost).outage(Kind.LINK_CUT, "west", 10, 1_300, 6_000).finds(LOSS);
+  }
+
+  @Test
   void onlyThePathOfAPossibleVersionCounts() {
     lostAt(150).commit(2, 100, 200, MOVE_SOUTH).outage(Kind.PAUSED, "north", 0, 0, 999).isClean();
     lostAt(250).commit(2, 100, 200, MOVE_SOUTH).outage(Kind.PAUSED, "north", 0, 0, 999).finds(LOSS);

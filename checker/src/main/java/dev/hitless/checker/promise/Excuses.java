@@ -12,7 +12,8 @@ import java.util.function.Predicate;
 record Excuses(Survey survey) {
   /**
    * A lost probe is given up on long after it was lost. A fault that began later than this after
-   * its sending isn't taken for the cause.
+   * its sending isn't taken for the cause. A loss that a switch reported, with hops, has its true
+   * time.
    */
   private static final long LONGEST_FLIGHT_NANOS = 1_000_000_000;
 
@@ -67,7 +68,7 @@ record Excuses(Survey survey) {
   }
 
   private static long lastInFlight(Probe probe) {
-    return probe.ending() instanceof Ending.Lost
+    return probe.ending() instanceof Ending.Lost && probe.hops().isEmpty()
         ? Math.min(probe.endedNanos(), probe.sentNanos() + LONGEST_FLIGHT_NANOS)
         : probe.endedNanos();
   }
