@@ -68,6 +68,12 @@ final class LogFollower implements Replica {
     health.setRestoring(Restoration.isHeld(ledger));
   }
 
+  /** Only the leader moves shards, and one that is still warming up would not. */
+  @Override
+  public boolean canLead() {
+    return health.hasStarted();
+  }
+
   @Override
   public void leaderChanged(Optional<String> leader) {
     logger.info("the ledger's leader is {}", leader.orElse("not known"));

@@ -17,6 +17,7 @@ public final class Health {
 
   private volatile Supplier<Optional<String>> starting =
       () -> Optional.of("it has only just begun");
+  private volatile boolean started;
   private volatile boolean inTouch;
   private volatile boolean hasLeader;
   private volatile long leaderChangedNanos = System.nanoTime();
@@ -31,6 +32,7 @@ public final class Health {
 
   public void started() {
     starting = Optional::empty;
+    started = true;
   }
 
   public void setInTouch(boolean joinedAndInTouch) {
@@ -56,6 +58,10 @@ public final class Health {
 
   public void close() {
     closed = true;
+  }
+
+  public boolean hasStarted() {
+    return started;
   }
 
   public boolean isRestoring() {

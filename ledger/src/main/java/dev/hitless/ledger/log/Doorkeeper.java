@@ -90,7 +90,7 @@ final class Doorkeeper {
 
   private StartLeaderElectionReplyProto takeOver(StartLeaderElectionRequestProto request)
       throws IOException {
-    if (gateFor(request.getServerRequest()).phase() != Phase.OPEN || !standing.isWillingToLead()) {
+    if (gateFor(request.getServerRequest()).phase() != Phase.OPEN || !standing.mayStand()) {
       throw new IOException(raft.name() + " is not ready to lead");
     }
     return raft.server().startLeaderElection(request);

@@ -38,7 +38,7 @@ final class GatedRpc implements RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     StartGate gate = standing.gate();
-    if (!standing.isWillingToLead() || !Ballots.allowed(gate, request)) {
+    if (!standing.mayStand() || !Ballots.allowed(gate, request)) {
       return Ballots.refusal(gate, request);
     }
     // Until every voter has replied or timed out, Ratis holds up a rival's votes and appends too.

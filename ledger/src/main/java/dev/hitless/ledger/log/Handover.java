@@ -12,8 +12,8 @@ import java.util.concurrent.ExecutionException;
 final class Handover {
   private static final Duration STAND_ASIDE = Duration.ofSeconds(2);
 
-  /** Longer than another voter stands aside. */
-  private static final Duration LIMIT = Duration.ofSeconds(4);
+  /** Reached only while the others live but are unfit: a leader left alone soon steps down. */
+  private static final Duration LIMIT = Duration.ofSeconds(10);
 
   /** Appends are refused while the successor catches up, so it must be nearly there. */
   private static final int MOST_ENTRIES_BEHIND = 20;
@@ -54,6 +54,34 @@ final class Handover {
     standing.standAside(STAND_ASIDE);
   }
 
+  /**
+   * Runs until interrupted. Raft elects by the log alone, and may pick a member that just began.
+   */
+  void yieldWhileUnfit() {
+    try {
+      while (true) {
+        Thread.sleep(tuning.heartbeat());
+        if (raft.leads() && !standing.isFitToLead()) {
+          tryToYield();
+        }
+      }
+    } catch (InterruptedException _) {
+      // The log is closing.
+    }
+  }
+
+  private void tryToYield() throws InterruptedException {
+    try {
+      Optional<String> successor = firstFitVoter().get();
+      if (successor.isPresent() && !standing.isFitToLead()) {
+        raft.transferTo(successor.get(), tuning.electionTimeout()).get();
+      }
+    } catch (ExecutionException _) {
+      // Each attempt holds up appends, so the next waits.
+      Thread.sleep(tuning.electionTimeout());
+    }
+  }
+
   /** The first to answer, so that a paused voter delays nothing. */
   private CompletableFuture<Optional<String>> firstFitVoter() {
     long lowestIndex = raft.commitIndex() - MOST_ENTRIES_BEHIND;
@@ -74,6 +102,6 @@ final class Handover {
   }
 
   private static boolean isFit(RollCallAnswer voter, long lowestIndex) {
-    return voter.getServing() && voter.getWillingToLead() && voter.getLastIndex() >= lowestIndex;
+    return voter.getFitToLead() && voter.getLastIndex() >= lowestIndex;
   }
 }

@@ -24,6 +24,9 @@ final class Membership {
   private static final Duration LEADER_LIMIT = Duration.ofSeconds(15);
   private static final Duration PAUSE = Duration.ofMillis(50);
 
+  /** A busy member may miss one. */
+  private static final int ROLL_CALLS = 6;
+
   private final LocalRaft raft;
   private final RollCall rollCall;
   private final Handover handover;
@@ -110,6 +113,9 @@ final class Membership {
     }
     Roster next = current.with(member, change.getRole());
     Optional<String> objection = current.objectionTo(next, healthy(next));
+    for (int call = 1; call < ROLL_CALLS && objection.isPresent(); call++) {
+      objection = current.objectionTo(next, healthy(next));
+    }
     if (objection.isPresent()) {
       String verb = change.getRole() == Role.NONE ? "remove" : "add";
       return CompletableFuture.completedFuture(

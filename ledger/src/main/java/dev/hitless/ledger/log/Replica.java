@@ -4,8 +4,8 @@ import dev.hitless.ledger.store.Store;
 import java.util.Optional;
 
 /**
- * The state that the log's records produce. Every call comes on the deciding thread, and an
- * exception from any of them stops the member.
+ * The state that the log's records produce. Every call but {@link #canLead} comes on the deciding
+ * thread, and an exception from any of them stops the member.
  */
 public interface Replica {
   /**
@@ -25,4 +25,12 @@ public interface Replica {
 
   /** A hint and never a fence: a deposed leader may not know yet. Comes only once caught up. */
   void leaderChanged(Optional<String> leader);
+
+  /**
+   * Whether it would do a leader's work now. If not, it may still be elected, but then passes the
+   * leadership to a member that would. Asked on any thread, and must not block.
+   */
+  default boolean canLead() {
+    return true;
+  }
 }

@@ -48,7 +48,7 @@ final class Replication {
     String name = settings.name();
     alarm = new Alarm(settings.directory(), onFatal);
     outbox = new Outbox(name, ThreadLocalRandom.current().nextLong());
-    standing = new Standing(name);
+    standing = new Standing(name, replica::canLead);
     shelf = new Shelf(settings.directory());
     snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
     decider = new Decider(decidingThread, replica, outbox, standing, snapshotter, alarm);
@@ -94,6 +94,7 @@ final class Replication {
     spawn("proposer", proposer);
     spawn("gate", new Gatekeeper(settings.members(), rollCall, standing, raft, transport));
     spawn("watchdog", new Watchdog(settings, raft, decider, snapshotter, alarm));
+    spawn("handover", handover::yieldWhileUnfit);
   }
 
   private void openDisk() throws IOException {

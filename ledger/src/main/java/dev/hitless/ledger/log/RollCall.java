@@ -56,7 +56,7 @@ final class RollCall {
         .addAllVoters(voters)
         .addAllOutgoingVoters(outgoing)
         .setOverridden(answer.overridden())
-        .setWillingToLead(standing.isWillingToLead())
+        .setFitToLead(standing.isFitToLead())
         .setServing(standing.isServing())
         .build();
   }

@@ -3,6 +3,7 @@ package dev.hitless.ledger.log;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.gate.StartGate;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,6 +12,7 @@ import org.slf4j.LoggerFactory;
 final class Standing {
   private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
 
+  private final BooleanSupplier replicaCanLead;
   private volatile StartGate gate;
   private volatile boolean restored;
   private volatile boolean serving;
@@ -18,7 +20,8 @@ final class Standing {
   private long committedSequence;
   private long changes;
 
-  Standing(String self) {
+  Standing(String self, BooleanSupplier replicaCanLead) {
+    this.replicaCanLead = replicaCanLead;
     gate = StartGate.shut(self);
   }
 
@@ -52,8 +55,13 @@ final class Standing {
     asideUntilNanos = System.nanoTime() + time.toNanos();
   }
 
-  /** A leader that is still loading its state could commit, but decide nothing. */
-  boolean isWillingToLead() {
+  /** Whether the cluster would be well served by this member as its leader. */
+  boolean isFitToLead() {
+    return serving && mayStand() && replicaCanLead.getAsBoolean();
+  }
+
+  /** While the state loads, entries pile up unapplied, and a leader would soon take no more. */
+  boolean mayStand() {
     return restored && System.nanoTime() - asideUntilNanos >= 0;
   }
 

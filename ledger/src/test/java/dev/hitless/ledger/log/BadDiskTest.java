@@ -90,7 +90,8 @@ class BadDiskTest {
       cluster.tuning = Cluster.FORGETFUL;
       Node leader = cluster.startAll().leader();
       Node survivor = cluster.others(leader).getFirst();
-      Path segments = largest(cluster.disk(leader.name), "log/.*/current");
+      var storage = leader.log.parts.raft.division().getRaftStorage().getStorageDir();
+      Path segments = storage.getCurrentDir().toPath();
       Files.move(segments, segments.resolveSibling("gone"));
 
       SnapshotTest.outrunTheLog(cluster.others(leader));
@@ -108,7 +109,7 @@ class BadDiskTest {
       Node holder = cluster.startAll().node("a");
       SnapshotTest.outrunTheLog(cluster.nodes());
       holder.log.parts.snapshotter.lend().join();
-      scribbleOn(largest(cluster.disk("a"), "snapshots/.*\\.sst"));
+      scribbleOn(largest(cluster.disk("a").resolve("snapshots"), ".*\\.sst"));
 
       Node newcomer = cluster.start("b");
       holder.log.add(cluster.newcomer("b"), false);

@@ -31,6 +31,17 @@ class MembershipTest {
   }
 
   @Test
+  void aLeaderThatIsNotAtWorkYieldsToTheMemberThatIs() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Node working = cluster.others(cluster.leader()).getLast();
+
+      cluster.others(working).forEach(node -> node.notebook.atWork = false);
+
+      eventually("it leads", working.log.parts.raft::leads);
+    }
+  }
+
+  @Test
   void aHandoverWithNobodyToTakeOverIsRefused() throws Exception {
     try (var cluster = new Cluster(root, "a").startAll()) {
       assertThatThrownBy(() -> cluster.node("a").log.handOverLeadership().join())

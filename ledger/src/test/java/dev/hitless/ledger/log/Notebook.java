@@ -20,6 +20,7 @@ final class Notebook implements Replica {
   private @Nullable Store store;
   private int restores;
   volatile boolean caughtUp;
+  volatile boolean atWork = true;
   volatile Optional<String> leader = Optional.empty();
 
   static byte[] record(String label, int padding) {
@@ -74,6 +75,11 @@ final class Notebook implements Replica {
   @Override
   public void leaderChanged(Optional<String> current) {
     leader = current;
+  }
+
+  @Override
+  public boolean canLead() {
+    return atWork;
   }
 
   private static byte[] key(int number) {
