@@ -77,7 +77,6 @@ final class Outbox {
     while (!records.isEmpty() && cost(records.getFirst()) <= room) {
       room -= cost(records.getFirst());
       parcel.addRecords(UnsafeByteOperations.unsafeWrap(removeFirst()));
-      room = 0;
     }
     return parcel.build();
   }

@@ -7,7 +7,6 @@ import dev.hitless.wire.replication.Parcel;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 
 /**
  * Carries parcels from the outbox to the leader, one at a time, and sends each again until it is
@@ -17,7 +16,6 @@ final class Proposer implements Runnable {
   private static final Duration DEADLINE = Duration.ofSeconds(2);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(5);
 
-  private final Semaphore window = new Semaphore(200);
   private final Outbox outbox;
   private final Standing standing;
   private final LocalRaft raft;
@@ -39,18 +37,7 @@ final class Proposer implements Runnable {
   public void run() {
     try {
       while (true) {
-        Parcel parcel = outbox.takeParcel();
-        Optional<String> leader = raft.leader();
-        if (parcel.getRecordsCount() == 0 || leader.isEmpty()) {
-          deliver(parcel);
-          continue;
-        }
-        window.acquire();
-        CompletableFuture<?> reply =
-            leader.get().equals(outbox.origin())
-                ? raft.append(parcel)
-                : transport.call(leader.get(), Calls.PROPOSE, parcel, Duration.ofSeconds(30));
-        reply.whenComplete((_, _) -> window.release());
+        deliver(outbox.takeParcel());
       }
     } catch (InterruptedException _) {
       // The log is closing.

@@ -54,7 +54,9 @@ final class Unpacker {
     String origin = parcel.getOrigin();
     OriginProgress before = progress(origin);
     boolean sameProcess = before.getIncarnation() == parcel.getIncarnation();
-
+    if (sameProcess && parcel.getSequence() <= before.getSequence()) {
+      return;
+    }
     int held = before.getPartsHeld();
     if (!sameProcess || !parcel.hasPart() || parcel.getPart().getNumber() != held) {
       // The origin died in the middle of a large record.
