@@ -25,11 +25,9 @@ public record Member(String name, String address, String details) {
 
   /** No Ratis client is ever used, which leaves the client address free to carry the details. */
   RaftPeer toPeer(RaftPeerRole role) {
-    String host = address.split(":")[0];
-    int port = Integer.parseInt(address.split(":")[1]);
     return RaftPeer.newBuilder()
         .setId(name)
-        .setAddress(host + ":" + (port + 10))
+        .setAddress(address)
         .setClientAddress(details)
         .setStartupRole(role)
         .build();

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -42,9 +42,7 @@ final class RatisSettings {
 
   static RaftProperties properties(LogSettings settings) {
     var properties = new RaftProperties();
-    GrpcConfigKeys.Server.setPort(properties, settings.listen().getPort() + 10);
-    GrpcConfigKeys.Server.setHost(properties, settings.listen().getHostString());
-    Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+    RaftConfigKeys.Rpc.setType(properties, new RatisPlugin());
     RaftServerConfigKeys.setStorageDir(
         properties, List.of(settings.directory().resolve("log").toFile()));
     setTimeouts(properties, settings.tuning());
@@ -78,8 +76,9 @@ final class RatisSettings {
     Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(6 * LARGEST_SEGMENT_BYTES));
     Log.setPurgeGap(properties, 1);
     // These entries record the commit index, at an fsync each. The Replicator sends it instead.
-    Log.setLogMetadataEnabled(properties, true);
-
+    Log.setLogMetadataEnabled(properties, false);
+    // The Doorkeeper lets one append in at a time, so there is nothing to put in order.
+    Log.setAppendEntriesComposeEnabled(properties, false);
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(2 << 20));
   }
 

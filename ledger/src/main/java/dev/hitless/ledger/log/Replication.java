@@ -3,7 +3,6 @@ package dev.hitless.ledger.log;
 import static java.util.stream.Collectors.toMap;
 
 import dev.hitless.ledger.log.transport.Transport;
-import dev.hitless.trust.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -13,8 +12,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
-import org.apache.ratis.grpc.GrpcConfigKeys;
-import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -59,21 +56,13 @@ final class Replication {
     var addresses = settings.members().stream().collect(toMap(Member::name, Member::address));
     transport = new Transport(name, addresses, tls(settings));
     var plugin = new RatisPlugin.Factory(settings, transport, standing, snapshotter, alarm);
-    var parameters = plugin.asParameters();
-    settings
-        .tls()
-        .ifPresent(
-            c ->
-                GrpcConfigKeys.TLS.setConf(
-                    parameters,
-                    new GrpcTlsConfig(c.keys(), c.trusting(Identity.Kind.CONTROLLER), true)));
     raft =
         new LocalRaft(
             RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(name))
                 .setGroup(RatisSettings.group(settings))
                 .setProperties(RatisSettings.properties(settings))
-                .setParameters(parameters)
+                .setParameters(plugin.asParameters())
                 .setStateMachine(applier)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build());
