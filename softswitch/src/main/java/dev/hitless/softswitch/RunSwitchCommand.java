@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Runs built-in switches until the process is stopped. */
 @CommandLine.Command(
@@ -40,6 +42,8 @@ public final class RunSwitchCommand implements Callable<Integer> {
   @Option(names = "--forwarding-threads", description = "For frames. Default: 1.")
   int forwardingThreads = 1;
 
+  @Spec CommandSpec spec;
+
   /** Starts faster than the whole command line does. */
   public static void main(String[] args) {
     System.exit(new CommandLine(new RunSwitchCommand()).execute(args));
@@ -51,10 +55,10 @@ public final class RunSwitchCommand implements Callable<Integer> {
     try {
       process = start(Endpoint.parse(listen), Files.readAllLines(config));
     } catch (IOException e) {
-      System.err.println("can't read " + config + ": " + e);
+      spec.commandLine().getErr().println("can't read " + config + ": " + e);
       return CommandLine.ExitCode.USAGE;
     } catch (IllegalArgumentException | CompletionException e) {
-      System.err.println(SwitchProcess.problem(e));
+      spec.commandLine().getErr().println(SwitchProcess.problem(e));
       return CommandLine.ExitCode.USAGE;
     }
     System.out.println("ready");
@@ -74,6 +78,7 @@ public final class RunSwitchCommand implements Callable<Integer> {
           process.execute(Command.parse(line)).join();
         }
       } catch (IllegalArgumentException | CompletionException e) {
+        process.close();
         throw new IllegalArgumentException(
             "%s, line %d: %s".formatted(config, i + 1, SwitchProcess.problem(e)), e);
       }

@@ -53,8 +53,8 @@ final class FuzzingTest {
   }
 
   /** Any bytes are answered with whole messages, and a refused message changes nothing. */
-  @FuzzTest(maxDuration = "3m")
   @MethodSource("soundMessages")
+  @FuzzTest(maxDuration = "3m")
   void aSessionSurvivesAnyMessages(byte @NotNull [] stream) {
     FlowTables tables = filledTables(0, 4);
     List<Integer> answers = new ArrayList<>();
@@ -84,8 +84,8 @@ final class FuzzingTest {
     soundFrames().forEach(frame -> Pipeline.process(tables, 1, frame));
   }
 
-  @FuzzTest(maxDuration = "1m")
   @MethodSource("soundFrames")
+  @FuzzTest(maxDuration = "1m")
   void thePipelineSurvivesAnyFrame(byte @NotNull [] frame) {
     byte[] before = frame.clone();
     FlowTables tables = filledTables(Arrays.hashCode(frame), 12);

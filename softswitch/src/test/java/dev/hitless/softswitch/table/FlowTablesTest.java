@@ -76,6 +76,19 @@ final class FlowTablesTest {
   }
 
   @Test
+  void aFailedBundleIsUndoneEvenWhereItChangedOneEntryTwice() {
+    var tables = new FlowTables(1);
+    Flow original = flow(0, 1, Match.ANY);
+    tables.apply(adding(original));
+    List<FlowMod> overflowing =
+        adding(flow(0, 1, Match.ANY, output(1)), flow(0, 1, Match.ANY, output(2)), flow(0, 2, IP));
+
+    assertThatThrownBy(() -> tables.apply(overflowing)).isInstanceOf(TableFullException.class);
+
+    assertThat(tables.flows(FlowFilter.ALL)).containsExactly(original);
+  }
+
+  @Test
   void aCountSurvivesAFailedBundleButNotADelete() {
     var tables = new FlowTables(1);
     Flow counted = flow(0, 1, Match.ANY);
