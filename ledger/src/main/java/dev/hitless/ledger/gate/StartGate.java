@@ -39,8 +39,14 @@ public record StartGate(
     return new Answer(self, phase, term, leads, log, voters, overridden);
   }
 
-  /** Takes the answers to one roll call, which must have begun after this member started. */
-  public StartGate onRollCall(Answer own, Collection<Answer> others) {
+  /**
+   * Takes the answers to one roll call, which must have begun after this member started.
+   *
+   * @param electionsOver it began later than any election can last that was under way at the start.
+   *     Until then an absent candidate may hold a vote that this member has forgotten, and win with
+   *     it in a term that none of those present had heard of when they answered.
+   */
+  public StartGate onRollCall(Answer own, Collection<Answer> others, boolean electionsOver) {
     if (phase == Phase.OPEN) {
       return this;
     }
@@ -54,7 +60,9 @@ public record StartGate(
     missing.removeAll(present);
     boolean excused = overridden || others.stream().anyMatch(Answer::overridden);
     boolean allPresent = missing.isEmpty() || (excused && voters.isMajority(present));
-    boolean othersRun = voters.isMajority(names(others, other -> other.phase() == Phase.OPEN));
+    boolean othersRun =
+        voters.isMajority(names(others, other -> other.phase() == Phase.OPEN))
+            && (electionsOver || missing.isEmpty());
     // Others that run but have no leader may be cut off from each other, and need this vote.
     if (othersRun && (haveLeader(answers) || !allPresent)) {
       boolean votes = voters.all().contains(self);

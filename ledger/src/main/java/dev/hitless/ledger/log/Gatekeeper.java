@@ -24,10 +24,11 @@ final class Gatekeeper implements Runnable {
   private final Standing standing;
   private final LocalRaft raft;
   private final Transport transport;
+  private final long electionsOverNanos;
   private final Set<String> known = new HashSet<>();
 
   Gatekeeper(
-      List<Member> members,
+      LogSettings settings,
       RollCall rollCall,
       Standing standing,
       LocalRaft raft,
@@ -36,7 +37,10 @@ final class Gatekeeper implements Runnable {
     this.standing = standing;
     this.raft = raft;
     this.transport = transport;
-    known.addAll(Roster.names(members));
+    known.addAll(Roster.names(settings.members()));
+    // A candidate counts votes for one election time-out; the second is a margin.
+    electionsOverNanos =
+        System.nanoTime() + 2 * settings.tuning().longestElectionTimeout().toNanos();
   }
 
   @Override
@@ -68,6 +72,7 @@ final class Gatekeeper implements Runnable {
     known.addAll(Roster.names(raft.voters()));
     known.addAll(Roster.names(raft.outgoingVoters()));
     known.remove(raft.name());
+    boolean electionsOver = System.nanoTime() - electionsOverNanos >= 0;
     var answers = rollCall.askAll(known).get().values();
     for (var answer : answers) {
       answer.getVotersList().forEach(this::meet);
@@ -75,7 +80,7 @@ final class Gatekeeper implements Runnable {
     }
     Answer own = RollCall.forGate(rollCall.own());
     List<Answer> others = answers.stream().map(RollCall::forGate).toList();
-    standing.updateGate(gate -> gate.onRollCall(own, others));
+    standing.updateGate(gate -> gate.onRollCall(own, others, electionsOver));
   }
 
   /** An old disk doesn't know the voters that were added since. */

@@ -92,7 +92,7 @@ final class Replication {
       throw abandon("the ledger can't listen on " + settings.listen() + ": " + e.getCause(), e);
     }
     spawn("proposer", proposer);
-    spawn("gate", new Gatekeeper(settings.members(), rollCall, standing, raft, transport));
+    spawn("gate", new Gatekeeper(settings, rollCall, standing, raft, transport));
     spawn("watchdog", new Watchdog(settings, raft, decider, snapshotter, alarm));
     spawn("handover", handover::yieldWhileUnfit);
   }

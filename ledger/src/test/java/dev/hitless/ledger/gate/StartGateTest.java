@@ -15,7 +15,7 @@ class StartGateTest {
   private final StartGate shut = StartGate.shut("a");
 
   private StartGate afterRollCall(Voters voters, Answer... others) {
-    return shut.onRollCall(shut.answer(2, false, OLD, voters), List.of(others));
+    return shut.onRollCall(shut.answer(2, false, OLD, voters), List.of(others), true);
   }
 
   private static Answer leader(String name, Voters voters) {
@@ -48,6 +48,16 @@ class StartGateTest {
     assertThat(gate.mayFollow(6)).isFalse();
     assertThat(gate.mayBack(8, BEST)).isFalse();
     assertThat(gate.onCaughtUp().mayBack(8, BEST)).isTrue();
+  }
+
+  @Test
+  void anAbsentMemberMayStillBeCountingAForgottenVote() {
+    Answer own = shut.answer(2, false, OLD, FIVE);
+    var most = List.of(leader("b", FIVE), follower("c", FIVE), follower("d", FIVE));
+    var all = List.of(most.get(0), most.get(1), most.get(2), follower("e", FIVE));
+
+    assertThat(shut.onRollCall(own, most, false).mayFollow(7)).isFalse();
+    assertThat(shut.onRollCall(own, all, false).mayFollow(7)).isTrue();
   }
 
   @Test
@@ -84,7 +94,8 @@ class StartGateTest {
     gate =
         gate.onRollCall(
             gate.answer(2, false, OLD, THREE),
-            List.of(restarted("b", LogPosition.EMPTY), restarted("c", OLD)));
+            List.of(restarted("b", LogPosition.EMPTY), restarted("c", OLD)),
+            true);
 
     assertThat(gate.mayBack(8, OLD)).isTrue();
     assertThat(gate.termFloor()).isEqualTo(7);
@@ -113,7 +124,7 @@ class StartGateTest {
 
     assertThat(afterRollCall(THREE, told).mayBack(8, BEST)).isTrue();
     assertThat(afterRollCall(THREE, told).mayBack(8, OLD)).isFalse();
-    assertThat(alone.onRollCall(alone.answer(2, false, OLD, THREE), List.of()).phase())
+    assertThat(alone.onRollCall(alone.answer(2, false, OLD, THREE), List.of(), true).phase())
         .isEqualTo(Phase.SHUT);
   }
 

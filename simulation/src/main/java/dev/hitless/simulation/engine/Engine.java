@@ -10,7 +10,7 @@ public final class Engine {
   public static final long MILLISECOND = 1_000;
   public static final long SECOND = 1_000 * MILLISECOND;
 
-  /** Some thirty times what the busiest healthy run takes. */
+  /** Far more than a healthy run takes. */
   private static final long MOST_STEPS = 10_000_000;
 
   private record Step(long dueMicros, long sequence, Runnable action) implements Comparable<Step> {

@@ -12,6 +12,7 @@ import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.reference.Amendment;
+import dev.hitless.simulation.workload.Administrator;
 import dev.hitless.simulation.workload.Conversation;
 import dev.hitless.simulation.workload.Operators;
 import dev.hitless.wire.ledger.Refusal;
@@ -20,7 +21,12 @@ import dev.hitless.wire.peer.Stage;
 import java.util.List;
 
 /** One last trial of a settled cluster. */
-record Finale(Cluster cluster, Referee referee, Operators operators, Settling settling) {
+record Finale(
+    Cluster cluster,
+    Referee referee,
+    Operators operators,
+    Administrator administrator,
+    Settling settling) {
   enum Kind {
     IDLE,
     RESTART_CONTROLLER,
@@ -29,11 +35,14 @@ record Finale(Cluster cluster, Referee referee, Operators operators, Settling se
     REBOOT,
     FILL_A_TABLE,
     OUTRUN_COLLECTION,
+    DEAD_SWITCH,
     EMPTY_EVERY_TENANT
   }
 
   /** Longer than any stream's end takes to be noticed. */
   private static final long AFTERMATH_MICROS = 6 * SECOND;
+
+  private static final long DEAD_MICROS = 7 * SECOND;
 
   void play() {
     Engine engine = cluster.engine();
@@ -51,6 +60,7 @@ record Finale(Cluster cluster, Referee referee, Operators operators, Settling se
       case REBOOT -> reboot(site);
       case FILL_A_TABLE -> fill(site, engine.dice().oneOf(referee.histories()));
       case OUTRUN_COLLECTION -> outrunCollection(engine.dice().oneOf(referee.histories()));
+      case DEAD_SWITCH -> workAround(site);
       case EMPTY_EVERY_TENANT -> emptyEveryTenant();
     }
   }
@@ -94,11 +104,12 @@ record Finale(Cluster cluster, Referee referee, Operators operators, Settling se
     for (TenantHistory each : referee.histories()) {
       free -= each.at(each.latest()).ruleCountOn(site.id());
     }
-    Answer tooMany = answerTo(operators.submit(tenant, Operators.filling(site.id(), free + 1)));
+    Answer tooMany =
+        answerTo(operators.submit(tenant, Operators.filling(site.id(), free + 1), Stage.COLLECTED));
     Check.TABLE_BOUNDS.require(
-        tooMany.hasRefused() && tooMany.getRefused().getReason() == Refusal.Reason.TABLE_FULL,
+        isTableFull(tooMany),
         () -> "one rule more than " + site + " has room for was answered with " + tooMany);
-    requireCollected(operators.submit(tenant, Operators.filling(site.id(), free)));
+    requireCollected(operators.submit(tenant, Operators.filling(site.id(), free), Stage.COLLECTED));
   }
 
   /** Each new owner starts the grace period afresh, so live versions pile up to their bound. */
@@ -115,9 +126,40 @@ record Finale(Cluster cluster, Referee referee, Operators operators, Settling se
     settling.await("after commits had outrun collection");
   }
 
+  /** A dead switch stops no commit that leaves it alone or moves off it, and eviction frees all. */
+  private void workAround(SwitchNode site) {
+    Engine engine = cluster.engine();
+    engine.runFor(AFTERMATH_MICROS);
+    site.unattended().lastFor(DEAD_MICROS);
+    site.killAgents();
+    engine.runFor(SECOND / 10);
+    TenantHistory tenant = engine.dice().oneOf(referee.histories());
+    requireCommitted(operators.submit(tenant, Amendment.NOTHING, Stage.COMMITTED));
+    requireCommitted(operators.moveOff(tenant, site.id()));
+    administrator.evict(site.id());
+    Check.SETTLES.require(
+        engine.runUntil(
+            () -> referee.ledger().tenantOrUnborn(tenant.id()).live().size() == 1, 2 * SECOND),
+        () -> site + " is evicted, and " + tenant + "'s old versions are still live");
+    settling.await("after " + site + " came back");
+  }
+
+  /** Even a deletion needs a row in the table of versions, which may be full. */
+  private void requireCommitted(Conversation commit) {
+    cluster.engine().runUntil(() -> commit.answer().isPresent(), 2 * SECOND);
+    Check.RIGHT_VERDICT.require(
+        commit.answer().filter(answer -> answer.hasCommitted() || isTableFull(answer)).isPresent(),
+        () -> commit + " needs no dead switch, and was answered with " + commit.answer());
+  }
+
+  private static boolean isTableFull(Answer answer) {
+    return answer.getRefused().getReason() == Refusal.Reason.TABLE_FULL;
+  }
+
   private void emptyEveryTenant() {
     referee.histories().stream()
-        .map(tenant -> operators.submit(tenant, Amendment.replacingWith(List.of())))
+        .map(
+            tenant -> operators.submit(tenant, Amendment.replacingWith(List.of()), Stage.COLLECTED))
         .toList()
         .forEach(this::requireCollected);
   }

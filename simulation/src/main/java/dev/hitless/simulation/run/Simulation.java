@@ -15,6 +15,7 @@ import dev.hitless.simulation.engine.Timeline;
 import dev.hitless.simulation.engine.Violation;
 import dev.hitless.simulation.fault.Fault;
 import dev.hitless.simulation.fault.Nemesis;
+import dev.hitless.simulation.gate.GateTrial;
 import dev.hitless.simulation.scenario.Scenario;
 import dev.hitless.simulation.workload.Administrator;
 import dev.hitless.simulation.workload.Operators;
@@ -24,10 +25,16 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Optional;
 
-/** One seed: a cluster starts, commits and faults rain on it, they stop, and all must settle. */
+/**
+ * One seed: a cluster starts, commits and faults rain on it, they stop, and all must settle. The
+ * start gate, which the stand-in log leaves out, then has trials of its own.
+ */
 public final class Simulation {
   /** How a seed's run ended. */
   public record Outcome(long seed, Optional<Violation> violation, Coverage coverage) {}
+
+  /** They are cheap, and the faults that they look for are rare. */
+  private static final int GATE_TRIALS = 5;
 
   private final Engine engine;
   private final Scenario scenario;
@@ -50,6 +57,11 @@ public final class Simulation {
     Violation found = null;
     try {
       new Simulation(engine).play();
+      for (int trial = 0; trial < GATE_TRIALS; trial++) {
+        var gateEngine = new Engine(seed * GATE_TRIALS + trial, timeline);
+        new GateTrial(gateEngine).play();
+        engine.coverage().addAll(gateEngine.coverage());
+      }
     } catch (Violation violation) {
       found = violation;
     } catch (RuntimeException crash) {
@@ -87,7 +99,7 @@ public final class Simulation {
     administrator.putWholeFabric();
     operators.lookUpEveryCommit();
     settling.await("after every switch was put back in the fabric");
-    new Finale(cluster, referee, operators, settling).play();
+    new Finale(cluster, referee, operators, administrator, settling).play();
     cluster.controllers().forEach(ControllerNode::crash);
   }
 

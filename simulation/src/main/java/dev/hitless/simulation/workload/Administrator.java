@@ -62,7 +62,7 @@ public final class Administrator {
 
   /** Takes a switch out of the fabric as operators would, and has it back by the end. */
   public void retire(SwitchId id, long micros) {
-    operators.moveEveryTenantOff(id);
+    referee.histories().forEach(tenant -> operators.moveOff(tenant, id));
     engine.after(micros / 8, () -> evict(id));
     engine.after(micros / 4, () -> evict(id));
     engine.after(micros / 2, () -> put(without(id)));

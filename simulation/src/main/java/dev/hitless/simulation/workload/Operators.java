@@ -113,8 +113,8 @@ public final class Operators {
         dice, cluster.scenario().vlans(), referee.ledger().fabric(), tenant.versions());
   }
 
-  void moveEveryTenantOff(SwitchId id) {
-    referee.histories().forEach(tenant -> submit(tenant, amendments(tenant).leave(id)));
+  public Conversation moveOff(TenantHistory tenant, SwitchId id) {
+    return submit(tenant, amendments(tenant).leave(id), Stage.COMMITTED);
   }
 
   private void askAgain(Call commit) {
@@ -151,9 +151,8 @@ public final class Operators {
     return new Conversation(cluster, referee, call);
   }
 
-  /** Submits a plain commit that waits to be collected. */
-  public Conversation submit(TenantHistory tenant, Amendment amendment) {
-    Call call = commit(tenant, amendment).setWait(Stage.COLLECTED).build();
+  public Conversation submit(TenantHistory tenant, Amendment amendment, Stage wait) {
+    Call call = commit(tenant, amendment).setWait(wait).build();
     insisting.add(register(tenant, call, amendment).insist());
     return insisting.getLast();
   }

@@ -1,0 +1,207 @@
+package dev.hitless.simulation.gate;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.ledger.gate.Voters;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Dice;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.Trouble;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Members crash, are cut off, and come back with old or empty disks, never a majority of them at
+ * once. No committed entry may be lost, and in the end every gate must open.
+ */
+public final class GateTrial {
+  private static final long STORM_MICROS = 10 * SECOND;
+
+  private final Map<String, Voter> running = new TreeMap<>();
+  private final Map<String, RaftDisk> backups = new HashMap<>();
+  private final Map<List<String>, Trouble> cuts = new HashMap<>();
+  private final Set<String> forgetful = new HashSet<>();
+  private final Engine engine;
+  private final Dice dice;
+  private final List<String> names;
+  private final Voters voters;
+  private final int latePercent;
+  private List<RaftDisk.Entry> committed = List.of();
+  private int lastId;
+  private boolean stormy = true;
+
+  public GateTrial(Engine engine) {
+    this.engine = engine;
+    dice = engine.dice();
+    names = List.of("m1", "m2", "m3", "m4", "m5").subList(0, dice.oneOf(3, 3, 4, 5, 5));
+    voters = Voters.of(names.toArray(String[]::new));
+    latePercent = dice.oneOf(0, 10, 40);
+  }
+
+  public void play() {
+    engine.note("scenario", () -> "the start gate, with " + names);
+    names.forEach(name -> start(name, RaftDisk.EMPTY));
+    long gapMicros = dice.spread(50 * MILLISECOND, SECOND);
+    engine.repeat(() -> dice.between(0, (int) gapMicros), () -> stormy, this::strike);
+    engine.repeat(() -> 200 * MILLISECOND, () -> stormy, this::write);
+    engine.runFor(STORM_MICROS);
+    stormy = false;
+    Check.SETTLES.require(
+        engine.runUntil(
+            () -> running.values().stream().filter(Voter::isOpen).count() == names.size(),
+            60 * SECOND),
+        () -> "a start gate stays shut, though every member is there");
+  }
+
+  private void write() {
+    running.values().forEach(voter -> voter.take(++lastId));
+  }
+
+  private void strike() {
+    String name = dice.oneOf(names);
+    long micros = dice.spread(100 * MILLISECOND, 4 * SECOND);
+    switch (dice.between(0, 7)) {
+      case 0, 1 -> restart(name);
+      case 2 -> dice.someOf(names, 70).forEach(peer -> cutBothWays(name, peer, micros));
+      case 3 -> cutBothWays(name, dice.oneOf(names), micros);
+      case 4 -> cut(name, dice.oneOf(names)).lastFor(micros);
+      case 5, 6 -> split(dice.someOf(names, 50), micros);
+      default -> running.forEach((each, voter) -> backups.put(each, voter.disk()));
+    }
+  }
+
+  private void split(List<String> side, long micros) {
+    for (String other : names) {
+      if (!side.contains(other)) {
+        side.forEach(one -> cutBothWays(one, other, micros));
+      }
+    }
+  }
+
+  private void cutBothWays(String one, String other, long micros) {
+    cut(one, other).lastFor(micros);
+    cut(other, one).lastFor(micros);
+  }
+
+  private Trouble cut(String from, String to) {
+    return cuts.computeIfAbsent(List.of(from, to), _ -> new Trouble(engine));
+  }
+
+  /** A lost disk counts as lost until its member's gate has opened again. */
+  private void restart(String name) {
+    running.values().stream().filter(Voter::isOpen).map(Voter::name).forEach(forgetful::remove);
+    Voter dead = running.remove(name);
+    if (dead == null) {
+      return;
+    }
+    boolean mayForget = forgetful.contains(name) || 2 * (forgetful.size() + 1) < names.size();
+    boolean forgets = mayForget && dice.percent(70);
+    RaftDisk old = dice.percent(50) ? backups.getOrDefault(name, RaftDisk.EMPTY) : RaftDisk.EMPTY;
+    if (forgets) {
+      forgetful.add(name);
+    }
+    engine.note("FAULT", () -> name + " dies" + (forgets ? ", and goes back to " + old : ""));
+    engine.after(dice.spread(MILLISECOND, SECOND), () -> start(name, forgets ? old : dead.disk()));
+  }
+
+  private void start(String name, RaftDisk disk) {
+    var voter = new Voter(this, name, ++lastId, disk);
+    running.put(name, voter);
+    voter.run();
+  }
+
+  /** The worst case: it forgets a vote that has just left, and then meets all but the candidate. */
+  void promised(Voter voter, String candidate) {
+    if (stormy && dice.percent(30)) {
+      engine.after(
+          1,
+          () -> {
+            restart(voter.name());
+            cuts.keySet().removeIf(way -> way.contains(voter.name()));
+            cutBothWays(voter.name(), candidate, SECOND);
+          });
+    }
+  }
+
+  /** The worst case: the leader is cut off before it has brought the newcomer up to date. */
+  void admitted() {
+    if (stormy && dice.percent(50)) {
+      running.values().stream()
+          .filter(Voter::leads)
+          .max(Comparator.comparingLong(leader -> leader.disk().term()))
+          .ifPresent(leader -> split(List.of(leader.name()), 2 * SECOND));
+    }
+  }
+
+  void elected(Voter leader) {
+    engine.note(leader.name(), () -> "leads in term " + leader.disk().term());
+  }
+
+  void committed(Voter voter, List<RaftDisk.Entry> entries) {
+    if (RaftDisk.startsWith(entries, committed)) {
+      committed = entries;
+    }
+    Check.ACKNOWLEDGED_COMMIT_SURVIVES.require(
+        RaftDisk.startsWith(committed, entries),
+        () -> "%s has committed%n  %s%nover%n  %s".formatted(voter.name(), entries, committed));
+  }
+
+  /** Goes to whichever start of that member runs when it arrives. */
+  void tell(Voter from, String to, Consumer<Voter> message) {
+    carry(from.name(), to, message);
+  }
+
+  /** The answer goes to the start that asked, or nowhere. */
+  <A> void ask(Voter from, String to, Function<Voter, Optional<A>> question, Consumer<A> then) {
+    tell(
+        from,
+        to,
+        other ->
+            question
+                .apply(other)
+                .ifPresent(
+                    answer ->
+                        carry(
+                            to,
+                            from.name(),
+                            asker -> {
+                              if (asker == from) {
+                                then.accept(answer);
+                              }
+                            })));
+  }
+
+  private void carry(String from, String to, Consumer<Voter> delivery) {
+    if (!cut(from, to).isOn()) {
+      boolean late = stormy && dice.percent(latePercent);
+      engine.after(
+          late ? dice.spread(10 * MILLISECOND, 2 * SECOND) : dice.between(100, 3_000),
+          () -> Optional.ofNullable(running.get(to)).ifPresent(delivery));
+    }
+  }
+
+  boolean isRunning(Voter voter) {
+    return running.get(voter.name()) == voter;
+  }
+
+  List<String> peersOf(Voter voter) {
+    return names.stream().filter(name -> !name.equals(voter.name())).toList();
+  }
+
+  Voters voters() {
+    return voters;
+  }
+
+  Engine engine() {
+    return engine;
+  }
+}
