@@ -37,7 +37,7 @@ final class AuditFile {
 
   /** Durable when it returns. One thread at a time. */
   void append(List<AuditEntry> entries) throws IOException {
-    var text = new StringBuilder();
+    var text = new StringBuilder(endsMidLine() ? "\n" : "");
     for (AuditEntry entry : entries) {
       text.append(PRINTER.print(entry)).append('\n');
     }
@@ -50,6 +50,17 @@ final class AuditFile {
         channel.write(bytes);
       }
       channel.force(false);
+    }
+  }
+
+  private boolean endsMidLine() throws IOException {
+    if (!Files.exists(file) || Files.size(file) == 0) {
+      return false;
+    }
+    try (var channel = FileChannel.open(file)) {
+      ByteBuffer last = ByteBuffer.allocate(1);
+      channel.read(last, channel.size() - 1);
+      return last.get(0) != '\n';
     }
   }
 

@@ -64,6 +64,7 @@ public final class ApiServer implements AutoCloseable {
             .http2MaxResetFramesPerWindow(100_000, 10)
             .meterRegistry(new CompositeMeterRegistry())
             .unloggedExceptionsReportIntervalMillis(0)
+            .errorHandler(new ProblemPages())
             .disableServerHeader()
             .addHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'")
             .addHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff");

@@ -3,7 +3,6 @@ package dev.hitless.controller.api;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
-import com.linecorp.armeria.common.ContentTooLargeException;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
@@ -13,7 +12,6 @@ import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.HttpService;
-import com.linecorp.armeria.server.HttpStatusException;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Problem;
@@ -43,7 +41,7 @@ final class HttpFront implements HttpService {
         .whenComplete(
             (whole, failure) -> {
               if (failure != null) {
-                response.complete(unread(failure));
+                response.completeExceptionally(Exceptions.peel(failure));
                 return;
               }
               gateway.call(
@@ -84,23 +82,6 @@ final class HttpFront implements HttpService {
 
   private static ProblemException invalid(String name, String complaint) {
     return ProblemException.invalid("%.80s %s".formatted(name, complaint));
-  }
-
-  private static HttpResponse unread(Throwable failure) {
-    return switch (Exceptions.peel(failure)) {
-      case ProblemException refused -> respond(refused.problem());
-      case ContentTooLargeException _ -> tooLarge();
-      case HttpStatusException e when e.getCause() instanceof ContentTooLargeException ->
-          tooLarge();
-      default -> respond(ProblemException.askLater("the body didn't arrive whole").problem());
-    };
-  }
-
-  private static HttpResponse tooLarge() {
-    return HttpResponse.of(
-        HttpStatus.REQUEST_ENTITY_TOO_LARGE,
-        MediaType.JSON,
-        JsonWriter.write(Limits.tooLarge().problem()));
   }
 
   static HttpResponse respond(Message answer) {

@@ -1,0 +1,57 @@
+package dev.hitless.controller.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.trust.Authority;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class ControllerCommandTest {
+  private static final Path EXAMPLE = Path.of("../packaging/etc/controller.conf");
+
+  @TempDir Path folder;
+  private final StringWriter said = new StringWriter();
+
+  private int check(String from, String to) throws Exception {
+    Authority.in(folder).issueController("c1", List.of());
+    Authority.in(folder).issueAgents(List.of("c2"));
+    String text = Files.readString(EXAMPLE).replace("/etc/hitless/pki", folder.toString());
+    Path file = Files.writeString(folder.resolve("controller.conf"), text.replace(from, to));
+    return new CommandLine(new ControllerCommand())
+        .setOut(new PrintWriter(said, true))
+        .setErr(new PrintWriter(said, true))
+        .execute("--config", file.toString(), "--check");
+  }
+
+  @Test
+  void exampleConfigPassesTheCheck() throws Exception {
+    assertThat(check("", "")).as("%s", said).isZero();
+    assertThat(said.toString()).contains("The certificate of c1 lasts until");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          name = c1      | nmae = c1      | there is no setting 'nmae'
+          name = c1      | name c1        | expected NAME = VALUE
+          name = c1      | name = c3      | c3.pem is missing
+          name = c1      | name = c2      | not for controller c2
+          member = c1=   | member = c9=   | don't include c1
+          member = c2=   | member = c3=   | appears twice
+          c2.example.net | c2.example.net/ | is not HOST:PORT
+          """)
+  void mistakeInTheConfigIsNamed(String from, String to, String message) throws Exception {
+    assertThat(check(from, to)).isNotZero();
+    assertThat(said.toString()).contains(message);
+  }
+}

@@ -1,0 +1,203 @@
+package dev.hitless.controller.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hitless.controller.rehearsal.StandIn;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.Reports;
+import dev.hitless.wire.api.GetAuditRequest;
+import dev.hitless.wire.peer.PeerQueriesGrpc;
+import io.grpc.Channel;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.reflection.v1.ServerReflectionGrpc;
+import io.grpc.reflection.v1.ServerReflectionRequest;
+import io.grpc.stub.BlockingClientCall;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import javax.net.SocketFactory;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whatever comes to any port, the controller carries on. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+class HostileInputTest {
+  private static final Identity SPARE = Identity.agent("spare");
+  private static final Identity C1 = Identity.controller("c1");
+
+  private TestCluster cluster;
+  private NodeSettings.Listening ports;
+
+  @BeforeAll
+  void start(@TempDir Path folder) throws Exception {
+    cluster = new TestCluster(folder, "c1");
+    ports = cluster.listening(0);
+  }
+
+  @AfterEach
+  void stillCommits() {
+    cluster.assertUnharmed();
+  }
+
+  @AfterAll
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void agentCannotSpeakForAnotherSwitch() {
+    Status status = StandIn.play("dead", cluster.dial(ports.agents(), SPARE)).join();
+    assertThat(status.getCode()).isEqualTo(Status.Code.PERMISSION_DENIED);
+    assertThat(status.getDescription()).contains("spare", "dead");
+  }
+
+  @Test
+  void controllerCannotPoseAsAgentNorAgentAsController() {
+    assertThat(StandIn.play("c1", cluster.dial(ports.agents(), C1)).join().getCode())
+        .isIn(Status.Code.UNAVAILABLE, Status.Code.UNKNOWN, Status.Code.INTERNAL);
+    var audit = GetAuditRequest.newBuilder().setLimit(1).build();
+    PeerQueriesGrpc.newBlockingStub(cluster.dial(ports.peers(), C1)).getAudit(audit);
+    assertThatThrownBy(
+        () -> PeerQueriesGrpc.newBlockingStub(cluster.dial(ports.peers(), SPARE)).getAudit(audit));
+  }
+
+  @Test
+  void reportBeforeHelloEndsTheStream() throws Exception {
+    var stream = agentStream();
+    stream.write(Reports.newBuilder().addReports(Report.newBuilder().setId(1)).build());
+    assertThat(endOf(stream)).isEqualTo(Status.Code.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void silentAgentLosesItsStream() throws Exception {
+    var stream = agentStream();
+    var hello = Report.newBuilder().setHello(Hello.newBuilder().setSwitch("spare").setLevel(1));
+    stream.write(Reports.newBuilder().addReports(hello).build());
+    assertThat(endOf(stream)).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
+  }
+
+  private BlockingClientCall<Reports, Orders> agentStream() {
+    return AgentStreamGrpc.newBlockingV2Stub(cluster.dial(ports.agents(), SPARE)).connect();
+  }
+
+  private static Status.Code endOf(BlockingClientCall<?, ?> stream) throws InterruptedException {
+    try {
+      while (stream.hasNext()) {
+        stream.read();
+      }
+      return Status.Code.OK;
+    } catch (StatusException e) {
+      return e.getStatus().getCode();
+    }
+  }
+
+  @Test
+  void garbageOnEveryPortHarmsNothingWithOrWithoutTls() throws Exception {
+    var random = new Random(1);
+    byte[] preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
+    for (InetSocketAddress port :
+        List.of(ports.api(), ports.agents(), ports.peers(), ports.ledger())) {
+      for (SocketFactory sockets : List.of(SocketFactory.getDefault(), tls(SPARE), tls(C1))) {
+        for (int i = 0; i < 4; i++) {
+          byte[] garbage = new byte[random.nextInt(1, 100_000)];
+          random.nextBytes(garbage);
+          try (Socket socket = connect(sockets, port)) {
+            socket.getOutputStream().write(i % 2 == 0 ? preface : new byte[0]);
+            socket.getOutputStream().write(garbage);
+          } catch (IOException _) {
+            // Being hung up on is the right answer.
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void bodyBeyondTheLimitIsRefusedInTheUsualForm() throws Exception {
+    try (Socket socket = connect(tls(SPARE), ports.api(), "http/1.1")) {
+      String head =
+          "POST /v1/tenants/huge/commits HTTP/1.1\r\nHost: c1\r\nAuthorization: Bearer %s\r\n"
+              + "Content-Length: 999999999\r\n\r\n";
+      socket
+          .getOutputStream()
+          .write(head.formatted(cluster.api(0).token()).getBytes(StandardCharsets.US_ASCII));
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .contains("413", "\"reason\":\"INVALID\"", "128 MiB");
+    }
+  }
+
+  @Test
+  void reflectionDescribesTheApi() throws Exception {
+    Channel channel = cluster.dial(ports.api(), SPARE);
+    var stream = ServerReflectionGrpc.newBlockingV2Stub(channel).serverReflectionInfo();
+    stream.write(ServerReflectionRequest.newBuilder().setListServices("").build());
+    assertThat(stream.read().toString()).contains("hitless.v1.Operator");
+    stream.write(
+        ServerReflectionRequest.newBuilder()
+            .setFileContainingSymbol("hitless.v1.Operator")
+            .build());
+    assertThat(stream.read().hasFileDescriptorResponse()).isTrue();
+    stream.halfClose();
+  }
+
+  @Test
+  void noRequestThatFitsTheSchemaMakesAHandlerFail() {
+    Rest api = cluster.api(0);
+    var requests = new RandomRequests(api.get("/openapi.json").ok(), new Random(7));
+    api.commit("acme", "{}").ok();
+    for (int i = 0; i < 600; i++) {
+      RandomRequests.Request request = requests.next();
+      Rest.Reply reply = api.sendOnce(request.method(), request.path(), request.body());
+      assertThat(reply.status()).as("%s: %s", request, reply).isIn(200, 400, 404, 409, 422, 503);
+      assertThat(reply.text()).as("%s", request).doesNotContain("this controller failed");
+      assertThat(reply.status() == 200 || reply.json().has("reason")).as("%s", reply).isTrue();
+    }
+  }
+
+  private static Socket connect(SocketFactory sockets, InetSocketAddress port) throws IOException {
+    return connect(sockets, port, "h2");
+  }
+
+  private static Socket connect(SocketFactory sockets, InetSocketAddress port, String protocol)
+      throws IOException {
+    Socket socket = sockets.createSocket(port.getAddress(), port.getPort());
+    if (socket instanceof SSLSocket secure) {
+      var parameters = secure.getSSLParameters();
+      parameters.setApplicationProtocols(new String[] {protocol});
+      secure.setSSLParameters(parameters);
+    }
+    return socket;
+  }
+
+  private SocketFactory tls(Identity identity) throws Exception {
+    Credentials credentials = Credentials.load(cluster.certificates(), identity);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(
+        new KeyManager[] {credentials.keys()},
+        new TrustManager[] {credentials.trusting(Identity.Kind.CONTROLLER)},
+        null);
+    return context.getSocketFactory();
+  }
+}

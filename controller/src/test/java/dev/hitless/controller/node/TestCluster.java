@@ -1,0 +1,112 @@
+package dev.hitless.controller.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.hitless.controller.rehearsal.PrivateCluster;
+import dev.hitless.controller.rehearsal.StandIn;
+import dev.hitless.ledger.log.LogFailure;
+import dev.hitless.trust.AdminToken;
+import dev.hitless.trust.Authority;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Real controllers in this JVM. The fabric has leaf-1 and leaf-2, linked by their ports 49, whose
+ * agents agree to everything, and "dead", which has no agent.
+ */
+final class TestCluster implements AutoCloseable {
+  static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static final String FABRIC =
+      """
+      {"switches": [{"id": "leaf-1", "capacity": 1000}, {"id": "leaf-2", "capacity": 5},
+                    {"id": "dead", "capacity": 1000}],
+       "links": [{"a": {"switch": "leaf-1", "port": 49}, "b": {"switch": "leaf-2", "port": 49}}]}
+      """;
+
+  private final List<NodeSettings> settings;
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Rest> apis = new ArrayList<>();
+  private final Queue<ManagedChannel> channels = new ConcurrentLinkedQueue<>();
+  private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+
+  TestCluster(Path folder, String... names) throws IOException, LogFailure {
+    settings = PrivateCluster.in(folder, List.of(names));
+    Authority.in(certificates()).issueAgents(List.of("leaf-1", "leaf-2", "spare"));
+    for (NodeSettings each : settings) {
+      nodes.add(new Node(each, failures::add));
+      apis.add(Rest.to(each.listening().api(), certificates(), AdminToken.read(certificates())));
+    }
+    nodes.forEach(Node::joinWhenCaughtUp);
+    await().atMost(PATIENCE).until(() -> nodes.stream().allMatch(Node::isReady));
+    for (NodeSettings each : settings) {
+      keepPlaying("leaf-1", dial(each.listening().agents(), Identity.agent("leaf-1")));
+      keepPlaying("leaf-2", dial(each.listening().agents(), Identity.agent("leaf-2")));
+    }
+    api(0).send("PUT", "/v1/fabric", FABRIC).ok();
+  }
+
+  /** A loaded machine can make a stream fall silent, after which a real agent dials again too. */
+  private static void keepPlaying(String id, ManagedChannel channel) {
+    Thread.startVirtualThread(
+        () -> {
+          while (!channel.isShutdown()) {
+            StandIn.play(id, channel).join();
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+          }
+        });
+  }
+
+  Path certificates() {
+    return settings.getFirst().certificates();
+  }
+
+  NodeSettings.Listening listening(int index) {
+    return settings.get(index).listening();
+  }
+
+  Node node(int index) {
+    return nodes.get(index);
+  }
+
+  /** With the admin's token. */
+  Rest api(int index) {
+    return apis.get(index);
+  }
+
+  ManagedChannel dial(InetSocketAddress address, Identity as) {
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(address)
+            .sslContext(Credentials.load(certificates(), as).forDialingControllers())
+            .build();
+    channels.add(channel);
+    return channel;
+  }
+
+  void assertUnharmed() {
+    assertThat(failures).isEmpty();
+    api(0).commit("canary", "{}").ok();
+  }
+
+  @Override
+  public void close() {
+    channels.forEach(ManagedChannel::shutdownNow);
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      nodes.forEach(node -> threads.execute(node::close));
+    }
+    assertThat(failures).isEmpty();
+  }
+}
