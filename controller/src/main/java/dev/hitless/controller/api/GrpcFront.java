@@ -80,7 +80,7 @@ final class GrpcFront {
     gateway.call(
         endpoint,
         Admission.callerOf(ServiceRequestContext.current()),
-        () -> parse(endpoint, bytes),
+        () -> BinaryReader.read(bytes, endpoint.emptyRequest()),
         answer -> {
           if (answer instanceof Problem problem) {
             reply.onError(Problems.toException(problem));
@@ -89,18 +89,6 @@ final class GrpcFront {
             reply.onCompleted();
           }
         });
-  }
-
-  private static Message parse(Endpoint<?, ?> endpoint, byte[] bytes) {
-    Message empty = endpoint.emptyRequest();
-    try {
-      Limits.requireListItems(empty.getDescriptorForType(), bytes);
-      return empty.getParserForType().parseFrom(bytes);
-    } catch (IOException e) {
-      throw ProblemException.invalid(
-          "the request is no %s: %s"
-              .formatted(empty.getDescriptorForType().getName(), e.getMessage()));
-    }
   }
 
   /** Answers a call that never reached the service. */

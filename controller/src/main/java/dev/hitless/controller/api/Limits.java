@@ -25,28 +25,4 @@ final class Limits {
     }
   }
 
-  /** Counts the items in a binary message without building any. */
-  static void requireListItems(Descriptor type, byte[] message) throws IOException {
-    if (message.length > Change.MOST_ENTRIES) {
-      requireListItems(count(type, CodedInputStream.newInstance(message)));
-    }
-  }
-
-  private static int count(Descriptor type, CodedInputStream in) throws IOException {
-    int items = 0;
-    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
-      items += field == null || field.isRepeated() ? 1 : 0;
-      if (field != null
-          && field.getType() == FieldDescriptor.Type.MESSAGE
-          && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
-        int outer = in.pushLimit(in.readRawVarint32());
-        items += count(field.getMessageType(), in);
-        in.popLimit(outer);
-      } else {
-        in.skipField(tag);
-      }
-    }
-    return items;
-  }
 }

@@ -72,7 +72,7 @@ public final class CoreMeters {
     busy("repairs.queued", "Slices that wait to be put right", Activity::repairsQueued);
     busy("switches.reachable", "Switches that it can write to", Activity::reachableSwitches);
     busy("switches.unreconciled", "Switches not known to be right", Activity::unreconciledSwitches);
-    busy("alarm", "1 if the ledger is behind the fabric", now -> now.alarmed() ? 1 : 0);
+    busy("ledger.behind", "1 if a switch has seen a later epoch", now -> now.alarmed() ? 1 : 0);
     Map.<String, ToDoubleFunction<Activity>>of(
             "queue", Activity::queued,
             "begin", Activity::beginning,

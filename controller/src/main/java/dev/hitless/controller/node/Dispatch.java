@@ -8,6 +8,7 @@ import dev.hitless.controller.metrics.CommitTimes;
 import dev.hitless.controller.service.Parts;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.Collections;
@@ -22,12 +23,14 @@ final class Dispatch implements Decider.Outside {
   private final Parts parts;
   private final Logger logger;
   private final Timer batches;
+  private final Counter alarms;
   private Epoch epoch = Epoch.NONE;
 
   Dispatch(Decider decider, Parts parts, MeterRegistry meters, Logger logger) {
     this.decider = decider;
     this.parts = parts;
     this.logger = logger;
+    alarms = meters.counter("hitless.alarms");
     batches =
         CommitTimes.histogram("hitless.decider.batch")
             .description("How long the deciding thread was busy at a stretch")
@@ -56,7 +59,8 @@ final class Dispatch implements Decider.Outside {
       case Effect.Timed step -> parts.times().record(step);
       case Effect.Alarm(String message) -> {
         logger.error("{}", message);
-        parts.health().setAlarm(Optional.of(message));
+        parts.health().raise(message);
+ alarms.increment();
       }
     }
   }

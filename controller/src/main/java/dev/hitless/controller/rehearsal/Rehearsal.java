@@ -52,25 +52,24 @@ public final class Rehearsal implements AutoCloseable {
   }
 
   /**
-   * Commits for that long, and returns how many. A controller works without a rehearsal, so one
+   * Commits for that long, in a folder that it deletes. A controller works without a rehearsal, so one
    * that fails, or is interrupted, just ends.
    */
-  public static int run(Duration length) {
+  public static void run(Path folder, Duration length) {
     if (length.isZero()) {
-      return 0;
+      return;
     }
     long began = System.nanoTime();
-    try (var rehearsal = new Rehearsal(Files.createTempDirectory("hitless-rehearsal"))) {
+    try (var rehearsal = new Rehearsal(folder)) {
+ rehearsal.clearFolder();
       rehearsal.setUp();
       rehearsal.perform(length);
       LOG.info(
           "warmed up on {} commits in {} ms",
           rehearsal.committed,
           Duration.ofNanos(System.nanoTime() - began).toMillis());
-      return rehearsal.committed.get();
     } catch (IOException | LogFailure | InterruptedException | RuntimeException e) {
       LOG.warn("starting without a full warm-up: {}", e.toString());
-      return 0;
     }
   }
 
@@ -151,6 +150,11 @@ public final class Rehearsal implements AutoCloseable {
   public void close() throws IOException {
     channels.forEach(ManagedChannel::shutdownNow);
     nodes.forEach(Node::close);
+    clearFolder();
+  }
+
+  private void clearFolder() throws IOException {
+    Files.createDirectories(folder);
     try (var files = Files.walk(folder)) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(file);

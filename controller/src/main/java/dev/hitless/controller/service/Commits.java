@@ -12,6 +12,7 @@ import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.GetCommitRequest;
 import dev.hitless.wire.api.Plan;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.TableUse;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
@@ -58,16 +59,22 @@ final class Commits {
   }
 
   static Answer ask(Desk desk, Call call) {
-    return desk.ask(id -> new Event.Called(id, call), LATENESS.plusMillis(call.getTimeoutMs()));
+    try {
+      return desk.ask(id -> new Event.Called(id, call), LATENESS.plusMillis(call.getTimeoutMs()));
+    } catch (ProblemException unknown) {
+      throw about(call, unknown.problem().toBuilder());
+    }
+  }
+
+  /** The caller needs the request id to ask again, and it may have been made up here. */
+  private static ProblemException about(Call call, Problem.Builder problem) {
+    return new ProblemException(
+        problem.setTenant(call.getTenant()).setRequestId(call.getRequestId()).build());
   }
 
   private static CommitStatus committed(Call call, Answer answer) {
     if (!answer.hasCommitted()) {
-      throw new ProblemException(
-          Answers.problem(answer)
-              .setTenant(call.getTenant())
-              .setRequestId(call.getRequestId())
-              .build());
+      throw about(call, Answers.problem(answer));
     }
     Standing standing = answer.getCommitted();
     return status(call)

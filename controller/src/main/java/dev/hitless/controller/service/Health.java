@@ -1,6 +1,10 @@
 package dev.hitless.controller.service;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -13,6 +17,7 @@ public final class Health {
   /** Longer than most elections, during which no other controller would do better. */
   private static final long LEADERLESS_NANOS = Duration.ofMillis(500).toNanos();
 
+  private static final int KEPT_ALARMS = 10;
   private static final Optional<String> STOPPING = Optional.of("this controller is stopping");
 
   private volatile Supplier<Optional<String>> starting =
@@ -24,7 +29,7 @@ public final class Health {
   private volatile boolean leaving;
   private volatile boolean closed;
   private volatile boolean restoring;
-  private volatile Optional<String> alarm = Optional.empty();
+  private final Deque<String> alarms = new ArrayDeque<>();
 
   public void startingUp(Supplier<String> waitingFor) {
     starting = () -> Optional.of(waitingFor.get());
@@ -48,8 +53,11 @@ public final class Health {
     restoring = held;
   }
 
-  public void setAlarm(Optional<String> message) {
-    alarm = message;
+  public synchronized void raise(String alarm) {
+    alarms.add(Instant.now().truncatedTo(ChronoUnit.SECONDS) + ": " + alarm);
+    if (alarms.size() > KEPT_ALARMS) {
+      alarms.remove();
+    }
   }
 
   public void leave() {
@@ -72,8 +80,9 @@ public final class Health {
     return hasLeader;
   }
 
-  public List<String> alarms() {
-    return restoring ? List.of(Restoration.NOTICE) : alarm.stream().toList();
+  /** The latest since this controller started. */
+  public synchronized List<String> alarms() {
+    return restoring ? List.of(Restoration.NOTICE) : List.copyOf(alarms);
   }
 
   public Optional<String> whyNotServing() {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -198,5 +201,23 @@ class CommitApiTest {
         .containsPattern("hitless_commit_step_seconds_count\\{step=\"prepare\"} [1-9]")
         .containsPattern("hitless_commit_seconds_count\\{wait=\"in_force\"} [1-9]")
         .doesNotContain("unnamed");
+  }
+
+  @Test
+  void everyAlertUsesMetricsThatExistAndHasARunbookEntry() throws Exception {
+    String alerts = Files.readString(Path.of("../packaging/prometheus/alerts.yml"));
+    String runbook = Files.readString(Path.of("../docs/runbook.md"));
+    one.commit("alerted", "{}").ok();
+    String metrics = one.get("/metrics").text();
+    assertThat(Pattern.compile("(hitless|jvm)_\\w+").matcher(alerts).results())
+        .isNotEmpty()
+        .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name.group() + "[ {]"));
+    assertThat(Pattern.compile("alert: (\\w+)").matcher(alerts).results())
+        .isNotEmpty()
+        .allSatisfy(
+            name -> {
+              assertThat(runbook).contains("### " + name.group(1) + "\n");
+              assertThat(alerts).contains("runbook.md#" + name.group(1).toLowerCase(Locale.ROOT) + "\n");
+            });
   }
 }

@@ -15,7 +15,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class ControllerCommandTest {
-  private static final Path EXAMPLE = Path.of("../packaging/etc/controller.conf");
+  private static final String CONFIG =
+      """
+      # A comment.
+      name = c1  # Another.
+      data-dir = unused
+      certificates = %s
+
+      member = c1=c1.example.net:7103,c1.example.net:7102
+      member = c2=c2.example.net:7103,c2.example.net:7102,[::1]:7101
+      member = c3=c3.example.net:7103,c3.example.net:7102
+      join = false
+      """;
 
   @TempDir Path folder;
   private final StringWriter said = new StringWriter();
@@ -23,7 +34,7 @@ class ControllerCommandTest {
   private int check(String from, String to) throws Exception {
     Authority.in(folder).issueController("c1", List.of());
     Authority.in(folder).issueAgents(List.of("c2"));
-    String text = Files.readString(EXAMPLE).replace("/etc/hitless/pki", folder.toString());
+    String text = CONFIG.formatted(folder);
     Path file = Files.writeString(folder.resolve("controller.conf"), text.replace(from, to));
     return new CommandLine(new ControllerCommand())
         .setOut(new PrintWriter(said, true))
@@ -32,7 +43,7 @@ class ControllerCommandTest {
   }
 
   @Test
-  void exampleConfigPassesTheCheck() throws Exception {
+  void goodConfigPassesTheCheck() throws Exception {
     assertThat(check("", "")).as("%s", said).isZero();
     assertThat(said.toString()).contains("The certificate of c1 lasts until");
   }

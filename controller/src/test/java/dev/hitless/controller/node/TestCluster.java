@@ -3,6 +3,7 @@ package dev.hitless.controller.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.controller.link.ControllerAddresses;
 import dev.hitless.controller.rehearsal.PrivateCluster;
 import dev.hitless.controller.rehearsal.StandIn;
 import dev.hitless.ledger.log.LogFailure;
@@ -52,10 +53,7 @@ final class TestCluster implements AutoCloseable {
     }
     nodes.forEach(Node::joinWhenCaughtUp);
     await().atMost(PATIENCE).until(() -> nodes.stream().allMatch(Node::isReady));
-    for (NodeSettings each : settings) {
-      keepPlaying("leaf-1", dial(each.listening().agents(), Identity.agent("leaf-1")));
-      keepPlaying("leaf-2", dial(each.listening().agents(), Identity.agent("leaf-2")));
-    }
+    settings.forEach(this::playAgents);
     api(0).send("PUT", "/v1/fabric", FABRIC).ok();
   }
 
@@ -65,9 +63,36 @@ final class TestCluster implements AutoCloseable {
         () -> {
           while (!channel.isShutdown()) {
             StandIn.play(id, channel).join();
+ channel.resetConnectBackoff();
             LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
           }
         });
+  }
+
+  /** Starts a controller that waits to be added. Its end by removal is no failure. */
+  ControllerAddresses startJoiner(Path folder, String name) throws IOException, LogFailure {
+    NodeSettings alone = PrivateCluster.in(folder, List.of(name)).getFirst();
+    var members = new ArrayList<>(settings.getFirst().members());
+    members.addAll(alone.members());
+    var node =
+        new Node(
+            new NodeSettings(alone.name(), alone.dataDirectory(), alone.certificates(), alone.listening(),
+                members, true, alone.electionTimeout(), alone.tuning()),
+            failure -> {
+              if (!String.valueOf(failure.getMessage()).contains("removed")) {
+                failures.add(failure);
+              }
+            });
+    nodes.add(node);
+    node.joinWhenCaughtUp();
+    playAgents(alone);
+    return members.getLast();
+  }
+
+  private void playAgents(NodeSettings node) {
+    for (String id : List.of("leaf-1", "leaf-2")) {
+      keepPlaying(id, dial(node.listening().agents(), Identity.agent(id)));
+    }
   }
 
   Path certificates() {

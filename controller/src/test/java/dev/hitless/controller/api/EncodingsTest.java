@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
+import dev.hitless.wire.api.MatchSpec;
 import com.google.protobuf.util.JsonFormat;
 import dev.hitless.policy.Change;
 import dev.hitless.wire.api.CommitRequest;
@@ -20,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class JsonTest {
+class EncodingsTest {
   private static final String SAMPLE =
       """
       {"requestId": "r-17", "base_version": "7", "timeoutMs": 1e3, "wait": "COLLECTED", "comment": null,
@@ -105,7 +108,29 @@ class JsonTest {
     var rules =
         Items.newBuilder().addAllRules(Collections.nCopies(tooMany, RuleSpec.getDefaultInstance()));
     byte[] binary = CommitRequest.newBuilder().setPut(rules).build().toByteArray();
-    assertThatThrownBy(() -> Limits.requireListItems(CommitRequest.getDescriptor(), binary))
+    assertThatThrownBy(() -> BinaryReader.read(binary, CommitRequest.getDefaultInstance()))
         .hasMessageContaining("Split the change");
+  }
+
+  @Test
+  void matchFieldOfALaterReleaseIsRefusedRatherThanIgnored() {
+    var later = UnknownFieldSet.Field.newBuilder().addVarint(1).build();
+    var match = MatchSpec.newBuilder().setUnknownFields(UnknownFieldSet.newBuilder().addField(99, later).build());
+    var put = Items.newBuilder().addRules(RuleSpec.newBuilder().setMatch(match));
+    byte[] binary = CommitRequest.newBuilder().setPut(put).build().toByteArray();
+    assertThatThrownBy(() -> BinaryReader.read(binary, CommitRequest.getDefaultInstance()))
+        .hasMessageContaining("field 99 of MatchSpec");
+  }
+
+  @Property(tries = 5_000, seed = "1")
+  void damagedBinaryIsRefusedOrReadWhole(@ForAll @Size(min = 1, max = 3) List<Integer> damage) {
+    byte[] binary = read(SAMPLE.getBytes(UTF_8)).toByteArray();
+    damage.forEach(each -> binary[Math.floorMod(each, binary.length)] = (byte) (each >> 8));
+    try {
+      Message request = BinaryReader.read(binary, CommitRequest.getDefaultInstance());
+      assertThat(request.getUnknownFields().asMap()).isEmpty();
+    } catch (ProblemException refused) {
+      assertThat(refused.problem().getReason()).isEqualTo(Problem.Reason.INVALID);
+    }
   }
 }

@@ -1,0 +1,71 @@
+package dev.hitless.controller.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.wire.agent.Orders;
+import io.grpc.stub.CallStreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OutflowTest {
+  private static final Orders HUNDRED_BYTES =
+      Orders.newBuilder().addControllers("x".repeat(98)).build();
+
+  private final Reader reader = new Reader();
+  private final Outflow<Orders> outflow = new Outflow<>(reader, 1_000);
+
+  @Test
+  void readerThatKeepsUpTakesAnyAmountAndOneThatStallsOnlySoMuch() {
+    assertThat(accepted(100)).isEqualTo(100);
+    reader.keepsUp = false;
+    assertThat(accepted(100)).isEqualTo(10);
+    assertThat(reader.got).hasSize(110);
+  }
+
+  @Test
+  void signOfLifeGoesOnlyOnAnIdleStream() {
+    outflow.send(HUNDRED_BYTES);
+    outflow.keepAlive(Orders.getDefaultInstance());
+    outflow.keepAlive(Orders.getDefaultInstance());
+    assertThat(reader.got).containsExactly(HUNDRED_BYTES, Orders.getDefaultInstance());
+  }
+
+  private long accepted(int messages) {
+    return IntStream.range(0, messages).filter(_ -> outflow.send(HUNDRED_BYTES)).count();
+  }
+
+  private static final class Reader extends CallStreamObserver<Orders> {
+    final List<Orders> got = new ArrayList<>();
+    boolean keepsUp = true;
+
+    @Override
+    public boolean isReady() {
+      return keepsUp;
+    }
+
+    @Override
+    public void onNext(Orders orders) {
+      got.add(orders);
+    }
+
+    @Override
+    public void setOnReadyHandler(Runnable handler) {}
+
+    @Override
+    public void disableAutoInboundFlowControl() {}
+
+    @Override
+    public void request(int count) {}
+
+    @Override
+    public void setMessageCompression(boolean enable) {}
+
+    @Override
+    public void onError(Throwable failure) {}
+
+    @Override
+    public void onCompleted() {}
+  }
+}

@@ -1,0 +1,40 @@
+package dev.hitless.controller.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hitless.controller.link.ControllerAddresses;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipApiTest {
+  @TempDir Path folder;
+
+  @Test
+  void controllerIsAddedTakesShardsHandsThemOverAndIsRemoved() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1")) {
+      Rest api = cluster.api(0);
+      api.send("DELETE", "/v1/cluster/controllers/c1", "").problem(409, "CONFLICT");
+      ControllerAddresses c2 = cluster.startJoiner(folder, "c2");
+      String addition =
+          "{'name': 'c2', 'ledgerAddress': '%s', 'peerAddress': '%s', 'listener': true}";
+      api.send("POST", "/v1/cluster/controllers", addition.formatted(c2.ledger(), c2.peer())).ok();
+      await().atMost(TestCluster.PATIENCE).until(() -> shardsOfSecond(api.get("/v1/cluster")) > 0);
+
+      String handover = "/v1/cluster/controllers/c2/handover";
+      assertThat(shardsOfSecond(api.send("POST", handover, "{}"))).isZero();
+      api.send("POST", handover, "{'resume': true}").ok();
+      await().atMost(TestCluster.PATIENCE).until(() -> shardsOfSecond(api.get("/v1/cluster")) > 0);
+
+      JsonNode after = api.send("DELETE", "/v1/cluster/controllers/c2", "").ok();
+      assertThat(after.get("controllers").findValuesAsText("name")).containsExactly("c1");
+      cluster.assertUnharmed();
+    }
+  }
+
+  private static int shardsOfSecond(Rest.Reply status) {
+    return status.ok().at("/controllers/1/shardCount").asInt(-1);
+  }
+}

@@ -1,0 +1,105 @@
+# Prometheus alert rules. They expect one cluster, scraped as the job "hitless".
+groups:
+  - name: hitless
+    rules:
+      - alert: HitlessControllerDown
+        expr: up{job="hitless"} == 0 or hitless_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A controller is down or not ready."
+          runbook: docs/runbook.md#hitlesscontrollerdown
+      - alert: HitlessNoMajority
+        expr: sum(hitless_ready) == 0 or absent(hitless_ready)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller takes commits. Switches still forward."
+          runbook: docs/runbook.md#hitlessnomajority
+      - alert: HitlessLedgerBehindFabric
+        expr: hitless_ledger_behind == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "A switch has seen a later epoch than the ledger. The controller writes nothing."
+          runbook: docs/runbook.md#hitlessledgerbehindfabric
+      - alert: HitlessAlarm
+        expr: increase(hitless_alarms_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A controller raised an alarm. See: hitless cluster status"
+          runbook: docs/runbook.md#hitlessalarm
+      - alert: HitlessRestoreNotConfirmed
+        expr: max(hitless_restoring) == 1
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "A restored ledger waits to be confirmed, and takes no commits."
+          runbook: docs/runbook.md#hitlessrestorenotconfirmed
+      - alert: HitlessCommitsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(hitless_commit_seconds_bucket{wait="in_force"}[10m]))) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One commit in a hundred takes over 500 ms to come into force."
+          runbook: docs/runbook.md#hitlesscommitsslow
+      - alert: HitlessOverloaded
+        expr: sum(rate(hitless_calls_shed_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Commits are being turned away with 503."
+          runbook: docs/runbook.md#hitlessoverloaded
+      - alert: HitlessShardsKeepMoving
+        expr: max(changes(hitless_epoch[30m])) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: "The epoch keeps changing."
+          runbook: docs/runbook.md#hitlessshardskeepmoving
+      - alert: HitlessSwitchesUnreachable
+        expr: hitless_switches_reachable < hitless_switches and hitless_ready == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A controller can't reach some switches."
+          runbook: docs/runbook.md#hitlessswitchesunreachable
+      - alert: HitlessRepairsLag
+        expr: hitless_repairs_queued > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Switches have differed from the ledger for half an hour."
+          runbook: docs/runbook.md#hitlessrepairslag
+      - alert: HitlessVersionsPinned
+        expr: max(hitless_pins) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A silent edge keeps old versions live."
+          runbook: docs/runbook.md#hitlessversionspinned
+      - alert: HitlessTableNearlyFull
+        expr: max(hitless_table_use_max_ratio) > 0.95
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A switch's rule table is over 95% full."
+          runbook: docs/runbook.md#hitlesstablenearlyfull
+      - alert: HitlessCertificateExpiring
+        expr: hitless_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A controller's certificate expires within 30 days."
+          runbook: docs/runbook.md#hitlesscertificateexpiring
+      - alert: HitlessAuditEntriesLost
+        expr: delta(hitless_audit_lost[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Audit entries could not be written."
+          runbook: docs/runbook.md#hitlessauditentrieslost
+      - alert: HitlessManyDenials
+        expr: sum(rate(hitless_api_calls_total{outcome=~"UNAUTHENTICATED|FORBIDDEN"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Somebody keeps making calls that are denied."
+          runbook: docs/runbook.md#hitlessmanydenials
