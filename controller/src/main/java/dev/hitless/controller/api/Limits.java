@@ -1,11 +1,6 @@
 package dev.hitless.controller.api;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.WireFormat;
 import dev.hitless.policy.Change;
-import java.io.IOException;
 
 /** How large a request may be. An empty rule takes two bytes to send, so items are counted too. */
 final class Limits {
@@ -24,5 +19,4 @@ final class Limits {
           "a request may list %d items at most. Split the change".formatted(Change.MOST_ENTRIES));
     }
   }
-
 }

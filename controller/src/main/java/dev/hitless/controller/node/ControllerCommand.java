@@ -95,7 +95,12 @@ public final class ControllerCommand implements Callable<Integer> {
       requireFree(address);
     }
     Thread warmUp =
-        Thread.ofPlatform().name("warm-up").daemon().start(() -> Rehearsal.run(settings.dataDirectory().resolve("rehearsal"), options.warmUp()));
+        Thread.ofPlatform()
+            .name("warm-up")
+            .daemon()
+            .start(
+                () ->
+                    Rehearsal.run(settings.dataDirectory().resolve("rehearsal"), options.warmUp()));
     var node = new Node(settings, ControllerCommand::halt);
     var hook = new Thread(() -> leave(node, warmUp), "shutdown");
     Runtime.getRuntime().addShutdownHook(hook);

@@ -13,7 +13,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 
@@ -60,7 +59,7 @@ final class Dispatch implements Decider.Outside {
       case Effect.Alarm(String message) -> {
         logger.error("{}", message);
         parts.health().raise(message);
- alarms.increment();
+        alarms.increment();
       }
     }
   }

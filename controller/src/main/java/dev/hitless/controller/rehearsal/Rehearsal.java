@@ -52,8 +52,8 @@ public final class Rehearsal implements AutoCloseable {
   }
 
   /**
-   * Commits for that long, in a folder that it deletes. A controller works without a rehearsal, so one
-   * that fails, or is interrupted, just ends.
+   * Commits for that long, in a folder that it deletes. A controller works without a rehearsal, so
+   * one that fails, or is interrupted, just ends.
    */
   public static void run(Path folder, Duration length) {
     if (length.isZero()) {
@@ -61,7 +61,7 @@ public final class Rehearsal implements AutoCloseable {
     }
     long began = System.nanoTime();
     try (var rehearsal = new Rehearsal(folder)) {
- rehearsal.clearFolder();
+      rehearsal.clearFolder();
       rehearsal.setUp();
       rehearsal.perform(length);
       LOG.info(
@@ -126,8 +126,16 @@ public final class Rehearsal implements AutoCloseable {
             });
       }
       Thread.sleep(length.dividedBy(2));
+      handOver();
+    }
+  }
+
+  private void handOver() {
+    try {
       var cluster = operator(0).getCluster(GetClusterRequest.getDefaultInstance());
       operator(0).handOver(HandOverRequest.newBuilder().setName(cluster.getLeader()).build());
+    } catch (StatusRuntimeException e) {
+      LOG.debug("the rehearsed handover failed", e);
     }
   }
 

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
-import dev.hitless.wire.api.MatchSpec;
 import com.google.protobuf.util.JsonFormat;
 import dev.hitless.policy.Change;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Items;
+import dev.hitless.wire.api.MatchSpec;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.RuleSpec;
 import java.io.ByteArrayInputStream;
@@ -115,7 +115,9 @@ class EncodingsTest {
   @Test
   void matchFieldOfALaterReleaseIsRefusedRatherThanIgnored() {
     var later = UnknownFieldSet.Field.newBuilder().addVarint(1).build();
-    var match = MatchSpec.newBuilder().setUnknownFields(UnknownFieldSet.newBuilder().addField(99, later).build());
+    var match =
+        MatchSpec.newBuilder()
+            .setUnknownFields(UnknownFieldSet.newBuilder().addField(99, later).build());
     var put = Items.newBuilder().addRules(RuleSpec.newBuilder().setMatch(match));
     byte[] binary = CommitRequest.newBuilder().setPut(put).build().toByteArray();
     assertThatThrownBy(() -> BinaryReader.read(binary, CommitRequest.getDefaultInstance()))

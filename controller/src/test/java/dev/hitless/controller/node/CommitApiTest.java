@@ -7,10 +7,10 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.ArrayList;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -217,7 +217,8 @@ class CommitApiTest {
         .allSatisfy(
             name -> {
               assertThat(runbook).contains("### " + name.group(1) + "\n");
-              assertThat(alerts).contains("runbook.md#" + name.group(1).toLowerCase(Locale.ROOT) + "\n");
+              assertThat(alerts)
+                  .contains("runbook.md#" + name.group(1).toLowerCase(Locale.ROOT) + "\n");
             });
   }
 }

@@ -63,7 +63,7 @@ final class TestCluster implements AutoCloseable {
         () -> {
           while (!channel.isShutdown()) {
             StandIn.play(id, channel).join();
- channel.resetConnectBackoff();
+            channel.resetConnectBackoff();
             LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
           }
         });
@@ -76,8 +76,15 @@ final class TestCluster implements AutoCloseable {
     members.addAll(alone.members());
     var node =
         new Node(
-            new NodeSettings(alone.name(), alone.dataDirectory(), alone.certificates(), alone.listening(),
-                members, true, alone.electionTimeout(), alone.tuning()),
+            new NodeSettings(
+                alone.name(),
+                alone.dataDirectory(),
+                alone.certificates(),
+                alone.listening(),
+                members,
+                true,
+                alone.electionTimeout(),
+                alone.tuning()),
             failure -> {
               if (!String.valueOf(failure.getMessage()).contains("removed")) {
                 failures.add(failure);
