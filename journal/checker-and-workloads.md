@@ -66,3 +66,6 @@ refusals. The logs showed the leader being killed while the upgrade, which took 
 majority for 13 s, against a deadline of 10. The workload was wrong to expect those commits. Wider gaps would only move the
 guess, and excusing commits whenever the lab sees no majority would also excuse a slow restart. So such faults now carry
 `afterRecovery` and wait. `ChaosIT` strips that mark and gives commits more time instead, so the pile-ups stay tested.
+
+The first version of that was too kind: on the same overloaded machine `release` then passed with the kill and the pause
+both after the last commit. A fault that begins over 60 s late now fails the run.

@@ -1,5 +1,6 @@
 package dev.hitless.lab.fault;
 
+import dev.hitless.lab.LabException;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -28,6 +30,9 @@ public record Injector(
     implements Faults {
   private static final Duration RECOVERY_PATIENCE = Duration.ofMinutes(20);
 
+  /** A fault that waits any longer may miss the commits, and the run would prove too little. */
+  private static final int LATEST_SECONDS = 60;
+
   @Override
   public void beforeClockStarts() {
     if (schedule.stream().anyMatch(Injector::needsOldDisk)) {
@@ -40,6 +45,7 @@ public record Injector(
     var ofControllers = new ControllerFaults(lab, network, log, leader);
     var ofSwitches = new SwitchFaults(lab, network, observer, log);
     Set<Scheduled> over = ConcurrentHashMap.newKeySet();
+    Set<String> tooLate = new ConcurrentSkipListSet<>();
     Parallel.forEach(
         schedule,
         schedule.size(),
@@ -50,9 +56,17 @@ public record Injector(
           }
           double seconds = (System.nanoTime() - startNanos) / 1e9;
           Progress.say("%7.1f s  %s".formatted(seconds, one.fault().name()));
+          if (one.afterRecovery() && seconds - one.atMs() / 1000.0 > LATEST_SECONDS) {
+            tooLate.add(one.fault().name());
+          }
           log.add(inflict(one, ofControllers, ofSwitches));
           over.add(one);
         });
+    if (!tooLate.isEmpty()) {
+      throw new LabException(
+          "the controllers recovered so slowly that %s began over %d s late"
+              .formatted(tooLate, LATEST_SECONDS));
+    }
   }
 
   private void awaitRecovery(Scheduled next, Set<Scheduled> over, ControllerFaults controllers) {
