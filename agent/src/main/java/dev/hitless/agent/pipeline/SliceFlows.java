@@ -17,8 +17,8 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The flow entries of one tenant on one switch. */
 public final class SliceFlows {
@@ -28,7 +28,15 @@ public final class SliceFlows {
   private SliceFlows() {}
 
   public static List<Flow> of(TenantNumber tenant, Placement placement) {
-    return allBut(Slice.EMPTY, tenant, placement);
+    var flows = new ArrayList<Flow>();
+    forEach(tenant, placement, flows::add);
+    return flows;
+  }
+
+  static void forEach(TenantNumber tenant, Placement placement, Consumer<Flow> flows) {
+    addEntries(flows, Slice.EMPTY, tenant, placement.generations());
+    addRows(flows, tenant, placement);
+    addEdge(flows, tenant, placement);
   }
 
   /**
@@ -36,46 +44,51 @@ public final class SliceFlows {
    * flow in both, so it is set aside while still packed, and the cost follows the change.
    */
   public static FlowDiff between(TenantNumber tenant, Placement before, Placement after) {
-    Slice shared = Slice.EMPTY;
-    if (!before.live().isAbsent() && !after.live().isAbsent()) {
-      shared = sharedWith(before.generations().getFirst().slice(), before);
-      shared = sharedWith(shared, after);
+    var old = new ArrayList<Flow>();
+    var fresh = new ArrayList<Flow>();
+    if (!before.generations().equals(after.generations())) {
+      Slice shared = sharedBy(before, after);
+      addEntries(old::add, shared, tenant, before.generations());
+      addEntries(fresh::add, shared, tenant, after.generations());
     }
-    return FlowDiff.between(allBut(shared, tenant, before), allBut(shared, tenant, after));
+    addRows(old::add, tenant, before);
+    addEdge(old::add, tenant, before);
+    addRows(fresh::add, tenant, after);
+    addEdge(fresh::add, tenant, after);
+    return FlowDiff.between(old, fresh);
   }
 
-  private static Slice sharedWith(Slice candidates, Placement placement) {
-    Slice shared = candidates;
-    for (Generation generation : placement.generations()) {
-      shared = shared.minus(shared.minus(generation.slice()));
+  private static Slice sharedBy(Placement before, Placement after) {
+    if (before.live().isAbsent() || after.live().isAbsent()) {
+      return Slice.EMPTY;
+    }
+    Slice shared = before.generations().getFirst().slice();
+    for (Placement placement : List.of(before, after)) {
+      for (Generation generation : placement.generations()) {
+        shared = shared.minus(shared.minus(generation.slice()));
+      }
     }
     return shared;
   }
 
-  private static List<Flow> allBut(Slice shared, TenantNumber tenant, Placement placement) {
-    var flows = new ArrayList<Flow>();
-    addEntries(flows, shared, tenant, placement.generations());
-    addRows(flows, tenant, placement);
-    addEdge(flows, tenant, placement);
-    return flows;
-  }
-
+  /** Each entry comes once, with the oldest generation that has it. */
   private static void addEntries(
-      List<Flow> flows, Slice shared, TenantNumber tenant, List<Generation> generations) {
-    if (generations.size() == 1) {
-      generations.getFirst().slice().minus(shared).forEach(e -> flows.add(flowOf(tenant, e, 0)));
-      return;
-    }
-    int all = 0;
-    var holders = new LinkedHashMap<Entry, Integer>();
-    for (Generation generation : generations) {
-      all |= generation.bit();
-      for (Entry entry : generation.slice().minus(shared)) {
-        holders.merge(entry, generation.bit(), (some, more) -> some | more);
+      Consumer<Flow> flows, Slice shared, TenantNumber tenant, List<Generation> generations) {
+    List<Slice> varying = generations.stream().map(each -> each.slice().minus(shared)).toList();
+    int earlierBits = 0;
+    for (int i = 0; i < generations.size(); i++) {
+      Slice born = varying.get(i);
+      for (int earlier = i - 1; earlier >= 0; earlier--) {
+        born = born.minus(varying.get(earlier));
       }
-    }
-    for (var held : holders.entrySet()) {
-      flows.add(flowOf(tenant, held.getKey(), all & ~held.getValue()));
+      for (Entry entry : born) {
+        int lacking = earlierBits;
+        for (int later = i + 1; later < generations.size(); later++) {
+          lacking |= varying.get(later).contains(entry) ? 0 : generations.get(later).bit();
+        }
+        flows.accept(flowOf(tenant, entry, lacking));
+      }
+      earlierBits |= generations.get(i).bit();
     }
   }
 
@@ -86,14 +99,14 @@ public final class SliceFlows {
     };
   }
 
-  private static void addRows(List<Flow> flows, TenantNumber tenant, Placement placement) {
+  private static void addRows(Consumer<Flow> flows, TenantNumber tenant, Placement placement) {
     LiveSlice live = placement.live();
     for (LiveSlice.Row row : live.rows()) {
       boolean open = live.openEnded() && row.version().equals(live.rows().getLast().version());
       int version = row.version().value();
       long generation = Layout.generationMetadata(placement.bitOf(row.slice()));
       Match packets = Layout.packetsOf(tenant);
-      flows.add(
+      flows.accept(
           new Flow(
               Layout.VERSIONS,
               open ? OPEN_ROW_PRIORITY : EXACT_ROW_PRIORITY,
@@ -105,7 +118,7 @@ public final class SliceFlows {
     }
   }
 
-  private static void addEdge(List<Flow> flows, TenantNumber tenant, Placement placement) {
+  private static void addEdge(Consumer<Flow> flows, TenantNumber tenant, Placement placement) {
     Version stamp = placement.live().stamp();
     Slice stamped = Slice.EMPTY;
     if (!stamp.equals(Version.NONE)) {
@@ -114,7 +127,7 @@ public final class SliceFlows {
           List.of(
               new SetField(Field.ETH_SRC, Layout.tag(stamp.value())),
               new GotoTable(Layout.VERSIONS));
-      flows.add(
+      flows.accept(
           new Flow(Layout.STAMPS, 1, Layout.cookie(tenant), Layout.packetsOf(tenant), actions));
     }
     var places = new HashSet<Integer>();
@@ -122,7 +135,7 @@ public final class SliceFlows {
       for (Attachment attachment : generation.slice().attachments()) {
         if (places.add(attachment.place())) {
           boolean admits = stamped.hasAttachment(attachment.port(), attachment.vlan());
-          flows.add(AttachmentFlows.ingress(tenant, attachment, admits));
+          flows.accept(AttachmentFlows.ingress(tenant, attachment, admits));
         }
       }
     }

@@ -13,6 +13,7 @@ import dev.hitless.policy.Version;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -63,15 +64,32 @@ public final class SliceReader {
 
   /** Empty unless the entries are exactly, no more and no fewer, those of some placement. */
   public static Optional<Placement> read(TenantNumber tenant, List<Flow> flows) {
+    return nearestTo(flows).filter(found -> yields(tenant, found, flows));
+  }
+
+  private static Optional<Placement> nearestTo(List<Flow> flows) {
     var reader = new SliceReader();
     try {
       flows.forEach(reader::take);
     } catch (InvalidPolicyException unreadable) {
       return Optional.empty();
     }
-    return reader
-        .placement()
-        .filter(found -> FlowDiff.between(flows, SliceFlows.of(tenant, found)).size() == 0);
+    return reader.placement();
+  }
+
+  /** Keeps no second copy, since a slice can have hundreds of thousands of flows. */
+  private static boolean yields(TenantNumber tenant, Placement placement, List<Flow> flows) {
+    var unexplained = new HashSet<>(flows);
+    var missing = new ArrayList<Flow>();
+    SliceFlows.forEach(
+        tenant,
+        placement,
+        flow -> {
+          if (!unexplained.remove(flow)) {
+            missing.add(flow);
+          }
+        });
+    return unexplained.isEmpty() && missing.isEmpty();
   }
 
   private void take(Flow flow) {
