@@ -1,0 +1,34 @@
+# Election time-outs
+
+A dead or paused leader stops every commit until it is replaced, and a busy one must not be replaced at all. Ratis looks at its
+timer only once per time-out, so it notices a silence after one to two of them.
+
+The slowest append, in ms, of a follower that appends every 5 ms across the fault (`scripts/benchmark-log failover`): the
+median and the worst of ten trials, on a **busy shared machine** of 32 cores.
+
+| shortest time-out | load average | leader paused | leader killed | planned handover |
+|---|---|---|---|---|
+| 250 ms | 16 to 45 | 445, 666 | 547, 690 | 31, 105 |
+| 150 ms | 110 to 210 | 478, 624 | 756, 1,260 | 742, 1,532 |
+| 250 ms | the same run | 581, 833 | 975, 1,387 | 496, 3,311 |
+| 500 ms | the same run | 1,049, 1,517 | 1,354, 1,781 | 813, 3,793 |
+
+The last three rows ran side by side while a plain append took up to 600 ms, which is what their handovers show.
+
+**250 ms, drawn up to 400, was chosen.** 500 misses the goal of one second. 150 saves 100 to 200 ms, but leaves too little room
+for a pause of the garbage collector; we reasoned that, and did not count needless elections at 150. At 250 the term did not
+move while a gigabyte was loaded and a member was refilled by snapshot, at a load of about 40.
+
+What keeps a busy cluster from electing:
+
+- Pre-vote, so one slow follower can't depose a leader that the other still hears.
+- Eight heartbeats to a time-out, on threads of their own, and also while an append waits for a disk.
+- A follower whose own timer was late by a quarter of the time-out listens for another round first.
+
+What keeps an election short: followers keep connections to each other; a pre-vote to a silent member is given up after half a
+time-out, because Ratis holds a rival's requests until its own have ended; and a proposal goes to the new leader the moment that
+one is known, without waiting for the old one's deadline.
+
+Ratis's defaults close the server after a pause of a minute, and keep a leader that lost its majority from standing for 10 s.
+Both are changed. A leader that was stopped for 90 s rejoined by itself, and its first append took 700 ms; the slowest at the
+other member, across the failover, took 626 ms.

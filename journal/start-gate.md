@@ -1,0 +1,47 @@
+# The start gate
+
+## The problem
+
+Raft assumes that a disk never forgets. A controller that comes back with an old or empty disk can't tell, and Ratis as it
+comes then loses acknowledged writes. `PlainRatisTest` shows it: a and b commit a write while c is down, a stops, b's disk is
+rolled back, and b and c elect a leader without the write. A member can also have forgotten a *term*, and then makes a
+majority with a deposed leader.
+
+## Options
+
+| option | result |
+|---|---|
+| Give a wiped member a new id | Needs somebody to know that the disk was lost. Nobody knows of a rollback |
+| Refuse votes until a linearizable read succeeds | Tried before this code. Three such members elect nobody, and it still follows a zombie. The read is no proof either: see below |
+| Ask the others first, and hold back only what could be wrong | Chosen |
+
+`StartGate` is a pure function of roll calls. It fixes a **term floor**, the highest term that it hears of, and refuses older
+leaders. If a majority of the *other* voters is running, it only takes appends. Otherwise it waits for all voters and backs
+only a candidate whose log is as good as the best of them, which holds every committed entry while most disks are intact.
+Either way it opens when an entry that it proposed after starting is committed in its own log. First start, cold start and
+restart are therefore one path, and roll calls are repeated, so faults may overlap in any order.
+
+With the floor taken out, the zombie in `OldDiskTest` committed 129 writes in its old term; with it, none. `FaultsUnderLoadTest`
+passed four further seeds of 30 rounds, two overlapping faults each, on a machine at a load of up to 220.
+
+## What we got wrong
+
+- **Ratis 3.3.0's linearizable read is not.** A leader skips the round of heartbeats if one was already acknowledged for the
+  same commit index, so a deposed leader answers. `PlainRatisTest` gets an answer with both followers stopped. Reads now ride
+  on a log entry instead, at the price of one append, which all waiting reads and records share.
+- **"The others are running" is not "the others can elect".** The zombie test hung: the two others were cut off from each
+  other, and the restarted member, which could reach both, withheld the vote that would have let it catch up. Now, if all
+  voters answer and none leads, the cold start's rule applies.
+- **Ratis ignores a vote from an empty log.** That would block a cold start in which the best log is the only one, so the
+  transport hides the voter's log from it.
+- **Caught up is not at work.** In the lab a controller was elected while it was still warming up. Only the leader moves
+  shards, so a paused controller's tenants went unserved for 8 s, and 20 commits of that run timed out. Forbidding it to stand
+  would deadlock when it has the best log, so it may win, and then yields to a member that is at work.
+- **RocksDB opens a damaged manifest.** It takes it for a torn write and shows an older state, without an error; the test caught
+  it only on its second run. A snapshot's last entry is now compared with its name.
+
+## Limits
+
+With three voters a restart needs both others. A disk from when the cluster had one voter is not caught, because Ratis elects
+a lone voter without asking anybody. With five voters, a vote cast just before a crash is covered only because an election
+ends sooner than a process starts.
