@@ -109,6 +109,8 @@ public final class Controller {
     replica.restore(store);
     administrator.onRestored();
     onApplied(new Applied.Reassigned());
+    // Repairs went with the rollouts, and the ledger has no trace of them.
+    ledger().fabric().switches().forEach(each -> switches.surveyAgain(each.id()));
   }
 
   private void onApplied(Applied applied) {

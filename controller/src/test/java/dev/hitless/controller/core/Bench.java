@@ -110,6 +110,7 @@ final class Bench {
   final SortedMap<ControllerId, Controller> controllers = new TreeMap<>();
   final Map<SwitchId, Agent> agents = new LinkedHashMap<>();
   final List<String> alarms = new ArrayList<>();
+  private final Map<ControllerId, MemoryStore> stores = new HashMap<>();
   private final Map<StreamId, SwitchId> streams = new LinkedHashMap<>();
   private final Map<CallId, Answer> answers = new HashMap<>();
   private final Deque<Runnable> inFlight = new ArrayDeque<>();
@@ -120,9 +121,7 @@ final class Bench {
     Stream.of("c1", "c2", "c3")
         .map(ControllerId::new)
         .forEach(id -> controllers.put(id, new Controller(id, ++lastId, Tuning.DEFAULT)));
-    controllers
-        .values()
-        .forEach(controller -> controller.on(new Event.Restored(new MemoryStore()), nowMs));
+    controllers.keySet().forEach(this::restore);
     tellAll(new Event.MembersChanged(Set.copyOf(controllers.keySet())));
     tellAll(new Event.LeaderChanged(Optional.of(controllers.firstKey())));
     await(
@@ -139,6 +138,11 @@ final class Bench {
 
   Agent agent(SwitchId id) {
     return agents.computeIfAbsent(id, _ -> new Agent());
+  }
+
+  /** At the start, and again as if a snapshot had been installed. */
+  void restore(ControllerId id) {
+    tell(id, new Event.Restored(stores.computeIfAbsent(id, _ -> new MemoryStore())));
   }
 
   void connect(SwitchId id) {

@@ -236,6 +236,16 @@ class ControllerTest {
   }
 
   @Test
+  void aRepairOutlivesASnapshot() {
+    bench.agent(CORE).slices.put(acme().number().value(), acme().sliceOn(WEST));
+    bench.connect(CORE);
+    bench.runUntil(() -> bench.total(Counters.Name.SLICES_SUSPECTED) > 0);
+    bench.restore(owner());
+
+    assertSettles();
+  }
+
+  @Test
   void anUnconfirmedCommitIsRolledBackByTheNextOwner() {
     bench.await(
         submit(

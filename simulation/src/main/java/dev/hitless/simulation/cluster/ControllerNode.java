@@ -11,6 +11,7 @@ public final class ControllerNode {
   private final ControllerId id;
   private final Host host;
   private final Trouble lagging;
+  private final Trouble snapshotsOnly;
   private final Trouble misled;
   private final Trouble proposalsStray;
   private Disk synced = new Disk();
@@ -21,6 +22,7 @@ public final class ControllerNode {
     this.id = id;
     host = new Host(cluster.engine(), id.value());
     lagging = new Trouble(cluster.engine());
+    snapshotsOnly = new Trouble(cluster.engine());
     misled = new Trouble(cluster.engine());
     proposalsStray = new Trouble(cluster.engine());
   }
@@ -36,6 +38,10 @@ public final class ControllerNode {
   /** Its replica is sent no records, while everything else works. */
   public Trouble lagging() {
     return lagging;
+  }
+
+  public Trouble snapshotsOnly() {
+    return snapshotsOnly;
   }
 
   /** It is told that anybody leads. */

@@ -74,10 +74,7 @@ final class Replica {
   }
 
   private void catchUpTo(int size) {
-    if (disk.applied() < size
-        && cluster.log().size() - disk.applied() > SNAPSHOT_LAG
-        && cluster.isStormy()
-        && engine.dice().percent(5)) {
+    if (disk.applied() < size && takesSnapshot()) {
       disk = cluster.observer().snapshot();
       engine.reach(RarePath.SNAPSHOT_INSTALLED);
       engine.note(node, () -> "installs a snapshot at #" + disk.applied());
@@ -91,6 +88,12 @@ final class Replica {
         node.keep(disk.copy());
       }
     }
+  }
+
+  private boolean takesSnapshot() {
+    boolean behind = cluster.log().size() - disk.applied() > SNAPSHOT_LAG;
+    return node.snapshotsOnly().isOn()
+        || (behind && cluster.isStormy() && engine.dice().percent(5));
   }
 
   /** A replica that is cut off from the leader goes on believing what it last heard. */

@@ -15,6 +15,8 @@ public enum Fault {
   CUT_PEERS_ONE_WAY,
   SLOW_CONTROLLER,
   LAG_REPLICA,
+  /** Whatever the replica lacks comes as a snapshot. */
+  SNAPSHOTS_ONLY,
   STRAY_PROPOSALS,
   REPEAT_OLD_RECORDS,
   WRONG_LEADER_HINTS,

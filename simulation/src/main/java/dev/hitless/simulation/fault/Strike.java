@@ -30,6 +30,7 @@ record Strike(
       case CUT_PEERS_ONE_WAY -> cutPeersOneWay();
       case SLOW_CONTROLLER -> controller.host().slow().lastFor(micros);
       case LAG_REPLICA -> controller.lagging().lastFor(micros);
+      case SNAPSHOTS_ONLY -> controller.snapshotsOnly().lastFor(micros);
       case STRAY_PROPOSALS -> controller.proposalsStray().lastFor(micros);
       case REPEAT_OLD_RECORDS -> cluster.log().echoing().lastFor(micros);
       case WRONG_LEADER_HINTS -> controller.misled().lastFor(micros);
