@@ -74,10 +74,8 @@ public final class AnswerCheck {
     if (call.getKind() == Call.Kind.VALIDATE) {
       return;
     }
-    history.refuse(call.getRequestId());
-    boolean late =
-        refusal.getReason() == Refusal.Reason.TIMED_OUT
-            || refusal.getReason() == Refusal.Reason.SWITCH_UNREACHABLE;
+    history.refuse(call.getRequestId(), refusal);
+    boolean late = TenantHistory.isForLateness(refusal);
     Check.RIGHT_VERDICT.require(
         !(calm && late && history.timeoutMsOf(call.getRequestId()) >= AMPLE_TIMEOUT_MS),
         () ->

@@ -93,7 +93,7 @@ final class LedgerWatch {
 
   private void decide(TenantHistory history, String requestId, Outcome outcome) {
     if (outcome.hasRefusal()) {
-      history.refuse(requestId);
+      history.refuse(requestId, outcome.getRefusal());
       return;
     }
     engine.coverage().add(Volume.COMMITS_MADE, 1);

@@ -7,6 +7,7 @@ import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.reference.Intent;
 import dev.hitless.simulation.reference.Item;
 import dev.hitless.simulation.reference.Request;
+import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,11 +76,20 @@ public final class TenantHistory {
     return refused.contains(requestId);
   }
 
-  void refuse(String requestId) {
+  void refuse(String requestId, Refusal refusal) {
     Check.VERSIONS_IN_COMMIT_ORDER.require(
         versionOf(requestId) == 0,
         () -> "%s was refused, yet it is version %d".formatted(requestId, versionOf(requestId)));
     refused.add(requestId);
+    // A rollback that is refused is given up, and the unconfirmed version then counts as kept.
+    if (requestId.startsWith("unconfirmed-" + latest() + "-") && !isForLateness(refusal)) {
+      unconfirmedSince = -1;
+    }
+  }
+
+  static boolean isForLateness(Refusal refusal) {
+    return refusal.getReason() == Refusal.Reason.TIMED_OUT
+        || refusal.getReason() == Refusal.Reason.SWITCH_UNREACHABLE;
   }
 
   /** Returns whether this was the controller's own rollback of an unconfirmed commit. */
