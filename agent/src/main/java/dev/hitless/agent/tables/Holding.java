@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** What a switch holds for one tenant. */
 public sealed interface Holding {
-  Holding NOTHING = new Layered(Placement.ABSENT);
+  Holding NOTHING = new Layered(Placement.ABSENT, Usage.NONE);
 
   /** 0 for nothing. */
   long digest(TenantNumber tenant);
@@ -41,7 +41,9 @@ public sealed interface Holding {
   static Holding of(Placement placement) {
     LiveSlice live = placement.live();
     if (live.isAbsent() || !live.isTidy()) {
-      return new Layered(placement);
+      LiveSlice.Size size = live.size();
+      return new Layered(
+          placement, new Usage(size.rules(), size.attachments(), live.rows().size()));
     }
     Generation only = placement.generations().getFirst();
     int floor = live.rows().getFirst().version().value();
@@ -59,13 +61,6 @@ public sealed interface Holding {
     @Override
     default long digest(TenantNumber tenant) {
       return placement().live().digest(tenant);
-    }
-
-    @Override
-    default Usage usage() {
-      LiveSlice live = placement().live();
-      LiveSlice.Size size = live.size();
-      return new Usage(size.rules(), size.attachments(), live.rows().size());
     }
 
     @Override
@@ -94,6 +89,11 @@ public sealed interface Holding {
   /** One open-ended row. Millions of slices are so at any time, hence the flat form. */
   record Tidy(Slice slice, int bit, int floor, int stamp) implements Intact {
     @Override
+    public Usage usage() {
+      return new Usage(slice.ruleCount(), slice.attachmentCount(), 1);
+    }
+
+    @Override
     public Placement placement() {
       var row = new LiveSlice.Row(new Version(floor), slice);
       return new Placement(
@@ -103,7 +103,7 @@ public sealed interface Holding {
   }
 
   /** Any other number of rows. */
-  record Layered(Placement placement) implements Intact {}
+  record Layered(Placement placement, Usage usage) implements Intact {}
 
   /**
    * Entries that make up no placement. They go on forwarding until a controller says what should be

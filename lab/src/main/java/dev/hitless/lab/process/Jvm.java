@@ -63,7 +63,8 @@ public record Jvm(Build build, boolean cached, Map<Role, List<String>> extraFlag
 
   // Agents are replaced often and do little each time, so the optimising compiler never pays.
   private static List<String> agentFlags(Load load) {
-    return small(load, 256 + 200 * load.capacity() / MEBIBYTE, true);
+    // Reached only while one write or re-read covers a whole table, whose flows are then unpacked.
+    return small(load, 256 + 700 * load.capacity() / MEBIBYTE, true);
   }
 
   private static List<String> switchFlags(Load load) {
