@@ -70,9 +70,13 @@ public record LiveSlice(List<Row> rows, boolean openEnded, Version stamp) {
 
   /** The distinct slices among the rows, oldest first. */
   public List<Slice> generations() {
-    return rows.size() == 1
-        ? List.of(rows.getFirst().slice())
-        : rows.stream().map(Row::slice).distinct().toList();
+    var generations = new ArrayList<Slice>(rows.size());
+    for (Row row : rows) {
+      if (!generations.contains(row.slice())) {
+        generations.add(row.slice());
+      }
+    }
+    return generations;
   }
 
   public Size size() {

@@ -51,7 +51,7 @@ public final class Slice implements Iterable<Entry> {
     var result = new Appender(count * WORDS);
     for (int i = 0; i < count; i++) {
       if (i + 1 == count || Packing.compareIdentity(packed[i], 0, packed[i + 1], 0) != 0) {
-        result.add(packed[i], 0);
+        result.add(packed[i], 0, WORDS);
       }
     }
     return result.slice();
@@ -204,18 +204,28 @@ public final class Slice implements Iterable<Entry> {
     if (isEmpty() || other.isEmpty()) {
       return this;
     }
-    var kept = new Appender(exact ? Math.min(words.length, 16 * WORDS) : words.length);
+    var kept = new Appender(exact ? 0 : words.length);
+    int mine = 0;
     int theirs = 0;
-    for (int at = 0; at < words.length; at += WORDS) {
-      int order = 1;
-      while (theirs < other.words.length
-          && (order = Packing.compareIdentity(other.words, theirs, words, at)) < 0) {
+    while (mine < words.length && theirs < other.words.length) {
+      int order = Packing.compareIdentity(words, mine, other.words, theirs);
+      if (order == 0 && Packing.same(words, mine, other.words, theirs)) {
+        // Versions of a slice are mostly alike, so a run of equal entries is skipped at once.
+        int run =
+            Arrays.mismatch(words, mine, words.length, other.words, theirs, other.words.length);
+        run = run < 0 ? words.length - mine : run - run % WORDS;
+        mine += run;
+        theirs += run;
+      } else if (order > 0) {
         theirs += WORDS;
-      }
-      if (order != 0 || (exact && !Packing.same(words, at, other.words, theirs))) {
-        kept.add(words, at);
+      } else {
+        if (order < 0 || exact) {
+          kept.add(words, mine, WORDS);
+        }
+        mine += WORDS;
       }
     }
+    kept.add(words, mine, words.length - mine);
     return kept.length == words.length ? this : kept.slice();
   }
 
@@ -231,15 +241,13 @@ public final class Slice implements Iterable<Entry> {
       while (mine < words.length
           && (order = Packing.compareIdentity(words, mine, put.words, theirs)) <= 0) {
         if (order < 0) {
-          merged.add(words, mine);
+          merged.add(words, mine, WORDS);
         }
         mine += WORDS;
       }
-      merged.add(put.words, theirs);
+      merged.add(put.words, theirs, WORDS);
     }
-    for (; mine < words.length; mine += WORDS) {
-      merged.add(words, mine);
-    }
+    merged.add(words, mine, words.length - mine);
     return merged.slice();
   }
 
@@ -283,12 +291,12 @@ public final class Slice implements Iterable<Entry> {
       words = new long[expectedWords];
     }
 
-    void add(long[] source, int at) {
-      if (length == words.length) {
-        words = Arrays.copyOf(words, 2 * length + WORDS);
+    void add(long[] source, int at, int count) {
+      if (length + count > words.length) {
+        words = Arrays.copyOf(words, 2 * length + count);
       }
-      System.arraycopy(source, at, words, length, WORDS);
-      length += WORDS;
+      System.arraycopy(source, at, words, length, count);
+      length += count;
     }
 
     Slice slice() {

@@ -1,5 +1,7 @@
 package dev.hitless.policy;
 
+import org.jspecify.annotations.Nullable;
+
 /** A switch's name in the fabric. */
 public record SwitchId(String value) implements Comparable<SwitchId> {
   public SwitchId {
@@ -9,6 +11,17 @@ public record SwitchId(String value) implements Comparable<SwitchId> {
   @Override
   public int compareTo(SwitchId other) {
     return this == other ? 0 : value.compareTo(other.value);
+  }
+
+  // Written out, as the generated ones are slow until fully compiled and these key most maps.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SwitchId id && value.equals(id.value);
+  }
+
+  @Override
+  public int hashCode() {
+    return value.hashCode();
   }
 
   @Override

@@ -44,6 +44,10 @@ public final class SliceFlows {
    * flow in both, so it is set aside while still packed, and the cost follows the change.
    */
   public static FlowDiff between(TenantNumber tenant, Placement before, Placement after) {
+    if (isOnlyFlip(before.live(), after.live())
+        && before.generations().equals(after.generations())) {
+      return new FlowDiff(List.of(), List.of(stamp(tenant, after.live().stamp())));
+    }
     var old = new ArrayList<Flow>();
     var fresh = new ArrayList<Flow>();
     if (!before.generations().equals(after.generations())) {
@@ -56,6 +60,23 @@ public final class SliceFlows {
     addRows(fresh::add, tenant, after);
     addEdge(fresh::add, tenant, after);
     return FlowDiff.between(old, fresh);
+  }
+
+  /** Most writes are this one: a new stamp at an edge where nothing else changes. */
+  private static boolean isOnlyFlip(LiveSlice before, LiveSlice after) {
+    return !before.stamp().equals(Version.NONE)
+        && before.stamp().isBefore(after.stamp())
+        && before.openEnded() == after.openEnded()
+        && before.rows().equals(after.rows())
+        && before.at(before.stamp()).equals(after.at(after.stamp()));
+  }
+
+  private static Flow stamp(TenantNumber tenant, Version version) {
+    List<Action> actions =
+        List.of(
+            new SetField(Field.ETH_SRC, Layout.tag(version.value())),
+            new GotoTable(Layout.VERSIONS));
+    return new Flow(Layout.STAMPS, 1, Layout.cookie(tenant), Layout.packetsOf(tenant), actions);
   }
 
   private static Slice sharedBy(Placement before, Placement after) {
@@ -123,12 +144,7 @@ public final class SliceFlows {
     Slice stamped = Slice.EMPTY;
     if (!stamp.equals(Version.NONE)) {
       stamped = placement.live().at(stamp);
-      List<Action> actions =
-          List.of(
-              new SetField(Field.ETH_SRC, Layout.tag(stamp.value())),
-              new GotoTable(Layout.VERSIONS));
-      flows.accept(
-          new Flow(Layout.STAMPS, 1, Layout.cookie(tenant), Layout.packetsOf(tenant), actions));
+      flows.accept(stamp(tenant, stamp));
     }
     var places = new HashSet<Integer>();
     for (Generation generation : placement.generations()) {

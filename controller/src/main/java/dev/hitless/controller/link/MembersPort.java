@@ -31,6 +31,7 @@ final class MembersPort implements AutoCloseable {
   static final int MOST_MESSAGE_BYTES = 64 << 20;
 
   private static final Context.Key<Identity> CALLER = Context.key("caller");
+  private static final int WINDOW_BYTES = 4 << 20;
   private static final int HANDSHAKE_THREADS = 2;
   private static final int MOST_CALLS_PER_CONNECTION = 64;
 
@@ -58,6 +59,8 @@ final class MembersPort implements AutoCloseable {
             .executor(handshakes)
             .callExecutor(new OnNetworkThread())
             .intercept(new NameCaller())
+            // A fixed window: tuning it would add a ping and its answer to most messages.
+            .flowControlWindow(WINDOW_BYTES)
             .maxInboundMessageSize(MOST_MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(MOST_CALLS_PER_CONNECTION)
             .permitKeepAliveTime(1, TimeUnit.NANOSECONDS)

@@ -13,6 +13,7 @@ import java.util.Map;
  */
 public record Jvm(Build build, boolean cached, Map<Role, List<String>> extraFlags) {
   private static final String MAIN_CLASS = "dev.hitless.cli.Hitless";
+  private static final int FEW_AGENTS = 50;
   private static final long MEBIBYTE = 1 << 20;
   private static final List<String> COMMON =
       List.of(
@@ -20,6 +21,8 @@ public record Jvm(Build build, boolean cached, Map<Role, List<String>> extraFlag
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+UseCompactObjectHeaders",
+          "-Dio.netty.leakDetection.level=disabled",
+          "-Dio.netty.buffer.checkAccessible=false",
           // The counters live in a mapped file, and a safepoint that touches it waits for the disk.
           "-XX:+PerfDisableSharedMem");
 
@@ -61,10 +64,10 @@ public record Jvm(Build build, boolean cached, Map<Role, List<String>> extraFlag
     return List.of("-Xmx" + heap + "m", "-XX:+UseZGC");
   }
 
-  // Agents are replaced often and do little each time, so the optimising compiler never pays.
+  // The optimising compiler pays only in a process that has many agents' work to do.
   private static List<String> agentFlags(Load load) {
     // Reached only while one write or re-read covers a whole table, whose flows are then unpacked.
-    return small(load, 256 + 700 * load.capacity() / MEBIBYTE, true);
+    return small(load, 256 + 700 * load.capacity() / MEBIBYTE, load.switches() <= FEW_AGENTS);
   }
 
   private static List<String> switchFlags(Load load) {

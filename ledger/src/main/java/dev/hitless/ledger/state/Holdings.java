@@ -5,6 +5,7 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Optional;
 
@@ -41,6 +42,13 @@ final class Holdings {
         }
       }
     }
+  }
+
+  /** An edge that a commit only flips: nothing moves but its digest. */
+  void restamp(TenantNumber tenant, LiveSlice flipped, Version before) {
+    var unflipped = new LiveSlice(flipped.rows(), flipped.openEnded(), before);
+    digestByShard[tenant.shard(digestByShard.length)] +=
+        flipped.digest(tenant) - unflipped.digest(tenant);
   }
 
   long digest(int shard) {

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Outcome;
@@ -85,9 +86,14 @@ final class Transition {
       decide(tenant, step.getRequestId(), Outcome.newBuilder().setVersion(version.value()).build());
     }
     tenants.saveSlices(tenant.id(), wave);
-    var affected = new HashSet<>(wave.touched());
-    affected.addAll(wave.result().edges());
-    return tenants.recount(tenant, tenant.committing(wave, ledger.fabric(), timeMs), affected);
+    Tenant committed = tenant.committing(wave, ledger.fabric(), timeMs);
+    var touched = new HashSet<>(wave.touched());
+    for (SwitchId edge : wave.result().edges()) {
+      if (!touched.contains(edge)) {
+        tenants.on(edge).restamp(tenant.number(), committed.sliceOn(edge), tenant.version());
+      }
+    }
+    return tenants.recount(tenant, committed, wave.touched());
   }
 
   private boolean isDecided(Tenant tenant, String requestId) {
