@@ -4,6 +4,7 @@ import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.openflow.flow.OpenFlowException;
+import dev.hitless.openflow.flow.Role;
 import dev.hitless.policy.Epoch;
 import dev.hitless.simulation.cluster.Tripwire.Moment;
 import dev.hitless.simulation.engine.Engine;
@@ -106,9 +107,11 @@ final class SwitchConnection {
     }
   }
 
+  /** As on the built-in switch, a slave's request is refused, and the agent carries on. */
   private Event.Reply setLimits(int capacity) {
+    boolean mayWrite = roles.state(this).role() != Role.SLAVE;
     for (int table = 0; table < Layout.TABLE_COUNT; table++) {
-      if (Layout.limit(table, capacity) >= site.tables().size(table)) {
+      if (mayWrite && Layout.limit(table, capacity) >= site.tables().size(table)) {
         site.tables().setLimit(table, Layout.limit(table, capacity));
       }
     }
