@@ -38,6 +38,16 @@ and 26 to 43. An upgrade of all 48 took about 4 s in every variant: the reading 
 The order that makes a takeover safe is unchanged: store a generation, become master, read the epoch, check the tables,
 say hello. `TakeoverTest` lets the old agent write between any two steps of the new one.
 
+## It needs spare cores
+
+The gap is about ten round trips between threads and processes, and each waits for a core. With the machine at a load
+of 100 to 150, the same benchmark gave medians of 45 to 136 ms and a worst of 387.
+
+Since the table was taken, the streams have moved to a thread of their own: replacing a slice of 200,000 rules had
+silenced an agent for so long that the controllers hung up. That adds two hops to each order. At a load near 100 the
+medians were 68 to 71 ms with it and 45 to 80 without, so its cost was lost in the noise, and is not known for a quiet
+machine.
+
 ## Not tried
 
 One entry with a digest of the whole switch would replace the dump of rows and stamps by a single read, at the price of
