@@ -46,7 +46,7 @@ final class Doorkeeper {
     transport.serve(Calls.TAKE_OVER, request -> completedFuture(takeOver(request)));
   }
 
-  private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+  AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     StartGate gate = gateFor(request.getServerRequest());
     if (!gate.mayFollow(request.getLeaderTerm())) {
       return AppendEntriesReplyProto.newBuilder()
@@ -56,16 +56,30 @@ final class Doorkeeper {
     }
     AppendEntriesReplyProto reply;
     if (request.getEntriesCount() == 0) {
-      reply = onDisk(() -> raft.server().appendEntries(request));
+      reply = onDisk(() -> raft.server().appendEntries(withSafeCommit(request)));
     } else {
       synchronized (writing) {
-        reply = onDisk(() -> raft.server().appendEntries(request));
+        reply = onDisk(() -> raft.server().appendEntries(withSafeCommit(request)));
       }
     }
     if (reply.getResult() == AppendResult.INCONSISTENCY && request.hasPreviousLog()) {
       stopIfDiverged(TermIndex.valueOf(request.getPreviousLog()));
     }
     return reply;
+  }
+
+  /**
+   * Ratis takes a request with no previous entry to follow entry 0, not to precede it. It would
+   * commit one entry more than the leader has vouched for, which may be a deposed leader's.
+   */
+  private static AppendEntriesRequestProto withSafeCommit(AppendEntriesRequestProto request) {
+    if (request.hasPreviousLog()) {
+      return request;
+    }
+    long lastVouchedFor = request.getEntriesCount() - 1;
+    return request.toBuilder()
+        .setLeaderCommit(Math.min(request.getLeaderCommit(), lastVouchedFor))
+        .build();
   }
 
   private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
