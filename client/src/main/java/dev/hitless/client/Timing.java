@@ -14,7 +14,7 @@ import java.util.Optional;
 record Timing(Duration patience, Duration attemptLimit, Optional<Duration> hedgeAfter) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(5);
-  private static final Duration LATE = Duration.ofMillis(80);
+  private static final Duration LATE = Duration.ofMillis(200);
   private static final Duration COLLECTION = Duration.ofSeconds(1);
   private static final Duration PER_BYTE = Duration.ofNanos(500);
 
