@@ -8,6 +8,10 @@
   </appender>
   <logger name="dev.hitless" level="${HITLESS_LOG:-INFO}"/>
   <logger name="controller" level="${HITLESS_LOG:-INFO}"/>
+  <logger name="ledger" level="${HITLESS_LOG:-INFO}"/>
+  <!-- The throw-away controllers of the warm-up. -->
+  <logger name="ledger.rehearsal-a" level="OFF"/>
+  <logger name="ledger.rehearsal-b" level="OFF"/>
   <logger name="controller.rehearsal-a" level="OFF"/>
   <logger name="controller.rehearsal-b" level="OFF"/>
   <logger name="org.apache.ratis" level="ERROR"/>

@@ -94,11 +94,7 @@ class ControllerProcessIT {
         .contains("stopped");
     commit((index + 1) % 3, "meanwhile", "r", 0, 3);
     lab.lab("restart --dir DIR " + leader).succeeded();
-  }
-
-  @Test
-  void warmUpReallyCommits() throws IOException {
-    assertThat(log("c1") + log("c2") + log("c3")).containsPattern("warmed up on [1-9]");
+    commit(index, "meanwhile", "again", 3, 6);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -94,17 +95,18 @@ public final class ControllerCommand implements Callable<Integer> {
     for (InetSocketAddress address : List.of(at.api(), at.agents(), at.peers(), at.ledger())) {
       requireFree(address);
     }
-    Thread warmUp =
-        Thread.ofPlatform()
-            .name("warm-up")
-            .daemon()
-            .start(
-                () ->
-                    Rehearsal.run(settings.dataDirectory().resolve("rehearsal"), options.warmUp()));
     var node = new Node(settings, ControllerCommand::halt);
-    var hook = new Thread(() -> leave(node, warmUp), "shutdown");
-    Runtime.getRuntime().addShutdownHook(hook);
-    warmUp.join();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(node), "shutdown"));
+    Duration limit = options.warmUp();
+    if (limit.isPositive() && node.isDispensable()) {
+      Path folder = settings.dataDirectory().resolve("rehearsal");
+      // A starved rehearsal can overrun while it starts or stops. It then finishes by itself.
+      Thread.ofPlatform()
+          .name("warm-up")
+          .daemon()
+          .start(() -> Rehearsal.run(folder, limit))
+          .join(limit);
+    }
     node.joinWhenCaughtUp();
     Thread.currentThread().join();
   }
@@ -123,11 +125,9 @@ public final class ControllerCommand implements Callable<Integer> {
   }
 
   /** A stop that was asked for is a success, which the JVM's own status for SIGTERM is not. */
-  private static void leave(Node node, Thread warmUp) {
+  private static void leave(Node node) {
     try {
-      warmUp.interrupt();
       node.leave();
-      warmUp.join();
       Runtime.getRuntime().halt(0);
     } catch (InterruptedException | RuntimeException e) {
       halt(e);

@@ -66,8 +66,9 @@ final class ControllerOptions {
   @Option(
       names = "--warm-up-ms",
       paramLabel = "MS",
-      description = "How long it rehearses commits before it serves (default: ${DEFAULT-VALUE}).")
-  private int warmUpMs = 3_000;
+      description =
+          "The longest that it rehearses commits before it serves (default: ${DEFAULT-VALUE}).")
+  private int warmUpMs = 10_000;
 
   @Option(
       names = "--election-timeout-ms",

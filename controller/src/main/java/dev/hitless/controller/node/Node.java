@@ -16,6 +16,7 @@ import dev.hitless.controller.service.Health;
 import dev.hitless.controller.service.OperatorApi;
 import dev.hitless.controller.service.OwnPart;
 import dev.hitless.controller.service.Parts;
+import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.log.LogFailure;
 import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.ledger.state.Ledger;
@@ -132,6 +133,11 @@ public final class Node implements AutoCloseable {
               throw ProblemException.askElsewhere(why);
             });
     parts.desk().read(Ledger::adminRevision);
+  }
+
+  /** Waits to learn whether the other controllers can take commits without this one. */
+  public boolean isDispensable() {
+    return parts.log().admission().join() == Phase.CATCHING_UP;
   }
 
   /** Once it has caught up with the log, it takes its place in the cluster. Returns at once. */

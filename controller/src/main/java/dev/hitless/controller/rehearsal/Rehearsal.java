@@ -37,40 +37,50 @@ import org.slf4j.LoggerFactory;
 public final class Rehearsal implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final List<String> NAMES = List.of("rehearsal-a", "rehearsal-b");
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final int COMMITS = 1_500;
   private static final int OPERATORS = 8;
 
   private final Path folder;
+  private final long deadlineNanos;
   private final List<Node> nodes = new ArrayList<>();
   private final List<ManagedChannel> channels = new ArrayList<>();
   private final List<OperatorBlockingStub> operators = new ArrayList<>();
   private final AtomicInteger submitted = new AtomicInteger();
   private final AtomicInteger committed = new AtomicInteger();
 
-  private Rehearsal(Path folder) {
+  private Rehearsal(Path folder, Duration limit) {
     this.folder = folder;
+    deadlineNanos = System.nanoTime() + limit.toNanos();
   }
 
   /**
-   * Commits for that long, in a folder that it deletes. A controller works without a rehearsal, so
-   * one that fails, or is interrupted, just ends.
+   * Works in a folder that it deletes, begins nothing new after the limit, and returns how many
+   * commits it made. A controller works without a rehearsal, so one that fails just ends.
    */
-  public static void run(Path folder, Duration length) {
-    if (length.isZero()) {
-      return;
-    }
+  public static int run(Path folder, Duration limit) {
+    return run(folder, limit, COMMITS);
+  }
+
+  static int run(Path folder, Duration limit, int commits) {
     long began = System.nanoTime();
-    try (var rehearsal = new Rehearsal(folder)) {
+    var rehearsal = new Rehearsal(folder, limit);
+    try (rehearsal) {
       rehearsal.clearFolder();
       rehearsal.setUp();
-      rehearsal.perform(length);
-      LOG.info(
-          "warmed up on {} commits in {} ms",
-          rehearsal.committed,
-          Duration.ofNanos(System.nanoTime() - began).toMillis());
+      rehearsal.commitUntil(commits / 4, () -> {});
+      rehearsal.commitUntil(commits, rehearsal::handOver);
     } catch (IOException | LogFailure | InterruptedException | RuntimeException e) {
-      LOG.warn("starting without a full warm-up: {}", e.toString());
+      LOG.warn("the warm-up was cut short: {}", e.toString());
     }
+    LOG.info(
+        "warmed up on {} commits in {} ms",
+        rehearsal.committed,
+        Duration.ofNanos(System.nanoTime() - began).toMillis());
+    return rehearsal.committed.get();
+  }
+
+  private Duration timeLeft() {
+    return Duration.ofNanos(deadlineNanos - System.nanoTime());
   }
 
   private void setUp() throws IOException, LogFailure, InterruptedException {
@@ -81,10 +91,9 @@ public final class Rehearsal implements AutoCloseable {
       nodes.add(new Node(each, failure -> LOG.warn("the warm-up failed", failure)));
     }
     nodes.forEach(Node::joinWhenCaughtUp);
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (!nodes.stream().allMatch(Node::isReady)) {
-      if (System.nanoTime() - deadline > 0) {
-        throw new IOException("its controllers didn't start");
+      if (timeLeft().isNegative()) {
+        throw new IOException("its controllers didn't start in time");
       }
       Thread.sleep(10);
     }
@@ -114,19 +123,17 @@ public final class Rehearsal implements AutoCloseable {
     return channels.getLast();
   }
 
-  private void perform(Duration length) throws InterruptedException {
-    long deadline = System.nanoTime() + length.toNanos();
+  private void commitUntil(int count, Runnable meanwhile) {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int i = 0; i < OPERATORS; i++) {
         threads.execute(
             () -> {
-              while (System.nanoTime() - deadline < 0 && !Thread.currentThread().isInterrupted()) {
+              while (committed.get() < count && timeLeft().isPositive()) {
                 commitNext();
               }
             });
       }
-      Thread.sleep(length.dividedBy(2));
-      handOver();
+      meanwhile.run();
     }
   }
 
@@ -151,7 +158,7 @@ public final class Rehearsal implements AutoCloseable {
   }
 
   private OperatorBlockingStub operator(int number) {
-    return operators.get(number % operators.size()).withDeadlineAfter(PATIENCE);
+    return operators.get(number % operators.size()).withDeadlineAfter(timeLeft());
   }
 
   @Override

@@ -63,7 +63,6 @@ final class Script {
     return CommitRequest.newBuilder()
         .setTenant("t" + tenant)
         .setRequestId("r" + number)
-        .setTimeoutMs(1_000)
         .setPut(put)
         .setDelete(delete)
         .build();

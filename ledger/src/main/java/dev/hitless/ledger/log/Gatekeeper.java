@@ -10,12 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Feeds the start gate with roll calls until it is open. */
 final class Gatekeeper implements Runnable {
-  private static final Logger LOG = LoggerFactory.getLogger(Gatekeeper.class);
   private static final Duration GATED_PAUSE = Duration.ofMillis(40);
   private static final Duration OPEN_PAUSE = Duration.ofSeconds(1);
   private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(10);
@@ -52,7 +49,7 @@ final class Gatekeeper implements Runnable {
         StartGate gate = standing.gate();
         if (System.nanoTime() - complainedNanos > COMPLAINT_INTERVAL.toNanos()) {
           complainedNanos = System.nanoTime();
-          LOG.warn("{} is at the start gate, waiting for {}", gate.self(), gate.waitingFor());
+          standing.logger().warn("at the start gate, waiting for {}", gate.waitingFor());
         }
         Thread.sleep(GATED_PAUSE);
       }

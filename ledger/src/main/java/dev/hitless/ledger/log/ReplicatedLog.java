@@ -1,5 +1,6 @@
 package dev.hitless.ledger.log;
 
+import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.store.Store;
 import java.io.IOException;
@@ -76,6 +77,11 @@ public final class ReplicatedLog implements AutoCloseable {
   /** The port that it listens on, which the settings may have left to the system. */
   public int port() {
     return parts.port;
+  }
+
+  /** The first phase after the gate was shut, which says whether the others run without it. */
+  public CompletableFuture<Phase> admission() {
+    return parts.standing.admission().thenApplyAsync(phase -> phase);
   }
 
   public LogStatus status() {

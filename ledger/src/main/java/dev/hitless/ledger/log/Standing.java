@@ -3,6 +3,7 @@ package dev.hitless.ledger.log;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.gate.StartGate;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -10,8 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /** What this member may do at the moment, and how far its own parcels have come. Any thread. */
 final class Standing {
-  private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
-
+  private final Logger logger;
+  private final CompletableFuture<Phase> admission = new CompletableFuture<>();
   private final BooleanSupplier replicaCanLead;
   private volatile StartGate gate;
   private volatile boolean restored;
@@ -22,7 +23,16 @@ final class Standing {
 
   Standing(String self, BooleanSupplier replicaCanLead) {
     this.replicaCanLead = replicaCanLead;
+    logger = LoggerFactory.getLogger("ledger." + self);
     gate = StartGate.shut(self);
+  }
+
+  Logger logger() {
+    return logger;
+  }
+
+  CompletableFuture<Phase> admission() {
+    return admission;
   }
 
   StartGate gate() {
@@ -33,7 +43,8 @@ final class Standing {
     StartGate before = gate;
     gate = step.apply(before);
     if (gate.phase() != before.phase()) {
-      LOG.info("start gate of {}: {}, from term {}", gate.self(), gate.phase(), gate.termFloor());
+      logger.info("start gate: {}, from term {}", gate.phase(), gate.termFloor());
+      admission.complete(gate.phase());
       signal();
     }
   }
