@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Link implements Call.Listener {
   private static final Logger log = LoggerFactory.getLogger(Link.class);
-  private static final Duration SILENCE = Duration.ofSeconds(2);
+  private static final Duration SILENCE = Duration.ofSeconds(3);
   private static final Duration HANDSHAKE_LIMIT = Duration.ofSeconds(15);
   private static final AtomicLong STREAM_NUMBERS = new AtomicLong();
 

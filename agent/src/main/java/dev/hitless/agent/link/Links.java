@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Links implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Links.class);
-  private static final long BEAT_MS = 500;
+  private static final long BEAT_MS = 1_000;
   private static final int MOST_CONTROLLERS = 64;
 
   private final Dialer dialer;

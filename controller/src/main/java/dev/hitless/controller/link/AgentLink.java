@@ -28,7 +28,7 @@ public final class AgentLink implements StreamObserver<Reports> {
   /** Many times what it takes to fill a switch. */
   private static final long MOST_QUEUED_BYTES = 32 << 20;
 
-  private static final int MOST_SILENT_CHECKS = 4;
+  private static final int MOST_SILENT_CHECKS = 3;
 
   private final AgentPort port;
   private final StreamId id;

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /** The streams of all agents. */
 public final class AgentPort implements AutoCloseable {
-  static final Duration CHECK_PERIOD = Duration.ofMillis(500);
+  static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
 
   /** The streams are checked a part at a time, so that their signs of life come in no burst. */
   public static final Duration PART_PERIOD = Duration.ofMillis(25);

@@ -61,7 +61,7 @@ public record Jvm(Build build, boolean cached, Map<Role, List<String>> extraFlag
 
   private static List<String> controllerFlags(Load load) {
     long heap = Math.min(1024 + 64 * load.capacity() / MEBIBYTE, 3072);
-    return List.of("-Xmx" + heap + "m", "-XX:+UseZGC");
+    return List.of("-Xmx" + heap + "m", "-XX:SoftMaxHeapSize=" + heap * 3 / 4 + "m", "-XX:+UseZGC");
   }
 
   // The optimising compiler pays only in a process that has many agents' work to do.
@@ -77,10 +77,11 @@ public record Jvm(Build build, boolean cached, Map<Role, List<String>> extraFlag
   /** A lab has up to hundreds of these, so they are tuned for memory and for start-up. */
   private static List<String> small(Load load, long heapMiB, boolean quickCompilerOnly) {
     boolean alone = load.switches() == 1;
+    int youngMiB = alone ? 12 : Math.clamp(load.switches() / 2, 32, 120);
     return List.of(
         "-Xmx" + heapMiB + "m",
-        alone ? "-Xms24m" : "-Xms64m",
-        alone ? "-Xmn12m" : "-Xmn32m",
+        "-Xms" + 2 * youngMiB + "m",
+        "-Xmn" + youngMiB + "m",
         "-XX:+UseSerialGC",
         "-XX:SurvivorRatio=2",
         "-XX:MetaspaceSize=64m",
