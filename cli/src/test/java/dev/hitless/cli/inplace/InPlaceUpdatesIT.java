@@ -13,24 +13,14 @@ import dev.hitless.lab.check.CheckCommand;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.dataplane.Tap;
 import dev.hitless.lab.deploy.Lab;
-import dev.hitless.lab.deploy.Preparation;
-import dev.hitless.lab.deploy.Routes;
-import dev.hitless.lab.deploy.Teardown;
 import dev.hitless.lab.generate.Generator;
 import dev.hitless.lab.generate.Recipe;
 import dev.hitless.lab.generate.Scenario;
-import dev.hitless.lab.layout.LabDir;
-import dev.hitless.lab.layout.Layout;
-import dev.hitless.lab.layout.Shape;
-import dev.hitless.lab.layout.Site;
 import dev.hitless.lab.observe.Activity;
 import dev.hitless.lab.observe.Observer;
 import dev.hitless.lab.observe.Prober;
 import dev.hitless.lab.observe.Recorder;
 import dev.hitless.lab.observe.TableWatch;
-import dev.hitless.lab.process.Build;
-import dev.hitless.lab.process.Jvm;
-import dev.hitless.lab.process.Supervisor;
 import dev.hitless.lab.workload.JsonLines;
 import dev.hitless.lab.workload.Workload;
 import dev.hitless.openflow.frame.WallClock;
@@ -40,7 +30,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,18 +52,9 @@ class InPlaceUpdatesIT {
     Generator.write(
         Recipe.of(Scenario.STEADY, 0.0001, 1).lasting(10).atRate(20), folder.resolve("workload"));
     Workload workload = Workload.in(folder.resolve("workload"));
-    var dir = new LabDir(folder.resolve("lab"));
-    Layout layout =
-        new Shape(1, dataplane.toString(), OptionalInt.empty(), Map.of())
-            .onThisMachine(dir, workload.fabric());
-    Preparation.prepare(dir, layout, workload);
-    var supervisor = new Supervisor(dir.root(), Supervisor.Lifetime.BOUND);
-    var site =
-        new Site(
-            dir, layout, workload.fabric(), supervisor, new Jvm(Build.current(), false, Map.of()));
-    try (var _ = new Teardown(site)) {
-      Lab lab = Lab.at(site, Routes.DIRECT);
-      lab.switches().start(layout.groups());
+    try (var own = new OwnLab(folder.resolve("lab"), workload, dataplane)) {
+      Lab lab = own.lab();
+      lab.switches().start(lab.site().layout().groups());
       try (var updater = new InPlaceUpdater(workload.fabric(), lab.switches()::openflow)) {
         workload
             .tenantFiles()
@@ -102,8 +82,9 @@ class InPlaceUpdatesIT {
           versions.put(policy.tenant(), 1);
         }
       }
+      boolean traced = Dataplane.named(lab.site().layout().dataplane()).isTransparent();
       var prober =
-          new Prober(workload.probes(), activity, recorder, PROBES_PER_SECOND, PATIENCE, true);
+          new Prober(workload.probes(), activity, recorder, PROBES_PER_SECOND, PATIENCE, traced);
       var tables = new TableWatch(recorder, activity, workload.fabric());
       try (var observer = new Observer(lab.describe(), recorder, prober, tables)) {
         var tap = new CountingTap(observer.tap());

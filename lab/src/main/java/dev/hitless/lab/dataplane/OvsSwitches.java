@@ -131,7 +131,6 @@ final class OvsSwitches implements Switches {
     PrivateOvs ovs =
         PrivateOvs.start(
             folder(id),
-            "dummy",
             (daemon, command) -> {
               Pid pid = site.supervisor().start(processName(id, daemon), command);
               return ProcessHandle.of(pid.number())

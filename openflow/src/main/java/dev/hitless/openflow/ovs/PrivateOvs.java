@@ -56,14 +56,8 @@ public final class PrivateOvs implements AutoCloseable {
 
   /** Starts a bridge whose ports are sockets. Keep the folder's path short: it holds sockets. */
   public static PrivateOvs start(Path folder) throws IOException {
-    return start(folder, "dummy");
-  }
-
-  /** As {@link #start(Path)}. With the datapath "netdev", ports can be real interfaces. */
-  public static PrivateOvs start(Path folder, String datapathType) throws IOException {
     return start(
         folder,
-        datapathType,
         (daemon, command) ->
             new ProcessBuilder(command)
                 .redirectErrorStream(true)
@@ -72,16 +66,15 @@ public final class PrivateOvs implements AutoCloseable {
                 .toHandle());
   }
 
-  /** As {@link #start(Path, String)}, with the daemons started by the caller. */
-  public static PrivateOvs start(Path folder, String datapathType, Launcher launcher)
-      throws IOException {
+  /** As {@link #start(Path)}, with the daemons started by the caller. */
+  public static PrivateOvs start(Path folder, Launcher launcher) throws IOException {
     var ovs = new PrivateOvs(folder, launcher);
     try {
       // The revalidators and handlers would otherwise take a thread for each core.
       ovs.vsctl(
           words(
-              "--may-exist add-br %1$s -- set bridge %1$s datapath_type=%2$s fail_mode=secure"
-                      .formatted(BRIDGE, datapathType)
+              "--may-exist add-br %1$s -- set bridge %1$s datapath_type=dummy fail_mode=secure"
+                      .formatted(BRIDGE)
                   + " protocols=OpenFlow14 -- set Open_vSwitch ."
                   + " other_config:n-handler-threads=1 other_config:n-revalidator-threads=1"));
       ovs.awaitForwarder();

@@ -1,0 +1,49 @@
+package dev.hitless.cli.inplace;
+
+import dev.hitless.lab.dataplane.Dataplane;
+import dev.hitless.lab.deploy.Lab;
+import dev.hitless.lab.deploy.Preparation;
+import dev.hitless.lab.deploy.Routes;
+import dev.hitless.lab.deploy.Teardown;
+import dev.hitless.lab.layout.LabDir;
+import dev.hitless.lab.layout.Layout;
+import dev.hitless.lab.layout.Shape;
+import dev.hitless.lab.layout.Site;
+import dev.hitless.lab.process.Build;
+import dev.hitless.lab.process.Jvm;
+import dev.hitless.lab.process.Supervisor;
+import dev.hitless.lab.workload.Workload;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/** A prepared lab, of which a test starts the parts that it wants. They all end with the test. */
+public final class OwnLab implements AutoCloseable {
+  private static final int CONTROLLERS = 3;
+
+  private final Lab lab;
+  private final Teardown teardown;
+
+  public OwnLab(Path folder, Workload workload, Dataplane dataplane) {
+    var dir = new LabDir(folder);
+    Layout layout =
+        new Shape(
+                CONTROLLERS, dataplane.toString(), OptionalInt.of(1), dataplane.edgePorts(workload))
+            .onThisMachine(dir, workload.fabric());
+    Preparation.prepare(dir, layout, workload);
+    var supervisor = new Supervisor(dir.root(), Supervisor.Lifetime.BOUND);
+    var jvm = new Jvm(Build.current(), false, Map.of());
+    var site = new Site(dir, layout, workload.fabric(), supervisor, jvm);
+    teardown = new Teardown(site);
+    lab = Lab.at(site, Routes.DIRECT);
+  }
+
+  public Lab lab() {
+    return lab;
+  }
+
+  @Override
+  public void close() {
+    teardown.close();
+  }
+}
