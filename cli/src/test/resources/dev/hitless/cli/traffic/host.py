@@ -1,0 +1,116 @@
+"""What runs on a host of RealTrafficIT. It obeys a word per line, and answers each with its counts as JSON.
+
+Every tenant has the same addresses and ports, so only the time to live tells whose a packet is. Each spine writes a
+DSCP of its own, which tells the path that a packet took.
+"""
+import collections, hashlib, itertools, json, os, signal, socket, struct, subprocess, sys, threading
+
+OWN_TTL, PEER = int(sys.argv[1]), sys.argv[2]
+PORT, EVERY_PROTOCOL, SO_RCVBUFFORCE, MOST_HOPS = 5001, 3, 33, 8
+# A link between two Open vSwitches queues 100 frames, and an overrun would look like a fault of the update.
+WINDOW_BYTES = 12_000
+
+counts = collections.defaultdict(int)
+stopping, senders = threading.Event(), []
+
+
+def spawn(work, *arguments):
+    def guarded():
+        try:
+            work(*arguments)
+        except Exception as failure:
+            counts["failure"] = f"{work.__name__}: {failure!r}"
+
+    thread = threading.Thread(target=guarded, daemon=True)
+    thread.start()
+    return thread
+
+
+def raw_socket(protocol):
+    wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+    wire.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
+    wire.bind(("eth0", protocol))
+    return wire
+
+
+def tcp_socket():
+    connection = socket.socket()
+    for option in socket.SO_SNDBUF, socket.SO_RCVBUF:
+        connection.setsockopt(socket.SOL_SOCKET, option, WINDOW_BYTES)
+    return connection
+
+
+def watch(wire):
+    while True:
+        frame, (_, _, direction, _, _) = wire.recvfrom(64)
+        if direction == socket.PACKET_OUTGOING:
+            counts["sent"] += 1
+        elif frame[12:14] == b"\x08\x00" and 0 <= OWN_TTL - frame[22] <= MOST_HOPS:
+            counts["received"] += 1
+            counts["spine"] = frame[15] >> 2
+        else:
+            counts["strangers"] += 1
+
+
+def download(listener):
+    connection, digest = listener.accept()[0], hashlib.sha256()
+    while chunk := connection.recv(WINDOW_BYTES):
+        digest.update(chunk)
+        counts["tcpBytes"] += len(chunk)
+    connection.close()
+    counts["tcpDigest"] = digest.hexdigest()
+
+
+def upload():
+    digest = hashlib.sha256()
+    with tcp_socket() as connection:
+        connection.connect((PEER, PORT))
+        while not stopping.wait(0.005):
+            chunk = os.urandom(WINDOW_BYTES)
+            connection.sendall(chunk)
+            digest.update(chunk)
+            counts["tcpBytes"] += len(chunk)
+        connection.shutdown(socket.SHUT_WR)
+        connection.recv(1)
+    counts["tcpDigest"] = digest.hexdigest()
+
+
+def ping():
+    command = ["setpriv", "--pdeathsig", "KILL", "ping", "-f", "-q", "-n", PEER]
+    flood = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True)
+    stopping.wait()
+    flood.send_signal(signal.SIGINT)
+    counts["pings"] = int(flood.communicate()[0].split(" packets transmitted")[0].split()[-1])
+
+
+def forge(own_vlan, *other_vlans):
+    """Writes the tags that the fabric uses on its links, bare and behind every stack of VLAN tags worth trying."""
+    stacks = [[], [0], [own_vlan]] + [stack for vlan in other_vlans for stack in ([vlan], [own_vlan, vlan], [0, vlan])]
+    header = struct.pack("!BBHIBBH4s4s", 0x45, 0, 46, 0, OWN_TTL, 17, 0, bytes(4), socket.inet_aton(PEER))
+    wire = raw_socket(0)
+    for step in itertools.count():
+        for tenant, version, stack in itertools.product([1, 2, 3], [0, 1, 20 * step, 0xFFFFFFFF], stacks):
+            if stopping.wait(0.004):
+                return
+            tags = b"".join(struct.pack("!HH", 0x8100, vlan) for vlan in stack)
+            wire.send(struct.pack("!HIHI", 0x0200, tenant, 0x0200, version) + tags + b"\x08\x00" + header + bytes(26))
+            counts["forgedOnOwnVlan"] += stack == [own_vlan]
+
+
+print("{}", flush=True)
+for line in sys.stdin:
+    match line.split():
+        case ["watch"]:
+            spawn(watch, raw_socket(EVERY_PROTOCOL))
+        case ["listen"]:
+            listener = tcp_socket()
+            listener.bind(("", PORT))
+            listener.listen()
+            spawn(download, listener)
+        case ["send"]:
+            senders += [spawn(ping), spawn(upload)]
+        case ["forge", *vlans]:
+            senders.append(spawn(forge, *map(int, vlans)))
+        case ["stop"]:
+            stopping.set()
+    print(json.dumps({**counts, "sending": any(sender.is_alive() for sender in senders)}), flush=True)
