@@ -11,7 +11,6 @@ public final class Validation {
    * @throws InvalidPolicyException naming the first item that is wrong
    */
   public static Change check(Fabric fabric, Policy before, Change change) {
-    change.edits().keySet().forEach(fabric::require);
     Change difference = before.differenceMadeBy(change);
     if (difference.entryCount() > Change.MOST_ENTRIES) {
       throw new InvalidPolicyException(

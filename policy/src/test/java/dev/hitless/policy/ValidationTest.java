@@ -1,5 +1,6 @@
 package dev.hitless.policy;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
@@ -29,11 +30,17 @@ class ValidationTest {
   }
 
   @Test
+  void deletingFromASwitchThatIsGoneDoesNothing() {
+    Change change = new Change.Builder().delete(new SwitchId("gone"), HOST).build(false);
+    assertThat(Validation.check(fabric(false), Policy.NONE, change)).isEqualTo(Change.NOTHING);
+  }
+
+  @Test
   void namesWhatIsWrong() {
     Fabric fabric = fabric(false);
     assertRefused(
         fabric,
-        new Change.Builder().delete(new SwitchId("nowhere"), HOST),
+        new Change.Builder().put(new SwitchId("nowhere"), HOST),
         "nowhere",
         "not in the fabric");
     assertRefused(
