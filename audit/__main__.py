@@ -1,0 +1,127 @@
+"""Checks hitless's promises from outside. Exits with 0 only if all held."""
+
+import argparse
+import json
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from . import contract, forgeries, policy, schedules
+from .checks import CHECKS, evidence
+from .checks.history import History
+from .drive import drive
+from .faults import REBUILD_S, Faults
+from .lab import Lab, hitless
+from .probes import Probes
+from .record import AuditError, Record
+from .tampering import tamper
+
+_NEEDED = ["requests committed", "reads", "probes arrived", "table dumps"]
+
+
+def run(options):
+    folder = Path(tempfile.mkdtemp(prefix="audit-"))
+    policy.write_workload(folder / "workload")
+    record, passed = Record(), False
+    try:
+        hitless(
+            *("lab", "up", "--dir", folder, "--workload", folder / "workload"),
+            *("--dataplane", options.dataplane, "--switches-per-process", 1),
+        )
+        passed = _audit(Lab(folder / "lab.json"), record, options.long)
+    finally:
+        hitless("lab", "down", "--dir", folder)
+        if passed and not options.keep:
+            shutil.rmtree(folder)
+        else:
+            record.save(folder / "record.jsonl")
+            print(f"The record and the logs are in {folder}")
+    return passed
+
+
+def _audit(lab, record, is_long):
+    # It forks, so it comes before there are threads.
+    faults = Faults(lab, record, warm_up=is_long)
+    kept_contract = contract.holds(lab)
+    probes = Probes(lab, record)
+    try:
+        drive(lab, record, probes, lambda: (schedules.long if is_long else schedules.short)(faults))
+        crashed = [f"{each.name} died" for each in faults.processes.all() if not each.runs()]
+        if not (_report("no_crash", crashed) & _judge(record, _NEEDED + ["stale orders rejected"])):
+            return False
+        tamper(lab, record, probes, faults.processes.agents)
+        print("ok      a tampered table is noticed, and repaired")
+        return _report("forged_records_are_noticed", forgeries.unnoticed(record)) and kept_contract
+    finally:
+        for each in faults.processes.all():
+            each.end_children()
+
+
+def attach(options):
+    lab, record = Lab(options.lab), Record()
+    probes = Probes(lab, record)
+    print(f"Under load for {options.seconds} s.", flush=True)
+    drive(lab, record, probes, lambda: time.sleep(options.seconds))
+    declared = options.declared_faults.read_text() if options.declared_faults else ""
+    for fault in map(json.loads, declared.splitlines()):
+        began = fault["atUnixMs"] / 1000
+        ended = began + fault["forMs"] / 1000 + REBUILD_S * (fault["do"] == "rebootSwitches")
+        switches = [fault["switch"]] if "switch" in fault else fault.get("switches", [])
+        record.add("fault", do=fault["do"], switches=switches, began=began, ended=ended)
+    record.save(options.record)
+    witnessed = {each["switch"] for each in record.of("witness")}
+    print(f"The epochs of {len(witnessed)} of {len(lab.switches)} switches can be checked here.")
+    return _judge(record, _NEEDED)
+
+
+def _judge(record, needed):
+    history = History(record)
+    counts = evidence(history)
+    for what, count in counts.items():
+        print(f"{count:7} {what}")
+    results = [_report(check.__name__, check(history)) for check in CHECKS]
+    lacking = [f"no {what}" for what in needed if not counts.get(what)]
+    return _report("enough_evidence", lacking) and all(results)
+
+
+def _report(name, findings):
+    findings = list(findings)
+    print(f"FAILED  {name}: {len(findings)}" if findings else f"ok      {name}")
+    for finding in findings[:5]:
+        print(f"          {finding}")
+    return not findings
+
+
+def _parser():
+    parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    command = commands.add_parser("run", help="start a lab, break it under load, and check")
+    command.add_argument("--long", action="store_true", help="all faults, in about six minutes")
+    command.add_argument("--dataplane", choices=["builtin", "ovs"], default="builtin")
+    command.add_argument("--keep", action="store_true", help="keep the record even if it passes")
+    command.set_defaults(do=run)
+    command = commands.add_parser("workload", help="write the workload that a lab must start with")
+    command.add_argument("folder", type=Path)
+    command.set_defaults(do=lambda options: policy.write_workload(options.folder) or True)
+    command = commands.add_parser("attach", help="load and check a fresh lab that others break")
+    command.add_argument("lab", type=Path, help="its lab.json, with ca.pem beside it")
+    command.add_argument("--seconds", type=int, default=60)
+    command.add_argument("--declared-faults", type=Path, help="as in docs/lab.md; read at the end")
+    command.add_argument("--record", type=Path, default=Path("record.jsonl"))
+    command.set_defaults(do=attach)
+    command = commands.add_parser("check", help="judge a saved record again")
+    command.add_argument("record", type=Path)
+    command.set_defaults(do=lambda options: _judge(Record.load(options.record), _NEEDED))
+    return parser
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    arguments = _parser().parse_args()
+    try:
+        sys.exit(0 if arguments.do(arguments) else 1)
+    except AuditError as error:
+        sys.exit(f"The audit failed: {error}")

@@ -1,0 +1,17 @@
+"""The API and the formats, sentence by sentence, with plain HTTP on a lab without faults."""
+
+import io
+import unittest
+
+from . import case, test_bad_input, test_changes, test_commits, test_forwarding, test_reads
+
+
+def holds(lab):
+    case.Case.connect(lab)
+    modules = [test_commits, test_changes, test_reads, test_bad_input, test_forwarding]
+    suite = unittest.TestSuite(map(unittest.defaultTestLoader.loadTestsFromModule, modules))
+    output = io.StringIO()
+    result = unittest.TextTestRunner(output).run(suite)
+    passed = result.wasSuccessful()
+    print(f"ok      {result.testsRun} tests of the contract" if passed else output.getvalue())
+    return passed

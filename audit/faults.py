@@ -1,0 +1,193 @@
+"""What the audit does to a lab. Each fault returns once the lab has recovered from it."""
+
+import contextlib
+import random
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from . import policy
+from .lab import hitless
+from .processes import Processes
+from .record import now, wait_until
+from .relay import BEHIND, FRONT, Relays
+
+REBUILD_S = 5
+
+
+class Faults:
+    def __init__(self, lab, record, warm_up):
+        self._lab, self._record = lab, record
+        self.processes = Processes(lab)
+        self._controllers, self._agents = self.processes.controllers, self.processes.agents
+        self._relays = Relays(self.processes.diallers)
+        self._paused = set()
+        for each in self._agents.values():
+            # An old and a new agent can't share it.
+            each.command.remove(f"--control-socket={each.flag('--control-socket')}")
+        if not warm_up:
+            for each in self._controllers.values():
+                each.command.append("--warm-up-ms=0")
+
+    def restart_by_hand(self):
+        """Must come before kill_all_controllers, because `lab restart` knows of no relays."""
+        victim = self._leader()
+        with self._fault("killController"):
+            self._controllers[victim].stop()
+            hitless("lab", "restart", "--dir", self._lab.folder, victim)
+            self._controllers[victim] = Processes(self._lab).controllers[victim]
+
+    def kill_all_controllers(self):
+        """They come back behind relays, which all cuts need. Their disks are copied for later."""
+        with self._fault("killAllControllers"):
+            for each in self._controllers.values():
+                each.send(signal.SIGKILL)
+            for name, each in self._controllers.items():
+                each.await_exit(each.pid)
+                if not self._old_disk(name).exists():
+                    shutil.copytree(each.flag("--data-dir"), self._old_disk(name))
+                for flag in ("--agent-listen", "--peer-listen", "--ledger-listen"):
+                    address = each.flag(flag)
+                    self._relays.open(name, int(address.partition(":")[2]))
+                    place = each.command.index(f"{flag}={address}")
+                    each.command[place] = f"{flag}={address.replace(FRONT, BEHIND)}"
+                each.start()
+
+    def kill_leader(self, disk):
+        victim = self._leader()
+        process = self._controllers[victim]
+        with self._fault(f"killController, disk {disk}"):
+            process.stop()
+            if disk != "kept":
+                shutil.rmtree(process.flag("--data-dir"))
+            if disk == "old":
+                shutil.copytree(self._old_disk(victim), process.flag("--data-dir"))
+            process.start()
+
+    def upgrade_controllers(self):
+        for each in self._controllers.values():
+            with self._fault("upgradeControllers"):
+                each.stop(signal.SIGTERM)
+                each.start()
+
+    def isolate_leader(self, seconds):
+        victim = self._leader()
+        with self._fault("isolateController"), self._relays.cutting([victim], self._others(victim)):
+            time.sleep(seconds)
+
+    def zombie(self, seconds, meanwhile=lambda: None):
+        """Pauses the leader with writes on their way, which arrive once the switches are fenced.
+
+        It wakes cut off from its peers, so that nobody can tell it before it acts.
+        """
+        victim = self._leader()
+        process, others = self._controllers[victim], self._others(victim)
+        with self._fault(f"zombie for {seconds} s"):
+            with self._relays.holding([victim], self._agents):
+                time.sleep(0.5)
+                wake = process.pause()
+                self._paused.add(victim)
+                wake_at = now() + seconds
+                wait_until("its shards move", lambda: victim not in self._owners(victim))
+                epoch = wait_until("the epoch is known", lambda: self._cluster().get("epoch"))
+                self._await_switches(lambda switch: switch["epoch"] >= epoch)
+            meanwhile()
+            time.sleep(max(0, wake_at - now()))
+            with self._fault("zombie wakes", recover=False), self._relays.cutting([victim], others):
+                wake()
+                self._paused.remove(victim)
+                time.sleep(1.5)
+
+    def kill_agents(self):
+        with self._fault("killAgents"):
+            for each in self._agents.values():
+                each.stop()
+                each.start()
+
+    def upgrade_agents(self):
+        """One old agent is paused throughout, and wakes to find that it was replaced."""
+        with self._fault("upgradeAgents"):
+            began, sleeper = now(), random.choice(list(self._agents))
+            old_pids = {switch: each.pid for switch, each in self._agents.items()}
+            wake = self._agents[sleeper].pause()
+            for each in self._agents.values():
+                each.start()
+            wait_until("the new agents serve", lambda: self._served_since(began) == set(old_pids))
+            wake()
+            for switch, each in self._agents.items():
+                each.await_exit(old_pids[switch])
+
+    def cut_control(self, seconds):
+        """A leaf reaches no controller, except one that is paused."""
+        switch = random.choice(policy.LEAVES)
+        with self._fault("cutControl"), self._relays.cutting([switch], self._awake()):
+            time.sleep(seconds)
+
+    def pause_switch(self, seconds):
+        switch = random.choice(list(self._agents))
+        with self._fault("pauseSwitches", [switch], recover=False):
+            wake = self.processes.switches[switch].pause()
+            time.sleep(seconds)
+            wake()
+
+    def reboot_switch(self, switch):
+        both = self.processes.switches[switch], self._agents[switch]
+        with self._fault("rebootSwitches", [switch]):
+            for each in both:
+                each.stop()
+            shutil.rmtree(Path(self._agents[switch].flag("--data-dir"), switch))
+            began = now()
+            for each in both:
+                each.start()
+            wait_until(f"{switch}'s agent serves", lambda: switch in self._served_since(began))
+            self._await_recovery()
+            time.sleep(REBUILD_S)
+
+    @contextlib.contextmanager
+    def _fault(self, verb, switches=(), recover=True):
+        event = self._record.add("fault", do=verb, switches=list(switches), began=now())
+        try:
+            yield
+            if recover:
+                self._await_recovery()
+        finally:
+            event["ended"] = now()
+        print(f"  {verb} {' '.join(switches)}: {now() - event['began']:.1f} s", flush=True)
+
+    def _await_recovery(self):
+        for name in self._awake():
+            wait_until(f"{name} is ready", lambda: self._lab.is_ready(name))
+        self._await_switches(lambda switch: switch["reachable"])
+        wait_until("all have shards", lambda: self._owners(None) >= set(self._awake()))
+
+    def _await_switches(self, condition):
+        for name in self._awake():
+
+            def all_meet_it():
+                listed = self._lab.read(name, "/v1/switches").get("switches", [])
+                return {each["id"] for each in listed if condition(each)} >= set(self._agents)
+
+            wait_until(f"{name} reaches the switches", all_meet_it)
+
+    def _served_since(self, began):
+        entries = self._lab.witness()
+        return {e["switch"] for e in entries if e["did"] == "serving" and e["at"] > began}
+
+    def _cluster(self):
+        return self._lab.read(random.choice(self._awake()), "/v1/cluster")
+
+    def _owners(self, if_unknown):
+        return set(self._cluster().get("shardOwners", [if_unknown]))
+
+    def _leader(self):
+        return wait_until("there is a leader", lambda: self._cluster().get("leader"))
+
+    def _awake(self):
+        return [name for name in self._controllers if name not in self._paused]
+
+    def _others(self, victim):
+        return [name for name in self._controllers if name != victim]
+
+    def _old_disk(self, name):
+        return self._lab.folder / "old-disks" / name

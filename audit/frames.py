@@ -1,0 +1,82 @@
+"""Frames of the audit's own, sent and captured at edge ports of either kind of switch."""
+
+import queue
+import socket
+import struct
+import threading
+import time
+
+_MARK = b"audit!"
+
+
+def frame(vlan, number, dst, src="10.9.0.1", protocol=17, ports=(1024, 53), dscp=0):
+    payload = _MARK + struct.pack("!Q", number)
+    if protocol == 6:
+        body = struct.pack("!HHIIBBHHH", *ports, 0, 0, 0x50, 0x10, 1000, 0, 0) + payload
+    else:
+        body = struct.pack("!HHHH", *ports, 8 + len(payload), 0) + payload
+    ip = struct.pack("!BBHIBBH", 0x45, dscp << 2, 20 + len(body), 0, 64, protocol, 0)
+    ip += socket.inet_aton(src) + socket.inet_aton(dst)
+    checksum = -sum(struct.unpack("!10H", ip)) % 0xFFFF
+    ethernet = bytes.fromhex("020000000001020000000099") + struct.pack("!3H", 0x8100, vlan, 0x800)
+    return ethernet + ip[:10] + struct.pack("!H", checksum) + ip[12:] + body
+
+
+def _parse(captured):
+    number = int.from_bytes(captured.partition(_MARK)[2][:8], "big")
+    is_tagged = captured[12:14] == b"\x81\x00"
+    vlan = int.from_bytes(captured[14:16], "big") & 0xFFF if is_tagged else None
+    return number, {"vlan": vlan, "mac": captured[:6].hex(":"), "dscp": captured[19] >> 2}
+
+
+class EdgePort:
+    """Calls `arrived(number, arrival)` for each frame, and reconnects after a reboot."""
+
+    def __init__(self, lab, switch, port, arrived):
+        self._lab, self._switch, self._port, self._arrived = lab, switch, port, arrived
+        self._socket = None
+        self._outbox = queue.SimpleQueue()
+        self.connected = threading.Event()
+        threading.Thread(target=self._capture, daemon=True).start()
+        threading.Thread(target=self._transmit, daemon=True).start()
+
+    def send(self, data):
+        """Doesn't wait, so that one paused switch holds up no other's probes."""
+        self._outbox.put(len(data).to_bytes(2, "big") + data)
+
+    def _transmit(self):
+        self.connected.wait()
+        while True:
+            try:
+                self._socket.sendall(self._outbox.get())
+            except OSError:
+                pass  # The frame is lost, which the checks will want an excuse for.
+
+    def _connect(self):
+        kind, _, where = self._lab.switches[self._switch]["frames"].partition(":")
+        if kind == "tcp":
+            host, _, port = where.rpartition(":")
+            connection = socket.create_connection((host, int(port)))
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        else:
+            connection = socket.socket(socket.AF_UNIX)
+            connection.connect(f"{where}/p{self._port}" if self._lab.is_ovs else where)
+        if not self._lab.is_ovs:
+            connection.sendall(f"{self._switch} {self._port}\n".encode())
+        return connection
+
+    def _capture(self):
+        while True:
+            try:
+                self._socket = self._connect()
+                self.connected.set()
+                stream = self._socket.makefile("rb")
+                while length := int.from_bytes(stream.read(2), "big"):
+                    captured = stream.read(length)
+                    if len(captured) < length:
+                        break
+                    number, seen = _parse(captured)
+                    self._arrived(number, {"switch": self._switch, "port": self._port, **seen})
+            except OSError:
+                pass
+            time.sleep(0.05)
