@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +23,9 @@ final class OpenVswitch implements Vendor {
   private final SwitchId id;
   private final BridgeSettings bridge;
   private final JsonRpc control;
+
+  /** By table, the limit that the log last asked for. */
+  private final Map<Integer, Integer> askedFor = new ConcurrentHashMap<>();
 
   private OpenVswitch(SwitchId id, BridgeSettings bridge, JsonRpc control) {
     this.id = id;
@@ -70,7 +76,7 @@ final class OpenVswitch implements Vendor {
   /** A higher limit does no harm, since admission keeps within the capacity. */
   @Override
   public CompletableFuture<Integer> limit(int table, int current, int wanted) {
-    if (current < wanted) {
+    if (current < wanted && !Objects.equals(askedFor.put(table, wanted), wanted)) {
       log.warn(
           "Table {} of {} takes {} entries, and may need {}. Run: ovs-vsctl -- --id=@t create"
               + " Flow_Table flow_limit={} overflow_policy=refuse -- set bridge {}"

@@ -33,6 +33,9 @@ public final class Switchboard {
    */
   private static final int SURVEYS_PER_MS = 2;
 
+  /** A switch that declines a survey is set up wrongly, and will be until somebody fixes it. */
+  private static final int DECLINED_RETRY_MS = 1_000;
+
   /** A switch's digests by shard, as they were when it accepted that epoch and fabric. */
   public record Findings(SwitchId switchId, Epoch epoch, long fabricRevision, List<Long> digests) {}
 
@@ -59,6 +62,8 @@ public final class Switchboard {
   private final Map<StreamId, Line> byStream = new HashMap<>();
   private final LinkedHashSet<Line> toSurvey = new LinkedHashSet<>();
   private final SortedSet<SwitchId> aheadOfLedger = new TreeSet<>();
+  private final SortedSet<SwitchId> declined = new TreeSet<>();
+  private long nextRetryMs;
   private int openLines;
   private long changes;
   private long lastOrderId;
@@ -245,6 +250,11 @@ public final class Switchboard {
   }
 
   public void flush() {
+    if (!declined.isEmpty() && out.nowMs() >= nextRetryMs) {
+      nextRetryMs = out.nowMs() + DECLINED_RETRY_MS;
+      declined.forEach(this::surveyAgain);
+      declined.clear();
+    }
     long allowed = Math.min(out.nowMs() - lastFlushMs, 20) * SURVEYS_PER_MS;
     lastFlushMs = out.nowMs();
     for (; allowed > 0 && !toSurvey.isEmpty() && !isAlarmed(); allowed--) {
@@ -281,6 +291,9 @@ public final class Switchboard {
             onFindings.accept(
                 new Findings(
                     line.switchId, epoch, revision, answer.get().getSurveyed().getDigestsList()));
+          } else if (answer.isPresent()) {
+            line.surveyedEpoch = Epoch.NONE;
+            declined.add(line.switchId);
           } else if (line.surveyedEpoch.equals(epoch)) {
             surveyAgain(line.switchId);
           }

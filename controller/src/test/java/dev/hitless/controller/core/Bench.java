@@ -58,6 +58,8 @@ final class Bench {
     final List<Write> writes = new ArrayList<>();
     long epoch;
     boolean connected;
+    boolean declinesSurveys;
+    int surveys;
 
     Report handle(Order order) {
       var report = Report.newBuilder().setId(order.getId());
@@ -65,6 +67,10 @@ final class Bench {
         return report.setFenced(Fenced.newBuilder().setEpoch(epoch)).build();
       }
       epoch = order.getEpoch();
+      surveys += order.hasSurvey() ? 1 : 0;
+      if (order.hasSurvey() && declinesSurveys) {
+        return report.setDeclined(Declined.getDefaultInstance()).build();
+      }
       switch (order.getKindCase()) {
         case SURVEY -> {
           long[] digests = new long[order.getSurvey().getShardCount()];

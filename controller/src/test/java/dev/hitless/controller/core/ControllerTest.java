@@ -275,6 +275,20 @@ class ControllerTest {
   }
 
   @Test
+  void aSwitchThatDeclinesSurveysIsAskedSeldomAndRebuiltOnceItAnswers() {
+    Bench.Agent agent = bench.agent(WEST);
+    agent.slices.clear();
+    agent.declinesSurveys = true;
+    agent.surveys = 0;
+    bench.connect(WEST);
+    bench.run(3_000);
+    assertThat(agent.surveys).isLessThan(20);
+
+    agent.declinesSurveys = false;
+    bench.runUntil(() -> !agent.slices.isEmpty());
+  }
+
+  @Test
   void aLedgerThatIsBehindTheFabricWritesNothing() {
     bench.agent(CORE).epoch = 1_000;
     bench.agent(WEST).slices.clear();
