@@ -45,8 +45,12 @@ public final class RandomFlows {
     this.alwaysByAddress = alwaysByAddress;
   }
 
-  /** Only the first may be loose: Open vSwitch can overlook what the same bundle has added. */
   public List<FlowMod> bundle() {
+    return IntStream.rangeClosed(0, random.nextInt(8)).mapToObj(_ -> mod(true)).toList();
+  }
+
+  /** Only the first may be loose: Open vSwitch can overlook what the same bundle has added. */
+  public List<FlowMod> portableBundle() {
     return IntStream.rangeClosed(0, random.nextInt(8)).mapToObj(i -> mod(i == 0)).toList();
   }
 

@@ -35,7 +35,7 @@ final class DifferentialTest {
         theirs.clear();
         var random = new RandomFlows(seed, seed % 3 == 0);
         for (int i = 0; i < BUNDLES; i++) {
-          compareBundle(ours, theirs, random.bundle(), seed);
+          compareBundle(ours, theirs, random.portableBundle(), seed);
           compareFrames(ours, theirs, random, seed);
         }
       }
