@@ -68,4 +68,5 @@ guess, and excusing commits whenever the lab sees no majority would also excuse 
 `afterRecovery` and wait. `ChaosIT` strips that mark and gives commits more time instead, so the pile-ups stay tested.
 
 The first version of that was too kind: on the same overloaded machine `release` then passed with the kill and the pause
-both after the last commit. A fault that begins over 60 s late now fails the run.
+both after the last commit. A fault that begins over 60 s late now fails the run. A review found that this still let
+`release`'s pause, due 30 s before the end, slip past the last commit, so that fails the run too.

@@ -26,12 +26,14 @@ import java.util.function.Supplier;
  * @param upgrades the builds that successive upgrades go to; the last serves for all later ones
  */
 public record Injector(
-    Lab lab, Network network, List<Scheduled> schedule, List<Build> upgrades, FaultLog log)
+    Lab lab,
+    Network network,
+    List<Scheduled> schedule,
+    double lastCommitMs,
+    List<Build> upgrades,
+    FaultLog log)
     implements Faults {
   private static final Duration RECOVERY_PATIENCE = Duration.ofMinutes(20);
-
-  /** A fault that waits any longer may miss the commits, and the run would prove too little. */
-  private static final int LATEST_SECONDS = 60;
 
   @Override
   public void beforeClockStarts() {
@@ -56,7 +58,7 @@ public record Injector(
           }
           double seconds = (System.nanoTime() - startNanos) / 1e9;
           Progress.say("%7.1f s  %s".formatted(seconds, one.fault().name()));
-          if (one.afterRecovery() && seconds - one.atMs() / 1000.0 > LATEST_SECONDS) {
+          if (one.isTooLate(seconds * 1000, lastCommitMs)) {
             tooLate.add(one.fault().name());
           }
           log.add(inflict(one, ofControllers, ofSwitches));
@@ -64,8 +66,8 @@ public record Injector(
         });
     if (!tooLate.isEmpty()) {
       throw new LabException(
-          "the controllers recovered so slowly that %s began over %d s late"
-              .formatted(tooLate, LATEST_SECONDS));
+          "the controllers recovered so slowly that %s began a minute late, or after the last commit"
+              .formatted(tooLate));
     }
   }
 

@@ -26,7 +26,16 @@ public record Workload(Path dir, String fabricText, Fabric fabric) {
    *
    * @param afterRecovery it begins late if need be, once the controllers are over earlier faults
    */
-  public record Scheduled(long atMs, Fault fault, boolean afterRecovery) {}
+  public record Scheduled(long atMs, Fault fault, boolean afterRecovery) {
+    private static final int ON_TIME_MS = 1_000;
+    private static final int LATEST_MS = 60_000;
+
+    /** Whether it waited so long that the run would prove less than the workload asks. */
+    public boolean isTooLate(double beganMs, double lastCommitMs) {
+      boolean missedTheCommits = atMs < lastCommitMs && lastCommitMs < beganMs;
+      return afterRecovery && beganMs - atMs > (missedTheCommits ? ON_TIME_MS : LATEST_MS);
+    }
+  }
 
   public static Workload in(Path dir) {
     Path file = dir.resolve("fabric.json");

@@ -40,6 +40,14 @@ class WorkloadTest {
                 false));
   }
 
+  @Test
+  void aFaultThatWaitedMustStillMeetCommits() {
+    var pause = new Workload.Scheduled(270_000, new Fault.UpgradeControllers(), true);
+    assertThat(pause.isTooLate(299_000, 300_000)).isFalse();
+    assertThat(pause.isTooLate(301_000, 300_000)).isTrue();
+    assertThat(pause.isTooLate(331_000, 600_000)).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
