@@ -92,7 +92,8 @@ final class ControllerOptions {
   @Option(
       names = "--repair-rate",
       paramLabel = "N",
-      description = "Entries a second for putting switches right (default: ${DEFAULT-VALUE}).")
+      description =
+          "Entries a second for repairs; ten times that for empty tables (default: ${DEFAULT-VALUE}).")
   private int repairRate = Tuning.DEFAULT.repairEntriesPerSecond();
 
   /** Throws IllegalArgumentException, naming the setting, if one makes no sense. */

@@ -31,6 +31,9 @@ public final class Reconciler {
   private static final int MOST_LISTINGS = 16;
   private static final long BURST_MS = 50;
 
+  /** A missing slice is an outage for its tenant, so it goes this many times as fast as drift. */
+  private static final double REBUILD_SPEED = 10;
+
   private record Repair(TenantNumber tenant, boolean missing) {}
 
   private final Surroundings around;
@@ -173,7 +176,7 @@ public final class Reconciler {
     Optional<Tenant> tenant = around.ledger().tenant(repair.tenant());
     if (tenant.isPresent()) {
       LiveSlice.Size size = tenant.get().sliceOn(id).size();
-      allowance -= 1 + size.rules() + size.attachments();
+      allowance -= (1 + size.rules() + size.attachments()) / (repair.missing() ? REBUILD_SPEED : 1);
       rollouts.repair(tenant.get().id(), id, repair.missing());
     } else {
       allowance--;
