@@ -21,7 +21,9 @@ import java.util.stream.IntStream;
 public final class Ports {
   private static final int FIRST = 10_000;
   private static final int BLOCK = 20;
-  private static final int BLOCKS = 1_000;
+  private static final int MOST_BLOCKS = 1_000;
+  private static final int FEWEST_BLOCKS = 200;
+  private static final Path KERNEL_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
   /** A claim lapses by itself, once its maker and all the lab's processes are gone. */
   private record Claim(String dir, long pid, long startTicks) {
@@ -42,9 +44,10 @@ public final class Ports {
   private static List<Integer> claimBlocks(Path claims, Path dir, int count) {
     Pid self = Pid.current();
     List<Integer> ports = new ArrayList<>();
-    int offset = ThreadLocalRandom.current().nextInt(BLOCKS);
-    for (int tried = 0; tried < BLOCKS && ports.size() < count; tried++) {
-      int first = FIRST + BLOCK * ((offset + tried) % BLOCKS);
+    int blocks = blocksBelow(firstOfKernel());
+    int offset = ThreadLocalRandom.current().nextInt(blocks);
+    for (int tried = 0; tried < blocks && ports.size() < count; tried++) {
+      int first = FIRST + BLOCK * ((offset + tried) % blocks);
       Path file = claims.resolve(first + ".json");
       if (!Files.exists(file) || !JsonFiles.read(file, Claim.class).stands()) {
         JsonFiles.write(file, new Claim(dir.toString(), self.number(), self.startTicks()));
@@ -55,6 +58,19 @@ public final class Ports {
       throw new LabException("found only " + ports.size() + " free ports, and need " + count);
     }
     return List.copyOf(ports.subList(0, count));
+  }
+
+  /** If the kernel leaves too few, some of its ports have to do. */
+  static int blocksBelow(int firstOfKernel) {
+    return Math.clamp((firstOfKernel - FIRST) / BLOCK, FEWEST_BLOCKS, MOST_BLOCKS);
+  }
+
+  private static int firstOfKernel() {
+    try {
+      return Integer.parseInt(Files.readAllLines(KERNEL_RANGE).getFirst().split("\\s+", -1)[0]);
+    } catch (IOException hidden) {
+      return FIRST + BLOCK * MOST_BLOCKS;
+    }
   }
 
   private static boolean isFree(int port) {

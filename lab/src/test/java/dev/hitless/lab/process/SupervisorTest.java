@@ -83,6 +83,12 @@ class SupervisorTest {
     }
   }
 
+  @Test
+  void portsStayBelowAKernelRangeThatBeginsEarly() {
+    assertThat(10_000 + 20 * Ports.blocksBelow(16_384)).isBetween(16_000, 16_384);
+    assertThat(Ports.blocksBelow(1_024)).isPositive();
+  }
+
   private Supervisor supervisor() {
     return new Supervisor(dir, Lifetime.BOUND);
   }
