@@ -71,9 +71,11 @@ class Faults:
                 each.stop(signal.SIGTERM)
                 each.start()
 
-    def isolate_leader(self, seconds):
+    def isolate_leader(self, seconds, stranded=()):
+        """It still reaches all switches, and the stranded ones reach nobody else."""
         victim = self._leader()
-        with self._fault("isolateController"), self._relays.cutting([victim], self._others(victim)):
+        side = [victim, *stranded]
+        with self._fault("isolateController"), self._relays.cutting(side, self._others(victim)):
             time.sleep(seconds)
 
     def zombie(self, seconds, meanwhile=lambda: None):
@@ -119,9 +121,8 @@ class Faults:
                 each.await_exit(old_pids[switch])
 
     def cut_control(self, seconds):
-        """A leaf reaches no controller, except one that is paused."""
         switch = random.choice(policy.LEAVES)
-        with self._fault("cutControl"), self._relays.cutting([switch], self._awake()):
+        with self._fault("cutControl"), self._relays.cutting([switch], self._controllers):
             time.sleep(seconds)
 
     def pause_switch(self, seconds):

@@ -42,7 +42,13 @@ class Process:
 
     def start(self):
         with self._log.open("a") as log:
-            child = subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            child = subprocess.Popen(
+                self.command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
         self._children.append(child)
         self.pid = child.pid
 
