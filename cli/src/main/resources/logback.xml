@@ -15,6 +15,8 @@
   <logger name="controller.rehearsal-a" level="OFF"/>
   <logger name="controller.rehearsal-b" level="OFF"/>
   <logger name="org.apache.ratis" level="ERROR"/>
+  <!-- It prints a stack trace whenever a peer goes away in the middle of a message. -->
+  <logger name="io.grpc.netty.NettyServerHandler" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -10,7 +10,15 @@ final class Liveness {
   /** A controller must look fit for this long before shards are moved to it for balance alone. */
   private static final long STEADY_MS = 1_000;
 
+  /** A silence of up to this many limits that ends by itself was slowness, not a failure. */
+  private static final int MOST_PATIENCE = 8;
+
+  /** How long a controller that was slow is given more time. */
+  private static final long MEMORY_MS = 20_000;
+
   private static final class Peer {
+    long slowMs;
+    long slowUntilMs;
     long heardMs;
     long fitSinceMs;
     Heartbeat said = Heartbeat.getDefaultInstance();
@@ -29,6 +37,15 @@ final class Liveness {
     Peer peer = peer(from, nowMs);
     if (!isFit(from, nowMs)) {
       peer.fitSinceMs = nowMs;
+    }
+    long gapMs = nowMs - peer.heardMs;
+    // Moving shards off a starved controller and back again only adds to what starves it.
+    if (peer.said.getWilling()
+        && heartbeat.getWilling()
+        && gapMs > patienceMs(peer, nowMs)
+        && gapMs <= MOST_PATIENCE * silenceMs) {
+      peer.slowMs = Math.min(2 * gapMs, MOST_PATIENCE * silenceMs);
+      peer.slowUntilMs = nowMs + MEMORY_MS;
     }
     peer.heardMs = nowMs;
     peer.said = heartbeat;
@@ -56,9 +73,13 @@ final class Liveness {
   /** Whether its shards would be better off elsewhere. */
   boolean isFailing(ControllerId id, long nowMs) {
     Peer peer = peer(id, nowMs);
-    return nowMs - peer.heardMs > silenceMs
+    return nowMs - peer.heardMs > patienceMs(peer, nowMs)
         || (peer.heardAtAll
             && (!peer.said.getWilling() || peer.said.getSwitches() < 0.5 * mostSwitches(nowMs)));
+  }
+
+  private long patienceMs(Peer peer, long nowMs) {
+    return nowMs < peer.slowUntilMs ? peer.slowMs : silenceMs;
   }
 
   private boolean isWilling(ControllerId id, long nowMs) {
