@@ -58,6 +58,10 @@ class EdgePort:
             host, _, port = where.rpartition(":")
             connection = socket.create_connection((host, int(port)))
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            # A host that loses power closes nothing, and a port that only listens would never know.
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
         else:
             connection = socket.socket(socket.AF_UNIX)
             connection.connect(f"{where}/p{self._port}" if self._lab.is_ovs else where)
