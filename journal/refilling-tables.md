@@ -1,0 +1,26 @@
+# Refilling many empty tables
+
+## The problem
+
+A rebooted switch should forward again within 5 s. On one machine the lab reboots a few switches at a time, and they did.
+On separate machines, cutting the power of all 48 switches of a small lab lost 4,208 probes after their 5 s were up.
+
+The first guess was the controllers' cold start, which took 12 s. But the agents' logs showed a switch that was serving,
+and getting almost nothing for ten seconds, while the controllers worked through the switches before it. All repair
+shared 50,000 entries a second, so 800,000 rules took 16 s, and only 15 full-size switches could make it in 5 s.
+
+## Options
+
+| | |
+|---|---|
+| Raise `--repair-rate` | Not tried. It also speeds up the case that the limit is for: something keeps rewriting tables, and repair fights it |
+| No limit for empty tables | Not tried. After a whole site's power loss, 40 million entries would queue ahead of commits |
+| **A missing slice counts a tenth** | The slowest switch was 90% full 2.2 s after its first write, against 15.1 s, and no probe was lost |
+
+A missing slice is an outage that is going on, and 500,000 entries a second is a little above what loading reaches at full
+size. So the limit still exists, and no longer decides.
+
+## What remains
+
+The 5 s hold for as many switches as can be written in that time, not for any number. A full-size fabric that loses
+all its tables needs at least 80 s. See [the runs](../docs/many-machines.md).
