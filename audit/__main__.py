@@ -12,7 +12,7 @@ from pathlib import Path
 from . import contract, forgeries, policy, schedules
 from .checks import CHECKS, evidence
 from .checks.history import History
-from .drive import drive
+from .drive import drive, load
 from .faults import REBUILD_S, Faults
 from .lab import Lab, hitless
 from .probes import Probes
@@ -62,6 +62,7 @@ def _audit(lab, record, is_long):
 
 def attach(options):
     lab, record = Lab(options.lab), Record()
+    load(lab)
     probes = Probes(lab, record)
     print(f"Under load for {options.seconds} s.", flush=True)
     drive(lab, record, probes, lambda: time.sleep(options.seconds))

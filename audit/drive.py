@@ -15,6 +15,24 @@ from .record import AuditError, wait_until
 _WRITERS = [*policy.TENANTS[1:], *policy.TENANTS[-3:], *policy.TENANTS[-3:]]
 
 
+def load(lab):
+    """`lab up` does this itself, and `lab start` doesn't."""
+
+    def succeed(method, path, body):
+        def succeeds():
+            return lab.call(lab.controllers[0], method, path, body).status == 200
+
+        wait_until(f"{method} {path} succeeds", succeeds)
+
+    succeed("PUT", "/v1/fabric", policy.fabric())
+    for change in policy.first_changes():
+        path = f"/v1/tenants/{change['tenant']}"
+        if not lab.read(lab.controllers[0], path):
+            succeed(
+                "POST", f"{path}/commits", {**change, "requestId": "load", "timeoutMs": 120_000}
+            )
+
+
 def drive(lab, record, probes, trouble):
     clients = Clients(lab, record)
     stop_writing, stop_watching = threading.Event(), threading.Event()

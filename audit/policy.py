@@ -97,8 +97,8 @@ def canonical(policy):
     return sorted(json.dumps(each, sort_keys=True).replace("/32", "") for each in every)
 
 
-def write_workload(folder):
-    fabric = {
+def fabric():
+    return {
         "switches": [
             {"id": each, "capacity": SMALL_CAPACITY if each == SMALL_SWITCH else CAPACITY}
             for each in LEAVES + SPINES
@@ -112,7 +112,15 @@ def write_workload(folder):
             for spine in SPINES
         ],
     }
-    changes = [{"tenant": name(each), "put": items(each, FIRST_COLOURS)} for each in TENANTS]
+
+
+def first_changes():
+    return [{"tenant": name(each), "put": items(each, FIRST_COLOURS)} for each in TENANTS]
+
+
+def write_workload(folder):
     (folder / "tenants").mkdir(parents=True, exist_ok=True)
-    (folder / "fabric.json").write_text(json.dumps(fabric))
-    (folder / "tenants/all.jsonl").write_text("".join(json.dumps(each) + "\n" for each in changes))
+    (folder / "fabric.json").write_text(json.dumps(fabric()))
+    (folder / "tenants/all.jsonl").write_text(
+        "".join(json.dumps(each) + "\n" for each in first_changes())
+    )
