@@ -75,7 +75,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private static void addEndpoints(ServerBuilder builder, Content content) {
-    var admission = new Admission(content.tokens(), content.catchUp(), content.gateway());
+    var entrance = new Entrance(content.tokens(), content.catchUp(), content.gateway());
     GrpcService grpc = GrpcFront.service(content.endpoints(), content.gateway());
     for (Endpoint<?, ?> endpoint : content.endpoints()) {
       var json = new HttpFront(endpoint, content.gateway());
@@ -83,12 +83,12 @@ public final class ApiServer implements AutoCloseable {
           builder,
           endpoint.httpMethod(),
           endpoint.httpPath(),
-          admission.guard(endpoint, json, HttpFront::respond));
+          entrance.guard(endpoint, json, HttpFront::respond));
       route(
           builder,
           HttpMethod.POST,
           "/" + endpoint.method().getFullMethodName(),
-          admission.guard(endpoint, grpc, GrpcFront::refuse));
+          entrance.guard(endpoint, grpc, GrpcFront::refuse));
     }
     builder.service(
         GrpcService.builder().addService(ProtoReflectionServiceV1.newInstance()).build());

@@ -78,7 +78,7 @@ final class GrpcFront {
     ((ServerCallStreamObserver<byte[]>) reply).setOnCancelHandler(() -> {});
     gateway.call(
         endpoint,
-        Admission.callerOf(ServiceRequestContext.current()),
+        Entrance.callerOf(ServiceRequestContext.current()),
         () -> BinaryReader.read(bytes, endpoint.emptyRequest()),
         answer -> {
           if (answer instanceof Problem problem) {

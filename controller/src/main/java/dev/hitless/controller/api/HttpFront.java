@@ -46,7 +46,7 @@ final class HttpFront implements HttpService {
               }
               gateway.call(
                   endpoint,
-                  Admission.callerOf(context),
+                  Entrance.callerOf(context),
                   () -> parse(context, whole),
                   answer -> response.complete(respond(answer)));
             });

@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** Checks a call's token before any of its body is read, and bounds the bodies held at once. */
-final class Admission {
+final class Entrance {
   private static final AttributeKey<Gateway.Caller> CALLER = AttributeKey.valueOf("caller");
   private static final String BEARER = "Bearer ";
   private static final int ANONYMOUS_BYTES = 1024;
@@ -37,7 +37,7 @@ final class Admission {
   private final Gateway gateway;
 
   /** {@code catchUp} blocks until the tokens are up to date, or throws a ProblemException. */
-  Admission(Tokens tokens, Runnable catchUp, Gateway gateway) {
+  Entrance(Tokens tokens, Runnable catchUp, Gateway gateway) {
     this.tokens = tokens;
     this.catchUp = catchUp;
     this.gateway = gateway;
