@@ -59,10 +59,6 @@ public record Identity(Kind kind, String name) {
     }
   }
 
-  public static boolean isController(X509Certificate certificate) {
-    return of(certificate).filter(identity -> identity.kind == Kind.CONTROLLER).isPresent();
-  }
-
   X500Principal subject() {
     return new X500Principal("CN=" + name + ",OU=" + kind + ",O=hitless");
   }
