@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
 /** Runs built-in switches until the process is stopped. */
 @CommandLine.Command(
     name = "run",
-    description = "Runs one or more built-in OpenFlow switches.",
+    description = "Run one or more built-in OpenFlow switches.",
     mixinStandardHelpOptions = true)
 public final class RunSwitchCommand implements Callable<Integer> {
   private static final int MAX_DEFAULT_THREADS = 8;

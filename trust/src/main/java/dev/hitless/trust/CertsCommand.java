@@ -15,7 +15,7 @@ import picocli.CommandLine.Spec;
     name = "certs",
     mixinStandardHelpOptions = true,
     description = {
-      "Makes or renews certificates.",
+      "Make or renew certificates.",
       "The first run in a folder also makes the authority and the admin token."
     },
     footer = {

@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     description = {
-      "Runs the agent of one switch, or of many.",
+      "Run the agent of one switch, or of many.",
       "To upgrade, start the new agent beside the old one, with the same --data-dir. The old one"
           + " exits by itself."
     },

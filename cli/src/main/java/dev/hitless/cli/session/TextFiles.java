@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -22,6 +23,8 @@ public final class TextFiles {
           : Files.readString(file);
     } catch (NoSuchFileException _) {
       throw CommandFailure.notSent("there is no file " + file);
+    } catch (CharacterCodingException _) {
+      throw CommandFailure.notSent(file + " is not text in UTF-8");
     } catch (IOException e) {
       throw CommandFailure.notSent("can't read " + file + ": " + e);
     }

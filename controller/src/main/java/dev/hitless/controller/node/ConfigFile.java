@@ -2,6 +2,7 @@ package dev.hitless.controller.node;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Stack;
@@ -25,6 +26,8 @@ final class ConfigFile implements IParameterConsumer {
     List<String> lines;
     try {
       lines = Files.readAllLines(file);
+    } catch (NoSuchFileException _) {
+      throw new ParameterException(command.commandLine(), "there is no file " + file);
     } catch (IOException e) {
       throw new ParameterException(command.commandLine(), "can't read " + file + ": " + e);
     }

@@ -29,7 +29,7 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     description = {
-      "Runs a controller. SIGTERM hands its work to the others, and then stops it.",
+      "Run a controller. SIGTERM hands its work to the others, and then stops it.",
       "The same settings serve a first start, a restart, and a start on an empty or old disk."
     },
     footer = {"%nExample:", "  hitless controller --config /etc/hitless/controller.conf --check"})

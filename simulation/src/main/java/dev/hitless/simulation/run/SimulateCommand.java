@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     subcommands = PlantedCommand.class,
-    description = "Runs the real cores under simulated faults. Exits 0 only if every check held.")
+    description = "Run the real cores under simulated faults. Exits 0 only if every check held.")
 public final class SimulateCommand implements Callable<Integer> {
   /** From this many seeds on, a rare path that was never reached fails the run. */
   private static final int LARGE_RUN = 1_000;
