@@ -67,7 +67,7 @@ onSubmit("sign-in", () => {
   byId("token").value = "";
   refresh();
 });
-onSubmit("tenant-search", () => (location.hash = new URLSearchParams({ tenant: byId("tenant").value })));
+onSubmit("tenant-search", () => (location.hash = new URLSearchParams({ tenant: byId("tenant").value.trim() })));
 byId("sign-out").addEventListener("click", () => {
   signOut();
   location.reload();

@@ -7,7 +7,8 @@ const MOST_LINES = 2000;
 let shownDifference = "";
 
 export async function suggestTenants() {
-  const { tenants = [] } = await get("tenants", { prefix: byId("tenant").value, pageSize: 20 });
+  // What is typed may be the start of no valid name. Submitting it says what is wrong.
+  const { tenants = [] } = await get("tenants", { prefix: byId("tenant").value, pageSize: 20 }).catch(() => ({}));
   show("tenants", tenants.map((each) => element("option", { value: each.tenant })));
 }
 
