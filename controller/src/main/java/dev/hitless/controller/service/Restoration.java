@@ -36,7 +36,7 @@ import java.util.Optional;
 public final class Restoration {
   static final String NOTICE =
       "the ledger was restored from a backup, and writes to no switch until the restore is"
-          + " confirmed: see POST /v1/restore";
+          + " confirmed: see hitless restore";
 
   private static final String HOLD = "restoring";
   private static final Duration BACKUP_PATIENCE = Duration.ofMinutes(10);
