@@ -5,7 +5,6 @@ package dev.hitless.controller.event;
  * packet that takes longer than the grace period may be dropped.
  *
  * @param shardCount used only when the cluster first starts
- * @param spreadShards whether shards are spread evenly, or all follow the ledger's leader
  * @param silenceMs after which a controller's shards are moved
  * @param graceMs from the last stamping of a version until it is collected
  * @param repairEntriesPerSecond that the cluster may send to put switches right
@@ -13,11 +12,10 @@ package dev.hitless.controller.event;
  */
 public record Tuning(
     int shardCount,
-    boolean spreadShards,
     long silenceMs,
     long graceMs,
     int repairEntriesPerSecond,
     int mostCalls,
     int mostCallsPerTenant) {
-  public static final Tuning DEFAULT = new Tuning(60, true, 400, 500, 50_000, 20_000, 1_000);
+  public static final Tuning DEFAULT = new Tuning(60, 400, 500, 50_000, 20_000, 1_000);
 }

@@ -117,7 +117,6 @@ final class ControllerOptions {
         Duration.ofMillis(electionTimeoutMs),
         new Tuning(
             usual.shardCount(),
-            usual.spreadShards(),
             silenceMs,
             graceMs,
             repairRate,

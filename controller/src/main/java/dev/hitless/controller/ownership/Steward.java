@@ -148,13 +148,8 @@ public final class Steward {
 
   private void lead(Placement placement, List<ControllerId> fit) {
     long nowMs = around.nowMs();
-    boolean gather = !around.tuning().spreadShards() && liveness.isSteady(self, nowMs);
-    placement.evacuate(
-        id -> gather || !members.contains(id) || liveness.isFailing(id, nowMs),
-        gather ? List.of(self) : fit);
-    if (around.tuning().spreadShards()) {
-      placement.spread(fit.stream().filter(id -> liveness.isSteady(id, nowMs)).toList());
-    }
+    placement.evacuate(id -> !members.contains(id) || liveness.isFailing(id, nowMs), fit);
+    placement.spread(fit.stream().filter(id -> liveness.isSteady(id, nowMs)).toList());
   }
 
   private void propose(Epoch read, Collection<Member> joined, List<ControllerId> owners) {

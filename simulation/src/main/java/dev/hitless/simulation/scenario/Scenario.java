@@ -64,7 +64,6 @@ public record Scenario(
   private static Tuning drawTuning(Dice dice) {
     return new Tuning(
         dice.oneOf(1, 2, 3, 7, 60),
-        dice.percent(75),
         dice.oneOf(200, 400, 400),
         dice.oneOf(0, 20, 100, 500, 500, 1_000),
         dice.oneOf(500, 50_000, 50_000),
