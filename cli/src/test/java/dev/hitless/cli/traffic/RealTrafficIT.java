@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -88,8 +89,9 @@ class RealTrafficIT {
       try (var cluster = new Cluster(file);
           HitlessClient client = file.client();
           var traffic = new Traffic(lab, _ -> MAC)) {
-        new Loader(cluster, (_, _) -> {}).load(workload);
-        traffic.start();
+        List<Integer> numbers = new CopyOnWriteArrayList<>();
+        new Loader(cluster, (_, status) -> numbers.add(status.getTenantNumber())).load(workload);
+        traffic.start(numbers);
         var flipper = new Flipper(traffic, change -> commit(client, change));
         flipper.during(
             () -> {
@@ -111,7 +113,7 @@ class RealTrafficIT {
           var traffic = new Traffic(lab, t -> "02:00:00:00:00:0" + updater.number(t.id()))) {
         Stream.of(Tenant.values())
             .forEach(t -> updater.apply(Json.change(t.policy(MAC)), () -> {}));
-        traffic.start();
+        traffic.start(Stream.of(Tenant.values()).map(t -> updater.number(t.id())).toList());
         var flipper = new Flipper(traffic, change -> updater.apply(Json.change(change), () -> {}));
         flipper.during(() -> flipper.awaitMore(flips));
         return new Result(flipper.flips(), traffic.finish(Duration.ofSeconds(1)));

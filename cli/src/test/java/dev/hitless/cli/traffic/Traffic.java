@@ -57,14 +57,18 @@ final class Traffic implements AutoCloseable {
     }
   }
 
-  void start() {
+  /** The forger is told the numbers that stand for the tenants on the fabric's links. */
+  void start(List<Integer> tenantNumbers) {
     hosts().forEach(host -> host.tell("watch"));
     for (Tenant tenant : HONEST) {
       far(tenant).tell("listen");
       near(tenant).tell("send");
     }
+    String numbers = tenantNumbers.toString().replace(" ", "");
     near(Tenant.GREEN)
-        .tell("forge %d %d %d".formatted(Tenant.GREEN.vlan, Tenant.RED.vlan, Tenant.BLUE.vlan));
+        .tell(
+            "forge %s %d [%d,%d]"
+                .formatted(numbers, Tenant.GREEN.vlan, Tenant.RED.vlan, Tenant.BLUE.vlan));
   }
 
   /** Returns once both of the tenant's hosts get their packets over this spine. */

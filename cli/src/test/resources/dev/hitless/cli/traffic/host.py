@@ -83,13 +83,13 @@ def ping():
     counts["pings"] = int(flood.communicate()[0].split(" packets transmitted")[0].split()[-1])
 
 
-def forge(own_vlan, *other_vlans):
+def forge(tenant_numbers, own_vlan, other_vlans):
     """Writes the tags that the fabric uses on its links, bare and behind every stack of VLAN tags worth trying."""
     stacks = [[], [0], [own_vlan]] + [stack for vlan in other_vlans for stack in ([vlan], [own_vlan, vlan], [0, vlan])]
     header = struct.pack("!BBHIBBH4s4s", 0x45, 0, 46, 0, OWN_TTL, 17, 0, bytes(4), socket.inet_aton(PEER))
     wire = raw_socket(0)
     for step in itertools.count():
-        for tenant, version, stack in itertools.product([1, 2, 3], [0, 1, 20 * step, 0xFFFFFFFF], stacks):
+        for tenant, version, stack in itertools.product(tenant_numbers, [0, 1, 20 * step, 0xFFFFFFFF], stacks):
             if stopping.wait(0.004):
                 return
             tags = b"".join(struct.pack("!HH", 0x8100, vlan) for vlan in stack)
@@ -109,8 +109,8 @@ for line in sys.stdin:
             spawn(download, listener)
         case ["send"]:
             senders += [spawn(ping), spawn(upload)]
-        case ["forge", *vlans]:
-            senders.append(spawn(forge, *map(int, vlans)))
+        case ["forge", *arguments]:
+            senders.append(spawn(forge, *map(json.loads, arguments)))
         case ["stop"]:
             stopping.set()
     print(json.dumps({**counts, "sending": any(sender.is_alive() for sender in senders)}), flush=True)
