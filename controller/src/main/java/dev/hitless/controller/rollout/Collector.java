@@ -26,14 +26,15 @@ final class Collector {
   private static final int MOST_VERSIONS_BEHIND = 3;
 
   private final Surroundings around;
+  private final Timer timer;
   private final Delivery delivery;
   // Once no edge stamps a version, none ever will again: only the committed version is sent out.
-  private final SortedMap<Version, Drain> unstamped = new TreeMap<>();
-  private final Runnable onNews;
+  private final SortedMap<Version, Long> unstampedSinceMs = new TreeMap<>();
+  private long nextCollectionMs;
 
-  Collector(Surroundings around, Delivery delivery, Runnable onNews) {
-    this.onNews = onNews;
+  Collector(Surroundings around, Timer timer, Delivery delivery) {
     this.around = around;
+    this.timer = timer;
     this.delivery = delivery;
   }
 
@@ -43,10 +44,10 @@ final class Collector {
    */
   void observe(Tenant tenant) {
     List<Policy> live = tenant.live();
-    unstamped
+    unstampedSinceMs
         .keySet()
         .removeIf(version -> live.stream().noneMatch(policy -> policy.version().equals(version)));
-    if (unstamped.size() == live.size() - 1) {
+    if (unstampedSinceMs.size() == live.size() - 1) {
       return;
     }
     Version passed = tenant.version();
@@ -63,8 +64,7 @@ final class Collector {
     for (Policy policy : live) {
       Version version = policy.version();
       if (version.isBefore(passed) && shut.stream().noneMatch(pin -> pin.covers(version))) {
-        unstamped.computeIfAbsent(
-            version, _ -> new Drain(around, policy.switches(), onNews));
+        unstampedSinceMs.putIfAbsent(version, around.nowMs());
       }
     }
   }
@@ -87,7 +87,7 @@ final class Collector {
     boolean urgent =
         riding
             || progress.getCollectCount() + progress.getWidenCount() + progress.getPinCount() > 0;
-    if (!urgent && (preparing || delivery.isWriting() || !unstamped.isEmpty())) {
+    if (!urgent && (preparing || delivery.isWriting() || !unstampedSinceMs.isEmpty())) {
       return Optional.empty();
     }
     confirm(tenant, progress);
@@ -98,13 +98,18 @@ final class Collector {
     return report.getSerializedSize() == 0 ? Optional.empty() : Optional.of(report);
   }
 
+  /** A busy tenant's versions are collected several at a time, as each collection costs writes. */
   private void collect(Progress.Builder progress) {
-    unstamped.forEach(
-        (version, drain) -> {
-          if (drain.advance()) {
-            progress.addCollect(version.value());
-          }
-        });
+    long graceMs = around.tuning().graceMs();
+    if (!unstampedSinceMs.isEmpty() && timer.reached(nextCollectionMs)) {
+      unstampedSinceMs.forEach(
+          (version, sinceMs) -> {
+            if (timer.reached(sinceMs + graceMs)) {
+              progress.addCollect(version.value());
+              nextCollectionMs = around.nowMs() + graceMs / 4;
+            }
+          });
+    }
   }
 
   /** A pin only frees later versions, so it is recorded with the commit that makes the next one. */

@@ -67,7 +67,7 @@ final class Rollout {
     this.onNews = onNews;
     timer = new Timer(around.out());
     delivery = new Delivery(around, timer, tenant, onNews);
-    collector = new Collector(around, delivery, onNews);
+    collector = new Collector(around, timer, delivery);
     backlog = new Backlog(around, timer, onNews);
     waiters = new Waiters(around, timer, delivery, tenant);
     phaseBeganMs = around.nowMs();
