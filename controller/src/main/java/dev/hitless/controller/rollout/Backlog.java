@@ -26,7 +26,8 @@ import java.util.Optional;
 final class Backlog {
   private static final int MOST_STEPS = 256;
   private static final int MOST_SHARED_BYTES = 4 << 20;
-  private static final long ROOM_POLL_MS = 10;
+  private static final long LEAST_ROOM_POLL_MS = 10;
+  private static final long MOST_ROOM_POLL_MS = 100;
 
   private final Surroundings around;
   private final Timer timer;
@@ -144,7 +145,10 @@ final class Backlog {
       request.waitingForSwitches = stop.unreachable();
       waiting.add(request);
       if (stop.unreachable().isEmpty()) {
-        timer.reached(around.nowMs() + ROOM_POLL_MS);
+        // Judging costs as much as the change is large, so a long wait is looked at less often.
+        long waitedMs = around.nowMs() - request.arrivedMs();
+        timer.reached(
+            around.nowMs() + Math.clamp(waitedMs / 16, LEAST_ROOM_POLL_MS, MOST_ROOM_POLL_MS));
       }
     } else if (request.call().getMalformed().isEmpty()
         && waiting.stream().anyMatch(request::interferesWith)) {

@@ -53,8 +53,7 @@ public final class Rollouts {
         parked.add(new Parked(caller, call, around.nowMs() + PARKED_MS));
       }
     } else if (call.getKind() == Call.Kind.COMMIT) {
-      // An eighth of the calls, so that what is admitted is still done promptly.
-      change(id, rollout -> rollout.commit(caller, call, undecided > most / 8));
+      change(id, rollout -> rollout.commit(caller, call, undecided > mostUndecidedFor(rollout)));
     } else if (reading < most) {
       reading++;
       around
@@ -65,6 +64,14 @@ public final class Rollouts {
                 read(id, caller, call);
               });
     }
+  }
+
+  /**
+   * An eighth of the calls, so that what is admitted is still done promptly. Half of that is kept
+   * for tenants with nothing queued, or a few that wait for a dead switch could shut out the rest.
+   */
+  private int mostUndecidedFor(Rollout rollout) {
+    return around.tuning().mostCalls() / (rollout.undecided() == 0 ? 8 : 16);
   }
 
   private void read(TenantId id, Caller caller, Call call) {

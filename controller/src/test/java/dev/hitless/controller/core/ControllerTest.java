@@ -104,6 +104,29 @@ class ControllerTest {
   }
 
   @Test
+  void tenantsThatQueueForADeadSwitchAreShedBeforeTheOthers() {
+    bench.disconnect(CORE);
+    Ownership map = bench.ledger().ownership();
+    List<TenantId> neighbours =
+        IntStream.range(0, 100)
+            .mapToObj(number -> new TenantId("flood-" + number))
+            .filter(id -> map.owners().get(map.shardOf(id)).equals(owner()))
+            .limit(4)
+            .toList();
+    var flood = new Change.Builder().put(CORE, rule(1));
+    for (TenantId id : neighbours) {
+      for (int queued = 0; queued < 900; queued++) {
+        submit(call(flood, Stage.COMMITTED).setTenant(id.value()));
+      }
+    }
+    CallId shed = submit(call(flood, Stage.COMMITTED).setTenant(neighbours.getLast().value()));
+
+    assertThat(bench.await(shed).getUndecided().getRetryAfterMs()).isPositive();
+    Answer bystander = commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    assertThat(bystander.getCommitted().getVersion()).isEqualTo(2);
+  }
+
+  @Test
   void shardsAreSpreadOverAllControllers() {
     bench
         .controllers
