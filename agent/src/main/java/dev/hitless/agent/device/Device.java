@@ -121,17 +121,29 @@ public final class Device implements AutoCloseable {
             .thenApply(_ -> new Event.Applied()));
   }
 
+  /**
+   * The limits that were read may have changed since: by the last master, or by an operator who
+   * made room for a higher capacity. So each is set whatever it seems to be.
+   */
   public CompletableFuture<Event.Reply> setLimits(int capacity) {
     List<Integer> tables = IntStream.range(0, Layout.TABLE_COUNT).boxed().toList();
-    return all(tables, table -> setLimit(table, Layout.limit(table, capacity)))
-        .thenApply(_ -> new Event.LimitsSet(limits.getOrDefault(Layout.RULES, 0)));
+    CompletableFuture<Void> known =
+        ruleLimit() < capacity
+            ? client.tableLimits().thenAccept(limits::putAll)
+            : CompletableFuture.completedFuture(null);
+    return known
+        .thenCompose(_ -> all(tables, table -> setLimit(table, Layout.limit(table, capacity))))
+        .thenApply(_ -> new Event.LimitsSet(ruleLimit()));
+  }
+
+  private int ruleLimit() {
+    return limits.getOrDefault(Layout.RULES, 0);
   }
 
   private CompletableFuture<Void> setLimit(int table, int wanted) {
-    int current = limits.getOrDefault(table, 0);
-    return current == wanted
-        ? CompletableFuture.completedFuture(null)
-        : vendor.limit(table, current, wanted).thenAccept(limit -> limits.put(table, limit));
+    return vendor
+        .limit(table, limits.getOrDefault(table, 0), wanted)
+        .thenAccept(limit -> limits.put(table, limit));
   }
 
   private static <T> CompletableFuture<Void> all(
