@@ -97,7 +97,10 @@ public final class Room {
               Obstacle.lasting(
                   Refusal.Reason.TABLE_FULL,
                   shortage(id, table, freeAtBest, neededAtBest)
-                      + ". Split the change, or see what fills the table: hitless switch show "
+                      + (table == Table.VERSIONS
+                          ? ". Take a tenant off the switch altogether, raise its capacity"
+                          : ". Split the change")
+                      + ", or see what fills the table: hitless switch show "
                       + id));
         }
         found =
