@@ -66,6 +66,7 @@ final class LedgerWatch {
     switch (applied) {
       case Applied.Advanced(TenantId id, var outcomes) -> {
         outcomes.forEach((requestId, outcome) -> decide(histories.apply(id), requestId, outcome));
+        histories.apply(id).endWave();
         requireAsSubmitted(ledger.tenantOrUnborn(id), histories.apply(id));
         countPaths(record, ledger.tenantOrUnborn(id), outcomes.size());
       }

@@ -146,16 +146,14 @@ final class SliceWatch {
     }
     for (Flow row : holding.rows()) {
       Check.COLLECTED_IS_TRUE.require(
-          Layout.versionOf(row) >= version
-              || (Layout.isOpenEnded(row) && isStillWantedFrom(version)),
+          Layout.versionOf(row) >= version || (Layout.isOpenEnded(row) && isStillWantedAt(version)),
           () -> "version " + version + " was answered to be collected, yet " + this);
     }
   }
 
   /** Of the versions that share a wave, only the last ever reaches a switch. */
-  private boolean isStillWantedFrom(int version) {
-    Set<Entry> held = holding.seenBy(version).orElseThrow();
-    return tenant.versions().stream().skip(version).anyMatch(intent -> intent.on(on).equals(held));
+  private boolean isStillWantedAt(int version) {
+    return holding.seenBy(version).orElseThrow().equals(tenant.afterWaveOf(version).on(on));
   }
 
   /** Whether it holds the latest version, and not one flow besides. */

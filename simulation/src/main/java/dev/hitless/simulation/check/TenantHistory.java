@@ -10,6 +10,7 @@ import dev.hitless.simulation.reference.Request;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ public final class TenantHistory {
   private final Map<String, Request> submitted = new HashMap<>();
   private final Map<String, Integer> committed = new HashMap<>();
   private final Set<String> refused = new HashSet<>();
+  private final BitSet waveEnds = new BitSet();
   private int unconfirmedSince = -1;
 
   TenantHistory(TenantId id, Fabric cabling) {
@@ -51,6 +53,15 @@ public final class TenantHistory {
 
   public Intent at(int version) {
     return versions.get(version);
+  }
+
+  /** The versions so far are all that their record committed. */
+  void endWave() {
+    waveEnds.set(latest());
+  }
+
+  Intent afterWaveOf(int version) {
+    return at(waveEnds.nextSetBit(version));
   }
 
   /** Whether a packet of that version can come to that switch. */
