@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Real controllers, agents and switches, driven with curl. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ControllerProcessIT {
+  private static final String INCOMPLETE = "stopping without a full handover";
   private static final Duration PATIENCE = Duration.ofMinutes(4);
   private static final List<String> CONTROLLERS = List.of("c1", "c2", "c3");
   private static final int SWITCHES = 10;
@@ -74,8 +75,24 @@ class ControllerProcessIT {
         "{\"requestId\": \"none\", \"replace\": true, \"wait\": \"COLLECTED\", \"timeoutMs\": 200000}");
   }
 
+  /**
+   * A handover has five seconds, which a starved machine can miss. It must then say so, and a
+   * controller that always did would fail here.
+   */
   @Test
   void sigtermHandsOverBeforeItStops() throws IOException {
+    var endings = new ArrayList<String>();
+    do {
+      endings.add(terminateLeader("meanwhile-" + endings.size()));
+    } while (endings.getLast().contains(INCOMPLETE) && endings.size() < CONTROLLERS.size());
+
+    assertThat(endings.getLast())
+        .startsWith("this controller owns 0 of")
+        .doesNotContain(INCOMPLETE);
+  }
+
+  /** Commits without it and with it back. Gives the end of its log, from its last shards on. */
+  private String terminateLeader(String tenant) throws IOException {
     String leader = call(0, "/v1/cluster", "").get("leader").asText();
     int index = CONTROLLERS.indexOf(leader);
     await()
@@ -87,14 +104,13 @@ class ControllerProcessIT {
     process.destroy();
     await().atMost(PATIENCE).until(() -> !Pid.of(process.pid()).isAlive());
 
-    // On a starved machine the others may not take the shards in time. It must then say so.
     String log = log(leader);
-    assertThat(log.substring(log.lastIndexOf("this controller owns")))
-        .containsAnyOf("this controller owns 0 of", "stopping without a full handover")
-        .contains("stopped");
-    commit((index + 1) % 3, "meanwhile", "r", 0, 3);
+    String ending = log.substring(log.lastIndexOf("this controller owns"));
+    assertThat(ending).contains("stopped");
+    commit((index + 1) % 3, tenant, "r", 0, 3);
     lab.lab("restart --dir DIR " + leader).succeeded();
-    commit(index, "meanwhile", "again", 3, 6);
+    commit(index, tenant, "again", 3, 6);
+    return ending;
   }
 
   @Test
