@@ -25,10 +25,17 @@ public final class OwnLab implements AutoCloseable {
   private final Teardown teardown;
 
   public OwnLab(Path folder, Workload workload, Dataplane dataplane) {
+    this(folder, workload, dataplane, 1);
+  }
+
+  public OwnLab(Path folder, Workload workload, Dataplane dataplane, int switchesPerProcess) {
     var dir = new LabDir(folder);
     Layout layout =
         new Shape(
-                CONTROLLERS, dataplane.toString(), OptionalInt.of(1), dataplane.edgePorts(workload))
+                CONTROLLERS,
+                dataplane.toString(),
+                OptionalInt.of(switchesPerProcess),
+                dataplane.edgePorts(workload))
             .onThisMachine(dir, workload.fabric());
     Preparation.prepare(dir, layout, workload);
     var supervisor = new Supervisor(dir.root(), Supervisor.Lifetime.BOUND);
