@@ -48,6 +48,30 @@ public record Match(
         && agree(dscp, other.dscp);
   }
 
+  /** Which fields it has and how long its prefixes are, as a match whose values are all 0. */
+  Match shape() {
+    return new Match(
+        Math.min(inPort, 0),
+        new Prefix(0, ipSrc.length()),
+        new Prefix(0, ipDst.length()),
+        Math.min(ipProto, 0),
+        Math.min(srcPort, 0),
+        Math.min(dstPort, 0),
+        Math.min(dscp, 0));
+  }
+
+  /** This match without the fields and bits that the other lacks. */
+  Match widenedTo(Match other) {
+    return new Match(
+        other.inPort == ANY ? ANY : inPort,
+        ipSrc.atMost(other.ipSrc.length()),
+        ipDst.atMost(other.ipDst.length()),
+        other.ipProto == ANY ? ANY : ipProto,
+        other.srcPort == ANY ? ANY : srcPort,
+        other.dstPort == ANY ? ANY : dstPort,
+        other.dscp == ANY ? ANY : dscp);
+  }
+
   private static boolean admits(int field, int value) {
     return field == ANY || field == value;
   }

@@ -41,6 +41,10 @@ public record Prefix(int address, int length) {
     return contains(other.address) || other.contains(address);
   }
 
+  Prefix atMost(int bits) {
+    return length <= bits ? this : new Prefix(address & new Prefix(0, bits).mask(), bits);
+  }
+
   boolean hasHostBits() {
     return (address & ~mask()) != 0;
   }

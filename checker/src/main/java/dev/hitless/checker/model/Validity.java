@@ -13,10 +13,12 @@ public final class Validity {
 
   private final Fabric fabric;
   private final Policy policy;
+  private final Rivals rivals;
 
   public Validity(Fabric fabric, Policy policy) {
     this.fabric = fabric;
     this.policy = policy;
+    this.rivals = new Rivals(policy);
   }
 
   /** The first thing wrong with the change that made the policy's latest version. */
@@ -71,14 +73,7 @@ public final class Validity {
     if (forwards && fabric.peer(rule.switchId(), action.output()) == null) {
       return "sends to a port that has no link";
     }
-    for (Timeline peer : policy.peersOf(rule)) {
-      if (peer.latest() instanceof Rule other
-          && rule.match().overlaps(other.match())
-          && !action.equals(other.action())) {
-        return "is ambiguous beside " + other;
-      }
-    }
-    return null;
+    return rivals.of(rule).map(other -> "is ambiguous beside " + other).orElse(null);
   }
 
   private boolean deliversNowhere(Rule rule) {

@@ -1,10 +1,14 @@
 package dev.hitless.checker.model;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.hitless.checker.model.Walk.Fate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Follows packets through a finished policy by the plainest reading of the formats: look at every
@@ -12,6 +16,7 @@ import java.util.Map;
  */
 public final class Walker {
   private static final int MOST_HOPS = 256;
+  private static final int FEW_RULES = 1_000;
 
   private record Question(Attachment entry, Packet packet, int version) {}
 
@@ -21,6 +26,7 @@ public final class Walker {
   private final Policy policy;
   private final Map<Question, Walk> walks = new HashMap<>();
   private final Map<Arrival, List<Timeline>> everMatching = new HashMap<>();
+  private final Map<String, Map<Prefix, List<Timeline>>> byDestination = new HashMap<>();
 
   public Walker(Fabric fabric, Policy policy) {
     this.fabric = fabric;
@@ -79,12 +85,28 @@ public final class Walker {
   }
 
   private List<Timeline> findMatching(Arrival arrival) {
-    return policy.rulesOn(arrival.at().switchId()).stream()
+    return mayMatch(arrival.at().switchId(), arrival.packet())
         .filter(
             timeline ->
                 timeline.identity() instanceof Rule rule
                     && rule.match()
                         .matches(arrival.packet(), arrival.at().number(), arrival.dscp()))
         .toList();
+  }
+
+  /** A very large slice is narrowed down by the 33 prefixes that hold the packet's destination. */
+  private Stream<Timeline> mayMatch(String switchId, Packet packet) {
+    List<Timeline> rules = policy.rulesOn(switchId);
+    if (rules.size() <= FEW_RULES) {
+      return rules.stream();
+    }
+    Map<Prefix, List<Timeline>> filed =
+        byDestination.computeIfAbsent(
+            switchId,
+            _ ->
+                rules.stream().collect(groupingBy(one -> ((Rule) one.identity()).match().ipDst())));
+    return IntStream.rangeClosed(0, 32)
+        .mapToObj(Prefix.host(packet.ipDst())::atMost)
+        .flatMap(prefix -> filed.getOrDefault(prefix, List.of()).stream());
   }
 }

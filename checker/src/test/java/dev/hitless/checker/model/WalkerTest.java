@@ -1,0 +1,32 @@
+package dev.hitless.checker.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class WalkerTest {
+  @Test
+  void inAVeryLargeSliceEveryLengthOfPrefixIsFound() {
+    var entry = new Attachment("west", 1, 100);
+    var entries = new ArrayList<Entry>(List.of(entry));
+    for (int host = 0; host < 2_000; host++) {
+      entries.add(new Rule("west", 1, Match.to(Prefix.host(host)), Action.DROP));
+    }
+    for (int length = 0; length <= 32; length++) {
+      entries.add(
+          new Rule("west", 10 + length, Match.to(Prefix.host(-1).atMost(length)), Action.DROP));
+    }
+    var policy = new Policy();
+    policy.apply(new Change("acme", false, entries, List.of()));
+    var walker = new Walker(new Fabric(Map.of("west", 5_000), List.of()), policy);
+
+    for (int length = 0; length <= 32; length++) {
+      var packet = new Packet(0, (int) (-1L << (32 - length)), 6, 1, 2);
+      assertThat(walker.walk(entry, packet, 1).steps().getFirst().getFirst().priority())
+          .isEqualTo(10 + length);
+    }
+  }
+}
