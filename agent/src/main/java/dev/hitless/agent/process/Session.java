@@ -15,6 +15,7 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.Report;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
@@ -27,6 +28,11 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a core for as long as one connection to the switch lasts. Confined to the agent's loop. */
 final class Session {
+  /**
+   * A round of re-reads ends this early, so that even its last find is mended within the period.
+   */
+  private static final Duration MENDING = Duration.ofSeconds(1);
+
   private static final Logger log = LoggerFactory.getLogger(Session.class);
   private static final int BROKEN_INVARIANT_EXIT_CODE = 70;
 
@@ -73,7 +79,8 @@ final class Session {
             dialer,
             assignment.controllers(),
             event -> CompletableFuture.runAsync(() -> handle(event), loop));
-    long step = facilities.rereadPeriod().toNanos() / Part.COUNT;
+    long period = facilities.rereadPeriod().toNanos();
+    long step = (period - Math.min(MENDING.toNanos(), period / 5)) / Part.COUNT;
     long phase = ThreadLocalRandom.current().nextLong(step);
     rereads =
         loop.scheduleAtFixedRate(

@@ -12,6 +12,7 @@ import dev.hitless.lab.process.Supervisor;
 import dev.hitless.lab.workload.Fault;
 import dev.hitless.openflow.frame.WallClock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,19 +45,25 @@ final class ControllerFaults {
     this.leader = leader;
   }
 
+  /** The occurrence tells what was done, so it says "kept" of a disk that had to be spared. */
   Occurrence kill(Fault.KillController fault) {
-    return absence(
-        fault,
-        choose(fault.target()),
-        names -> {
-          List<String> lost = takeDown(names, fault.disk());
-          Waiting.pause(fault.length());
-          bringUp(names);
-          names.forEach(controllers::awaitReady);
-          synchronized (this) {
-            diskLost.release(lost);
-          }
-        });
+    List<String> lost = new ArrayList<>();
+    Occurrence done =
+        absence(
+            fault,
+            choose(fault.target()),
+            names -> {
+              lost.addAll(takeDown(names, fault.disk()));
+              Waiting.pause(fault.length());
+              bringUp(names);
+              names.forEach(controllers::awaitReady);
+              synchronized (this) {
+                diskLost.release(lost);
+              }
+            });
+    Fault.Disk disk = lost.isEmpty() ? Fault.Disk.KEPT : fault.disk();
+    return new Occurrence(
+        new Fault.KillController(fault.target(), fault.length(), disk), done.hit(), done.span());
   }
 
   Occurrence pause(Fault.PauseController fault) {

@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Works out where and when faults excuse a lost probe. A fault of a controller or an agent excuses
@@ -20,9 +22,6 @@ import java.util.stream.LongStream;
  */
 public record Excuses(FaultLog log, int controllers, Duration rereadPeriod) {
   private static final Duration REBUILD = Duration.ofSeconds(5);
-
-  /** The re-read that finds damage may be the period's last, and then must still mend it. */
-  private static final Duration MENDING = Duration.ofSeconds(1);
 
   public List<Event> events(IntFunction<String> tenantNames) {
     List<Event> events = new ArrayList<>(outages());
@@ -55,7 +54,7 @@ public record Excuses(FaultLog log, int controllers, Duration rereadPeriod) {
             ids.forEach(id -> outages.add(new Outage(id, 0, Outage.Kind.PAUSED, from, until)));
         case Fault.RebootSwitches(List<String> ids, _) -> {
           for (String id : ids) {
-            long rebuilt = afterUnhindered(id, until, REBUILD);
+            long rebuilt = afterUnhindered(separations(id), until, REBUILD);
             outages.add(new Outage(id, 0, Outage.Kind.REBOOTED, from, rebuilt));
           }
         }
@@ -65,20 +64,35 @@ public record Excuses(FaultLog log, int controllers, Duration rereadPeriod) {
     return outages;
   }
 
+  /**
+   * Only a frozen switch puts the re-read off. A switch that is cut off when that is due gets the
+   * time of a rebuild afterwards, and no new period.
+   */
   private long mendedBy(Damage damage) {
-    return afterUnhindered(
-        damage.switchId(), damage.span().untilNanos(), rereadPeriod.plus(MENDING));
+    String id = damage.switchId();
+    long due =
+        afterUnhindered(
+            spansOf(id, Fault.PauseSwitches.class::isInstance),
+            damage.span().untilNanos(),
+            rereadPeriod);
+    return afterUnhindered(separations(id), due - REBUILD.toNanos(), REBUILD);
   }
 
-  /** The end of the first stretch this long in which the switch can reach a working cluster. */
-  private long afterUnhindered(String switchId, long fromNanos, Duration length) {
-    List<Span> hindrances = new ArrayList<>(withoutMajority());
-    log.occurrences().stream()
-        .filter(one -> separates(one.fault()) && one.hit().contains(switchId))
-        .forEach(one -> hindrances.add(one.span()));
-    hindrances.sort(Comparator.comparingLong(Span::fromNanos));
+  /** When the switch couldn't reach a working cluster. */
+  private Stream<Span> separations(String switchId) {
+    return Stream.concat(withoutMajority().stream(), spansOf(switchId, Excuses::separates));
+  }
+
+  private Stream<Span> spansOf(String switchId, Predicate<Fault> kind) {
+    return log.occurrences().stream()
+        .filter(one -> kind.test(one.fault()) && one.hit().contains(switchId))
+        .map(Occurrence::span);
+  }
+
+  /** The end of the first stretch this long that none of the hindrances touches. */
+  private static long afterUnhindered(Stream<Span> hindrances, long fromNanos, Duration length) {
     var stretch = new Span(fromNanos, fromNanos + length.toNanos());
-    for (Span hindrance : hindrances) {
+    for (Span hindrance : hindrances.sorted(Comparator.comparingLong(Span::fromNanos)).toList()) {
       if (hindrance.overlaps(stretch)) {
         stretch = new Span(hindrance.untilNanos(), hindrance.untilNanos() + length.toNanos());
       }

@@ -12,11 +12,13 @@ import dev.hitless.lab.fault.FaultLog.Occurrence;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.observe.Gauges;
 import dev.hitless.lab.observe.Tally;
+import dev.hitless.lab.workload.Fault;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -113,7 +115,10 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
         latency(
             commits(
                 one -> one.expectsCommit() && one.atMs() <= untilMs && one.answeredMs() >= fromMs));
-    List<String> hit = fault.hit();
+    List<String> hit = new ArrayList<>(fault.hit());
+    if (fault.fault() instanceof Fault.KillController kill) {
+      hit.add("disk " + kill.disk().name().toLowerCase(Locale.ROOT));
+    }
     return new Report.FaultCost(
         fault.fault().name(),
         hit.size() > NAMES_LISTED ? hit.size() + " switches" : String.join(", ", hit),

@@ -61,7 +61,17 @@ class ExcusesTest {
   void corruptionExcusesOnlyItsTenantsUntilTheNextReread() {
     log.damages.add(new Damage("leaf", Set.of(7), new Span(SECOND, 2 * SECOND)));
 
-    assertThat(events()).containsExactly(new Event.Corrupted("leaf", "t7", SECOND, 13 * SECOND));
+    assertThat(events()).containsExactly(new Event.Corrupted("leaf", "t7", SECOND, 12 * SECOND));
+  }
+
+  @Test
+  void beingCutOffGivesCorruptionTheTimeOfARebuildAndNoNewPeriod() {
+    log.damages.add(new Damage("leaf", Set.of(7), new Span(SECOND, 2 * SECOND)));
+    happen(new Fault.KillAgents(LEAF, Duration.ZERO), 3, 6);
+    assertThat(events()).containsExactly(new Event.Corrupted("leaf", "t7", SECOND, 12 * SECOND));
+
+    happen(new Fault.CutControl(LEAF, Duration.ZERO), 11, 14);
+    assertThat(events()).containsExactly(new Event.Corrupted("leaf", "t7", SECOND, 19 * SECOND));
   }
 
   private List<Event> events() {
