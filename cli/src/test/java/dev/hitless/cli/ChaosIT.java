@@ -2,14 +2,9 @@ package dev.hitless.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.hitless.lab.JsonFiles;
-import dev.hitless.lab.workload.JsonLines;
-import dev.hitless.lab.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -18,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Every kind of fault, overlapping, under commits and probes, with a process for each switch. */
 class ChaosIT {
   private static final int KINDS_OF_FAULT = 12;
-  private static final int GENEROUS_TIMEOUT_MS = 120_000;
 
   /** A run that fails leaves its history here, for {@code hitless lab check}. */
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -28,7 +22,7 @@ class ChaosIT {
   void everyPromiseIsKept() throws IOException {
     try (var lab = new TestLab(scratch, "lab")) {
       lab.lab("generate chaos --scale 0.001 --seed 1 --seconds 120 --out w").succeeded();
-      allowForASlowMachine(Workload.in(scratch.resolve("w")).commitFile());
+      lab.allowForASlowMachine("w");
       letFaultsPileUp(scratch.resolve("w/faults.jsonl"));
 
       lab.lab(
@@ -47,23 +41,5 @@ class ChaosIT {
   /** With time to spare, commits must also survive a kill that lands on another's restart. */
   private static void letFaultsPileUp(Path faults) throws IOException {
     Files.writeString(faults, Files.readString(faults).replace(",\"afterRecovery\":true", ""));
-  }
-
-  /**
-   * A test asserts nothing about speed, so the commits that must succeed get time to. Those that a
-   * fault may block keep their deadlines, and so still cause aborts.
-   */
-  private static void allowForASlowMachine(JsonLines commits) throws IOException {
-    List<String> lines =
-        commits.parseAll(
-            text -> {
-              var line = (ObjectNode) JsonFiles.MAPPER.readTree(text);
-              if (line.path("expect").asText("commit").equals("commit")) {
-                line.put("timeoutMs", GENEROUS_TIMEOUT_MS);
-              }
-              return line.toString();
-            });
-    Files.delete(commits.file());
-    Files.write(commits.file().resolveSibling("commits.jsonl"), lines);
   }
 }

@@ -16,11 +16,15 @@ record Finished(int code, String out, String err) {
 
   /** Its output goes through files, which its children can't hold open as they would a pipe. */
   static Finished run(ProcessBuilder command, Path scratch) {
+    return run(command, scratch, PATIENCE_MINUTES);
+  }
+
+  static Finished run(ProcessBuilder command, Path scratch, int patienceMinutes) {
     try {
       Path out = Files.createTempFile(scratch, "out", "");
       Path err = Files.createTempFile(scratch, "err", "");
       Process process = command.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
-      if (!process.waitFor(PATIENCE_MINUTES, TimeUnit.MINUTES)) {
+      if (!process.waitFor(patienceMinutes, TimeUnit.MINUTES)) {
         process.destroyForcibly();
         throw new AssertionError(command.command() + " hangs:\n" + Files.readString(err));
       }

@@ -1,9 +1,12 @@
 package dev.hitless.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.process.Pid;
+import dev.hitless.lab.workload.JsonLines;
+import dev.hitless.lab.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +16,8 @@ import java.util.List;
 /** Runs {@code hitless lab} in a scratch folder, as an outside tool would, with relative paths. */
 record TestLab(Path scratch, String dir) implements AutoCloseable {
   private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
-  private static final Path JARS = Path.of(System.getProperty("hitless.root"), "cli/target/lib");
+  static final Path JARS = Path.of(System.getProperty("hitless.root"), "cli/target/lib");
+  private static final int GENEROUS_TIMEOUT_MS = 120_000;
 
   /** In the words, DIR stands for the lab's folder. */
   ProcessBuilder command(String words) {
@@ -37,6 +41,25 @@ record TestLab(Path scratch, String dir) implements AutoCloseable {
 
   JsonNode report() {
     return JsonFiles.read(scratch.resolve("report.json"), JsonNode.class);
+  }
+
+  /**
+   * A test asserts nothing about speed, so the commits that must succeed get time to. Those that a
+   * fault may block keep their deadlines, and so still cause aborts.
+   */
+  void allowForASlowMachine(String workload) throws IOException {
+    JsonLines commits = Workload.in(scratch.resolve(workload)).commitFile();
+    List<String> lines =
+        commits.parseAll(
+            text -> {
+              var line = (ObjectNode) JsonFiles.MAPPER.readTree(text);
+              if (line.path("expect").asText("commit").equals("commit")) {
+                line.put("timeoutMs", GENEROUS_TIMEOUT_MS);
+              }
+              return line.toString();
+            });
+    Files.delete(commits.file());
+    Files.write(commits.file().resolveSibling("commits.jsonl"), lines);
   }
 
   /** Found without the lab's own records: each of its processes works in its folder. */

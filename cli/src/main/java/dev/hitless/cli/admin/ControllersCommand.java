@@ -43,6 +43,12 @@ public final class ControllersCommand extends ClusterCommand {
       @Parameters(paramLabel = "NAME") String name,
       @Option(names = "--ledger-address", required = true, paramLabel = "HOST:PORT") String ledger,
       @Option(names = "--peer-address", required = true, paramLabel = "HOST:PORT") String peer,
+      @Option(
+              names = "--agent-address",
+              paramLabel = "HOST:PORT",
+              defaultValue = "",
+              description = "If every controller has one, agents are told to dial it.")
+          String agents,
       @Option(names = "--listener", description = "It owns shards, but doesn't vote.")
           boolean listener) {
     var request =
@@ -50,6 +56,7 @@ public final class ControllersCommand extends ClusterCommand {
             .setName(name)
             .setLedgerAddress(ledger)
             .setPeerAddress(peer)
+            .setAgentAddress(agents)
             .setListener(listener);
     report(
         session().call(OperatorGrpc.getAddControllerMethod(), request.build(), TIME_TO_CATCH_UP));

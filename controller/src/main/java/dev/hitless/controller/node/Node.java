@@ -110,6 +110,8 @@ public final class Node implements AutoCloseable {
     scrapes.flag("has.leader", "It knows a leader of the ledger", health::hasLeader);
     scrapes.flag("is.leader", "It leads", () -> parts.log().status().leader().equals(self));
     scrapes.flag("restoring", "A restore waits to be confirmed", health::isRestoring);
+    scrapes.gauge(
+        "agents.connected", "Agents that have said hello", () -> parts.agents().all().size());
     scrapes.gauge("audit.lost", "Audit entries that were not written", audit::lostCount);
     scrapes.gauge(
         "certificate.expiry.timestamp.seconds",

@@ -36,6 +36,12 @@ final class JvmOptions {
   private List<String> switchFlags = new ArrayList<>();
 
   @Option(
+      names = "--controller-option",
+      paramLabel = "OPTION",
+      description = "An extra option of 'hitless controller'.")
+  private List<String> controllerOptions = new ArrayList<>();
+
+  @Option(
       names = "--aot",
       negatable = true,
       description =
@@ -56,12 +62,8 @@ final class JvmOptions {
             cached ? Training.of(build) : build,
             cached,
             Map.of(
-                Role.CONTROLLER,
-                controllerFlags,
-                Role.AGENT,
-                agentFlags,
-                Role.SWITCH,
-                switchFlags));
+                Role.CONTROLLER, controllerFlags, Role.AGENT, agentFlags, Role.SWITCH, switchFlags),
+            controllerOptions);
     return new Site(dir, layout, fabric, new Supervisor(dir.root(), lifetime), jvm);
   }
 }

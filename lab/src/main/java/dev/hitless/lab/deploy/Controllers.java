@@ -44,12 +44,14 @@ public final class Controllers {
     arguments.add("--ledger-listen=" + bind + own.ledgerPort());
     for (ControllerSite member : site.layout().controllers()) {
       arguments.add(
-          "--member=%s=%s,%s"
+          "--member=%s=%s,%s,%s"
               .formatted(
                   member.name(),
                   routes.amongControllers(member.host(), member.ledgerPort()),
-                  routes.amongControllers(member.host(), member.peerPort())));
+                  routes.amongControllers(member.host(), member.peerPort()),
+                  member.agents()));
     }
+    arguments.addAll(jvm.controllerOptions());
     Jvm.Load load = site.load(site.layout().switchIds());
     site.supervisor().start(name, jvm.command(Role.CONTROLLER, load, arguments));
   }

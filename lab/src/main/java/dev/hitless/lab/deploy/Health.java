@@ -13,6 +13,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -33,17 +34,19 @@ public final class Health {
   }
 
   public boolean isLive(String url) {
-    return answersOk(url + "/livez");
+    return fetch(url + "/livez").isPresent();
   }
 
   public boolean isReady(String url) {
-    return answersOk(url + "/readyz");
+    return fetch(url + "/readyz").isPresent();
   }
 
-  private boolean answersOk(String url) {
+  /** The page, if it comes promptly and with status 200. */
+  public Optional<String> fetch(String url) {
     var request = HttpRequest.newBuilder(URI.create(url)).timeout(PATIENCE).build();
-    return http.sendAsync(request, BodyHandlers.discarding())
-        .handle((response, failure) -> failure == null && response.statusCode() == OK)
+    return http.sendAsync(request, BodyHandlers.ofString())
+        .thenApply(page -> Optional.of(page.body()).filter(_ -> page.statusCode() == OK))
+        .exceptionally(_ -> Optional.empty())
         .join();
   }
 

@@ -76,7 +76,7 @@ public final class Network implements Routes, AutoCloseable {
   }
 
   /** Carries all that this controller exchanges with the others. */
-  Wire controllerWire(String name) {
+  public Wire controllerWire(String name) {
     return requireNonNull(controllerWires.get(name));
   }
 

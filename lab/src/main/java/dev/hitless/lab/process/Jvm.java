@@ -10,8 +10,13 @@ import java.util.Map;
  *
  * @param cached whether to start from the build's ahead-of-time caches, which must then exist
  * @param extraFlags come last, so they win
+ * @param controllerOptions for the controller itself, and not its JVM
  */
-public record Jvm(Build build, boolean cached, Map<Role, List<String>> extraFlags) {
+public record Jvm(
+    Build build,
+    boolean cached,
+    Map<Role, List<String>> extraFlags,
+    List<String> controllerOptions) {
   private static final String MAIN_CLASS = "dev.hitless.cli.Hitless";
   private static final int FEW_AGENTS = 50;
   private static final long MEBIBYTE = 1 << 20;
@@ -33,8 +38,12 @@ public record Jvm(Build build, boolean cached, Map<Role, List<String>> extraFlag
    */
   public record Load(int switches, long capacity) {}
 
+  public Jvm(Build build, boolean cached, Map<Role, List<String>> extraFlags) {
+    this(build, cached, extraFlags, List.of());
+  }
+
   public Jvm withBuild(Build other) {
-    return new Jvm(other, cached, extraFlags);
+    return new Jvm(other, cached, extraFlags, controllerOptions);
   }
 
   public List<String> command(Role role, Load load, List<String> arguments) {

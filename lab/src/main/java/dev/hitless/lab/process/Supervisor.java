@@ -78,7 +78,12 @@ public final class Supervisor {
   /** Kills the process if it runs, and starts it as it was last started. */
   public Pid restart(String name) {
     kill(name);
-    return start(name, JsonFiles.read(pidFile(name), Noted.class).command());
+    return start(name, commandOf(name));
+  }
+
+  /** How it was last started. */
+  public List<String> commandOf(String name) {
+    return JsonFiles.read(pidFile(name), Noted.class).command();
   }
 
   /** The process last started under this name, alive or not. */

@@ -39,10 +39,16 @@ public final class Relay implements AutoCloseable {
   private final ServerSocket listener;
   private final InetSocketAddress target;
   private final Wiring wiring;
+  private final boolean bothWays;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   /** Listens on a free port of the loopback address. */
   public Relay(InetSocketAddress target, Wiring wiring) {
+    this(target, wiring, true);
+  }
+
+  private Relay(InetSocketAddress target, Wiring wiring, boolean bothWays) {
+    this.bothWays = bothWays;
     this.target = target;
     this.wiring = wiring;
     try {
@@ -51,6 +57,11 @@ public final class Relay implements AutoCloseable {
       throw new LabException("can't open a relay to " + target, e);
     }
     threads.execute(this::accept);
+  }
+
+  /** Only what the target sends runs over the wire, so a cut gives it no sign of trouble. */
+  public static Relay from(InetSocketAddress target, Wire wire) {
+    return new Relay(target, (_, _) -> List.of(wire), false);
   }
 
   public int port() {
@@ -83,7 +94,7 @@ public final class Relay implements AutoCloseable {
       caller.setTcpNoDelay(true);
       callee.setTcpNoDelay(true);
       threads.execute(() -> carry(callee, caller, wires));
-      carry(caller, callee, wires);
+      carry(caller, callee, bothWays ? wires : List.of());
     } catch (IOException | InterruptedException | RejectedExecutionException refused) {
       shut(caller);
     }
