@@ -1,13 +1,10 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.agent.tables.Holding;
 import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.FormatLevel;
-import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Fenced;
@@ -70,14 +67,6 @@ final class Answers {
     tables
         .digests(tenant -> shards.contains(tenant.shard(request.getShardCount())))
         .forEach((tenant, digest) -> list.addTenants(tenant.value()).addDigests(digest));
-    if (request.getWithEntries()) {
-      for (int number : List.copyOf(list.getTenantsList())) {
-        var tenant = new TenantNumber(number);
-        if (tables.of(tenant) instanceof Holding.Intact intact) {
-          list.addSlices(SliceWrites.describe(tenant, intact.placement().live(), List.of()));
-        }
-      }
-    }
     return Report.newBuilder().setSliceList(list);
   }
 }

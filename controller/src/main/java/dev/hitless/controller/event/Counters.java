@@ -31,7 +31,6 @@ public final class Counters {
     SHARDS_LOST,
     SWITCHES_SURVEYED,
     SHARDS_LISTED,
-    ENTRIES_READ_BACK,
     SLICES_SUSPECTED,
     ENTRIES_SENT_WHOLE
   }

@@ -9,30 +9,26 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
-import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.ListSlices;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.SliceList;
 import dev.hitless.wire.agent.Write;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /**
- * Reads back every entry of each shard that is new to this controller, or whose digest differs,
- * under the repair rate. A slice that differs goes to its tenant's rollout, under the repair rate.
+ * Compares digests: per switch and shard, then per tenant where those differ. It reads back no
+ * rule. A slice that differs goes to its tenant's rollout, under the repair rate.
  */
 public final class Reconciler {
   /** Listing waits while this many repairs are queued. */
   private static final int MOST_QUEUED = 50_000;
 
   private static final int MOST_LISTINGS = 16;
-  private static final int MOST_READING = 4;
   private static final long BURST_MS = 50;
 
   /** A missing slice is an outage for its tenant, so it goes this many times as fast as drift. */
@@ -46,7 +42,6 @@ public final class Reconciler {
   private final LinkedHashMap<SwitchId, LinkedHashMap<TenantNumber, Repair>> toRepair =
       new LinkedHashMap<>();
   private final Set<SwitchId> listing = new HashSet<>();
-  private final Map<SwitchId, Set<Integer>> readBack = new HashMap<>();
   private int queued;
   private double allowance;
   private long lastFlushMs;
@@ -67,14 +62,9 @@ public final class Reconciler {
   public void onFindings(Switchboard.Findings findings) {
     around.out().count(Counters.Name.SWITCHES_SURVEYED);
     SwitchId id = findings.switchId();
-    Set<Integer> read = readBack.computeIfAbsent(id, _ -> new HashSet<>());
-    read.retainAll(around.replica().ownedShards());
     List<Integer> differing =
         around.replica().ownedShards().stream()
-            .filter(
-                shard ->
-                    !read.contains(shard)
-                        || findings.digests().get(shard) != around.ledger().digest(id, shard))
+            .filter(shard -> findings.digests().get(shard) != around.ledger().digest(id, shard))
             .toList();
     if (differing.isEmpty()) {
       toList.remove(id);
@@ -87,17 +77,12 @@ public final class Reconciler {
     long elapsedMs = around.nowMs() - lastFlushMs;
     lastFlushMs = around.nowMs();
     for (int started = 0;
-        started < MOST_LISTINGS
-            && queued < MOST_QUEUED
-            && !toList.isEmpty()
-            && elapsedMs > 0
-            && allowance > 0
-            && listing.size() < MOST_READING;
+        started < MOST_LISTINGS && queued < MOST_QUEUED && !toList.isEmpty() && elapsedMs > 0;
         started++) {
       var next = toList.pollFirstEntry();
       list(next.getKey(), next.getValue());
     }
-    if (!toRepair.isEmpty() || !toList.isEmpty()) {
+    if (!toRepair.isEmpty()) {
       // The rate is the cluster's, so each owner has the share that its shards are of the whole.
       double perMs =
           around.tuning().repairEntriesPerSecond()
@@ -123,8 +108,7 @@ public final class Reconciler {
             .setListSlices(
                 ListSlices.newBuilder()
                     .setShardCount(around.ledger().ownership().shardCount())
-                    .addAllShards(shards)
-                    .setWithEntries(true));
+                    .addAllShards(shards));
     around
         .switches()
         .send(
@@ -142,8 +126,6 @@ public final class Reconciler {
 
   private void compare(SwitchId id, List<Integer> shards, SliceList list) {
     Ledger ledger = around.ledger();
-    readBack.computeIfAbsent(id, _ -> new HashSet<>()).addAll(shards);
-    list.getSlicesList().forEach(slice -> compareEntries(id, slice));
     var listed = new HashSet<TenantNumber>();
     long[] explained = new long[ledger.ownership().shardCount()];
     for (int i = 0; i < Math.min(list.getTenantsCount(), list.getDigestsCount()); i++) {
@@ -166,17 +148,6 @@ public final class Reconciler {
             .sorted()
             .forEach(number -> enqueue(id, new Repair(number, true)));
       }
-    }
-  }
-
-  private void compareEntries(SwitchId id, Write slice) {
-    var number = new TenantNumber(slice.getTenant());
-    LiveSlice held = SliceWrites.resolve(slice, List.of()).orElse(LiveSlice.ABSENT);
-    int entries = held.size().rules() + held.size().attachments();
-    allowance -= entries;
-    around.out().count(Counters.Name.ENTRIES_READ_BACK, entries);
-    if (around.ledger().tenant(number).filter(one -> one.sliceOn(id).equals(held)).isEmpty()) {
-      enqueue(id, new Repair(number, false));
     }
   }
 
