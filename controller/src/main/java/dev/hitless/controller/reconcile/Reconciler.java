@@ -127,26 +127,20 @@ public final class Reconciler {
   private void compare(SwitchId id, List<Integer> shards, SliceList list) {
     Ledger ledger = around.ledger();
     var listed = new HashSet<TenantNumber>();
-    long[] explained = new long[ledger.ownership().shardCount()];
+    int shardCount = ledger.ownership().shardCount();
     for (int i = 0; i < Math.min(list.getTenantsCount(), list.getDigestsCount()); i++) {
       var number = new TenantNumber(list.getTenants(i));
       if (number.value() > 0 && listed.add(number)) {
         long expected =
             ledger.tenant(number).map(tenant -> tenant.sliceOn(id).digest(number)).orElse(0L);
-        explained[number.shard(explained.length)] += expected;
         if (expected != list.getDigests(i)) {
           enqueue(id, new Repair(number, false));
         }
       }
     }
-    for (int shard : shards) {
-      // Only if the listed tenants don't add up to the shard's digest are some missing.
-      if (explained[shard] != ledger.digest(id, shard)) {
-        ledger.tenantsIn(shard).stream()
-            .filter(tenant -> !listed.contains(tenant.number()) && !tenant.sliceOn(id).isAbsent())
-            .map(Tenant::number)
-            .sorted()
-            .forEach(number -> enqueue(id, new Repair(number, true)));
+    for (TenantNumber number : ledger.tenantsOn(id)) {
+      if (!listed.contains(number) && shards.contains(number.shard(shardCount))) {
+        enqueue(id, new Repair(number, true));
       }
     }
   }

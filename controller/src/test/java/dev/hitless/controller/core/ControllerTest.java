@@ -259,6 +259,20 @@ class ControllerTest {
   }
 
   @Test
+  void theLedgerKnowsEachSwitchsTenantsWithoutASearch() {
+    assertThat(bench.ledger().tenantsOn(CORE)).containsExactly(acme().number());
+
+    commit(new Change.Builder().delete(CORE, rule(1)), Stage.COLLECTED);
+    assertSettles();
+    assertThat(bench.ledger().tenantsOn(CORE)).isEmpty();
+
+    bench.restore(bench.controllers.lastKey());
+    bench.run(100);
+    assertThat(bench.ledger().tenantsOn(CORE)).isEmpty();
+    assertThat(bench.ledger().tenantsOn(WEST)).containsExactly(acme().number());
+  }
+
+  @Test
   void aRepairOutlivesASnapshot() {
     bench.agent(CORE).slices.put(acme().number().value(), acme().sliceOn(WEST));
     bench.connect(CORE);

@@ -7,6 +7,8 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.List;
 import java.util.Optional;
 
 /** What one switch should hold, summed over its tenants and kept up to date record by record. */
@@ -14,6 +16,7 @@ final class Holdings {
   final Room room = new Room();
   private final long[] digestByShard;
   private final Int2IntOpenHashMap tenantByPlace = new Int2IntOpenHashMap();
+  private final IntOpenHashSet tenants = new IntOpenHashSet();
 
   Holdings(int shardCount) {
     digestByShard = new long[shardCount];
@@ -24,6 +27,11 @@ final class Holdings {
     LiveSlice all = tenant.sliceOn(switchId);
     if (all.isAbsent()) {
       return;
+    }
+    if (sign > 0) {
+      tenants.add(tenant.number().value());
+    } else {
+      tenants.remove(tenant.number().value());
     }
     Slice current = all.at(tenant.version());
     room.count(
@@ -53,6 +61,10 @@ final class Holdings {
 
   long digest(int shard) {
     return digestByShard[shard];
+  }
+
+  List<TenantNumber> tenants() {
+    return tenants.intStream().sorted().mapToObj(TenantNumber::new).toList();
   }
 
   /** The tenant that has this port and VLAN in a live or open version. */

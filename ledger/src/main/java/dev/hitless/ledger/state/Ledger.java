@@ -17,6 +17,7 @@ import dev.hitless.wire.ledger.TenantRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -178,9 +179,9 @@ public final class Ledger {
     return tenants.byName().tailMap(id, false).values();
   }
 
-  /** A live view. */
-  public Collection<Tenant> tenantsIn(int shard) {
-    return tenants.inShard(shard);
+  /** The tenants that should have a slice on a switch, in order. */
+  public List<TenantNumber> tenantsOn(SwitchId switchId) {
+    return tenants.on(switchId).tenants();
   }
 
   /** A live view of the tenants whose owners have something left to do. */

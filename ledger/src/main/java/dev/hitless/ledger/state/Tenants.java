@@ -49,10 +49,6 @@ final class Tenants {
     return Collections.unmodifiableCollection(unfinished.values());
   }
 
-  Collection<Tenant> inShard(int shard) {
-    return Collections.unmodifiableCollection(byShard.get(shard).values());
-  }
-
   Optional<Tenant> find(TenantId id) {
     return Optional.ofNullable(byName.get(id));
   }
