@@ -89,7 +89,7 @@ class OverloadTest {
           (_, request) -> HttpResponse.of(request.collect().thenApply(_ -> HttpResponse.of(200)));
       AdminToken.create(folder);
       HttpService guarded =
-          new Admission(new Tokens(new AdminToken(folder)), () -> {}, gateway)
+          new Entrance(new Tokens(new AdminToken(folder)), () -> {}, gateway)
               .guard(open, reader, HttpFront::respond);
       var largest = new byte[Limits.MOST_BYTES];
 
