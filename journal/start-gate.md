@@ -45,5 +45,6 @@ passed four further seeds of 30 rounds, two overlapping faults each, on a machin
 With three voters a restart needs both others. A disk from when the cluster had one voter is not caught, because Ratis elects
 a lone voter without asking anybody. With five voters, a vote cast just before a crash is covered only by time: unless every
 voter answers, the gate waits for twice the longest election time-out. Ratis counts votes for one, but starts that clock after
-it has handed out the requests, and doesn't look at it again between taking a reply and counting it. A paused candidate can
-therefore count a late vote. This comes from reading `LeaderElection.waitForResults`, and has not been reproduced.
+it has handed out the requests, and doesn't look at it again between taking a reply and counting it. A paused candidate could
+therefore count a late vote, so `VotingWindow` drops any that comes more than one time-out after the term's first request. The
+hole was found by reading `LeaderElection.waitForResults`, and was not reproduced on real processes.

@@ -28,11 +28,13 @@ final class GatedRpc implements RaftServerRpc {
   private final LogSettings settings;
   private final Transport transport;
   private final Standing standing;
+  private final VotingWindow window;
 
   GatedRpc(LogSettings settings, Transport transport, Standing standing) {
     this.settings = settings;
     this.transport = transport;
     this.standing = standing;
+    window = new VotingWindow(settings.tuning().longestElectionTimeout());
   }
 
   @Override
@@ -46,7 +48,14 @@ final class GatedRpc implements RaftServerRpc {
         request.getPreVote()
             ? settings.tuning().electionTimeout().dividedBy(2)
             : settings.tuning().longestElectionTimeout();
+    long term = request.getCandidateTerm();
+    if (!request.getPreVote()) {
+      window.asking(term, System.nanoTime());
+    }
     var reply = call(request.getServerRequest(), Calls.VOTE, request, deadline);
+    if (!request.getPreVote() && !window.isOpen(term, System.nanoTime())) {
+      throw new IOException("a vote in term " + term + " came too late to count");
+    }
     // Ratis ignores the vote of an empty log, which would block a cold start. The gate is exact.
     return reply.toBuilder().clearLastEntry().build();
   }
