@@ -7,15 +7,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +20,6 @@ import org.slf4j.LoggerFactory;
 public final class PlaneClient implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(PlaneClient.class);
   private static final int MAX_QUEUED_BYTES = 64 << 20;
-  private static final int ASK_AFTER_S = 2;
 
   private final Channel channel;
   private final Receiver receiver;
@@ -40,21 +36,10 @@ public final class PlaneClient implements AutoCloseable {
         .connect(
             loops,
             channel -> {
-              noticeSilentDeath(channel);
               PlaneCodec.install(channel, MAX_QUEUED_BYTES);
               channel.pipeline().addLast(receiver);
             })
         .thenApply(channel -> new PlaneClient(channel, receiver));
-  }
-
-  /** A host that loses power closes nothing, and a client that only listens would never know. */
-  static void noticeSilentDeath(Channel channel) {
-    if (channel instanceof NioSocketChannel tcp) {
-      tcp.config().setKeepAlive(true);
-      tcp.config().setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), ASK_AFTER_S);
-      tcp.config()
-          .setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), ASK_AFTER_S);
-    }
   }
 
   /** Replaces the feeds that this connection gets. */

@@ -9,11 +9,11 @@ import java.nio.channels.SocketChannel;
 import jdk.net.ExtendedSocketOptions;
 import org.junit.jupiter.api.Test;
 
-class PlaneClientTest {
+class SilentDeathTest {
   @Test
   void aQuietConnectionAsksAfterItsPeerWithinSeconds() throws IOException {
     try (var socket = SocketChannel.open()) {
-      PlaneClient.noticeSilentDeath(new NioSocketChannel(socket));
+      PlaneCodec.install(new NioSocketChannel(socket), 1 << 20);
 
       assertThat(socket.getOption(StandardSocketOptions.SO_KEEPALIVE)).isTrue();
       assertThat(socket.getOption(ExtendedSocketOptions.TCP_KEEPIDLE)).isLessThan(5);
