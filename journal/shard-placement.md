@@ -14,7 +14,7 @@ it gathers. They ran alternately, three times each, on a quiet 32-core AMD EPYC 
 ```
 
 That is 600 switches, 10 million rules and 24,000 commits a run, at 500 a second, with the leader killed once. Every run
-kept every promise. Times are in ms, from submission until in force, over both rounds.
+kept every promise. Times are in ms, from submission until in force. `small` is of the first round only, which has no fault.
 
 | | run | all, p50 | all, p99 | `small`, p50 | `small`, p99 | slowest across the kill | CPU, s |
 |---|---|---|---|---|---|---|---|
