@@ -1,7 +1,7 @@
 package dev.hitless.cli;
 
-import static dev.hitless.cli.OwnLab.PATIENCE;
-import static dev.hitless.cli.OwnLab.until;
+import static dev.hitless.cli.SteppedLab.PATIENCE;
+import static dev.hitless.cli.SteppedLab.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.cli.session.Exit;
@@ -37,7 +37,7 @@ class MembersIT {
   Path scratch;
 
   private final AtomicInteger version = new AtomicInteger();
-  private OwnLab lab;
+  private SteppedLab lab;
   private List<ControllerSite> controllers;
   private HitlessClient client;
   private CompletableFuture<Void> commits;
@@ -45,7 +45,7 @@ class MembersIT {
 
   @BeforeEach
   void startCommitting() throws IOException {
-    lab = new OwnLab(scratch, SWITCHES);
+    lab = new SteppedLab(scratch, SWITCHES);
     lab.start(Routes.DIRECT);
     List<Integer> ports = Ports.claim(lab.site.dir().root(), 4);
     controllers = new ArrayList<>(lab.site.layout().controllers());
@@ -106,7 +106,8 @@ class MembersIT {
   private void commitUntilDone() {
     while (!done) {
       int next = version.get() + 1;
-      assertThat(client.commit(OwnLab.becoming("acme", next, SWITCHES).build(), PATIENCE).join())
+      assertThat(
+              client.commit(SteppedLab.becoming("acme", next, SWITCHES).build(), PATIENCE).join())
           .isInstanceOfSatisfying(
               Outcome.Committed.class,
               one -> assertThat(one.status().getVersion()).isEqualTo(next));
@@ -124,7 +125,7 @@ class MembersIT {
     Path certificates = lab.site.dir().certificates();
     Authority.in(certificates).issueController(own.name(), List.of(own.host()));
     var arguments = new ArrayList<>(List.of("controller", "--join", "--name=" + own.name()));
-    arguments.add(OwnLab.NO_WARM_UP);
+    arguments.add(SteppedLab.NO_WARM_UP);
     arguments.add("--data-dir=" + lab.site.dir().controllerDisk(own.name()));
     arguments.add("--certificates=" + certificates);
     arguments.add("--api-listen=" + at(own.apiPort()));

@@ -50,7 +50,7 @@ class RollingUpgradeIT {
       lab.lab(
               "run --dir DIR --workload w --report report.json --switches-per-process 5"
                   + " --class-path earlier/* --upgrade-to current/* --upgrade-to earlier/*"
-                  + (" --controller-option=" + OwnLab.NO_WARM_UP)
+                  + (" --controller-option=" + SteppedLab.NO_WARM_UP)
                   + " --warm-up-s 0 --probe-rate 1000"
                   + " --min-commits 1000 --min-probes 10000 --min-faults 4")
           .succeeded();

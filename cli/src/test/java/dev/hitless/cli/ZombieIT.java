@@ -1,8 +1,8 @@
 package dev.hitless.cli;
 
-import static dev.hitless.cli.OwnLab.PATIENCE;
-import static dev.hitless.cli.OwnLab.becoming;
-import static dev.hitless.cli.OwnLab.until;
+import static dev.hitless.cli.SteppedLab.PATIENCE;
+import static dev.hitless.cli.SteppedLab.becoming;
+import static dev.hitless.cli.SteppedLab.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.client.HitlessClient;
@@ -57,7 +57,7 @@ class ZombieIT implements Routes {
   private final Map<String, Wire> fromOthers = new HashMap<>();
   private final Map<String, List<String>> detours = new HashMap<>();
   private final List<Relay> relays = new ArrayList<>();
-  private OwnLab lab;
+  private SteppedLab lab;
   private Lab processes;
   private Network network;
   private ControllerSite zombie;
@@ -66,7 +66,7 @@ class ZombieIT implements Routes {
 
   @BeforeEach
   void giveEveryShardToOneController() throws IOException {
-    lab = new OwnLab(scratch, SWITCHES);
+    lab = new SteppedLab(scratch, SWITCHES);
     zombie = lab.site.layout().controllers().getFirst();
     others = lab.site.layout().controllers().subList(1, 3);
     SWITCHES.forEach(this::relayOrdersFor);
@@ -100,6 +100,7 @@ class ZombieIT implements Routes {
   void aControllerThatWakesHarmsNoSwitchAndNoRecordAndRejoins() throws IOException {
     long staleEpoch = lab.metric(zombie, "epoch");
     long staleRecords = lab.metric(zombie, "records_stale_total");
+    long fenced = lab.metric(zombie, "orders_fenced_total");
     SWITCHES.forEach(id -> wire(fromZombie, id).cut());
     wire(fromOthers, UNREACHED).cut();
     var moved = commitHeldBack(becoming("moved", 13, List.of(FENCED, REBOOTED)), 2);
@@ -125,7 +126,8 @@ class ZombieIT implements Routes {
     awaitRules(UNREACHED, 21, 22);
 
     process.resume();
-    until("it counts the rejection", () -> lab.metric(zombie, "orders_fenced_total") > 0);
+    until("it counts the rejection", () -> lab.metric(zombie, "orders_fenced_total") > fenced);
+    wire(fromZombie, FENCED).mend();
     until("the blank switch greets it", () -> lab.metric(zombie, "agents_connected") == 3);
     long waited = Math.max(proposedAgain, lab.metric(zombie, "records_proposed_again_total")) + 2;
     until("it keeps proposing", () -> lab.metric(zombie, "records_proposed_again_total") >= waited);
@@ -134,8 +136,7 @@ class ZombieIT implements Routes {
 
     network.controllerWire(zombie.name()).mend();
     until("its record is void", () -> lab.metric(zombie, "records_stale_total") > staleRecords);
-    List.of(wire(fromZombie, FENCED), wire(fromOthers, UNREACHED), wire(fromOthers, REBOOTED))
-        .forEach(Wire::mend);
+    fromOthers.values().forEach(Wire::mend);
     assertAllIsAsCommitted(staleEpoch);
   }
 

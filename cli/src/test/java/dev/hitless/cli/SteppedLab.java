@@ -2,25 +2,22 @@ package dev.hitless.cli;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.cli.inplace.OwnLab;
 import dev.hitless.client.ClientSettings;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.Waiting;
+import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.dataplane.Loops;
 import dev.hitless.lab.deploy.Health;
 import dev.hitless.lab.deploy.Lab;
-import dev.hitless.lab.deploy.Preparation;
 import dev.hitless.lab.deploy.Routes;
-import dev.hitless.lab.deploy.Teardown;
-import dev.hitless.lab.layout.LabDir;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.layout.Layout;
-import dev.hitless.lab.layout.Shape;
 import dev.hitless.lab.layout.Site;
 import dev.hitless.lab.observe.Flows;
 import dev.hitless.lab.process.Build;
 import dev.hitless.lab.process.Jvm;
-import dev.hitless.lab.process.Supervisor;
 import dev.hitless.lab.workload.Workload;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -38,31 +35,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 
 /** A lab whose processes a test starts, signals and reroutes itself, one step at a time. */
-final class OwnLab implements AutoCloseable {
+final class SteppedLab implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofMinutes(3);
   static final String NO_WARM_UP = "--warm-up-ms=0";
 
   final Site site;
+  private final OwnLab prepared;
   private final Health health;
   private final List<HitlessClient> clients = new ArrayList<>();
 
   /** Three controllers, and these switches, without links, each with its own processes. */
-  OwnLab(Path scratch, List<String> switchIds) throws IOException {
+  SteppedLab(Path scratch, List<String> switchIds) throws IOException {
     var switches = switchIds.stream().map(id -> Map.of("id", id, "capacity", 100)).toList();
     JsonFiles.write(scratch.resolve("fabric.json"), Map.of("switches", switches));
-    Workload workload = Workload.in(scratch);
-    var dir = new LabDir(scratch.resolve("lab"));
-    Layout layout =
-        new Shape(3, "builtin", OptionalInt.of(1), Map.of()).onThisMachine(dir, workload.fabric());
-    Preparation.prepare(dir, layout, workload);
+    prepared = new OwnLab(scratch.resolve("lab"), Workload.in(scratch), Dataplane.BUILTIN);
+    Site plain = prepared.lab().site();
     var jvm = new Jvm(Build.of(TestLab.JARS + "/*"), false, Map.of(), List.of(NO_WARM_UP));
-    var supervisor = new Supervisor(dir.root(), Supervisor.Lifetime.BOUND);
-    site = new Site(dir, layout, workload.fabric(), supervisor, jvm);
-    health = new Health(dir.ca());
+    site = new Site(plain.dir(), plain.layout(), plain.fabric(), plain.supervisor(), jvm);
+    health = new Health(site.dir().ca());
   }
 
   Lab start(Routes routes) {
@@ -117,16 +110,17 @@ final class OwnLab implements AutoCloseable {
     return priorities.stream().sorted().toList();
   }
 
-  /** -1 if the controller doesn't answer. */
+  /** Waits for the controller to answer. */
   long metric(Layout.ControllerSite controller, String name) {
-    return health
-        .fetch(controller.url() + "/metrics")
-        .orElse("")
+    return await(name)
+        .atMost(PATIENCE)
+        .until(() -> health.fetch(controller.url() + "/metrics"), Optional::isPresent)
+        .orElseThrow()
         .lines()
         .filter(line -> line.startsWith("hitless_" + name + " "))
         .map(line -> (long) Double.parseDouble(line.substring(line.indexOf(' '))))
         .findAny()
-        .orElse(-1L);
+        .orElseThrow();
   }
 
   /** What one process of agents says it did, such as {@code rejected 4 5}, without the times. */
@@ -143,6 +137,6 @@ final class OwnLab implements AutoCloseable {
   @Override
   public void close() {
     clients.forEach(HitlessClient::close);
-    Teardown.stop(site.dir(), site.supervisor());
+    prepared.close();
   }
 }
