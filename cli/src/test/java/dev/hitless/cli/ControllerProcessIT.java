@@ -75,18 +75,9 @@ class ControllerProcessIT {
         "{\"requestId\": \"none\", \"replace\": true, \"wait\": \"COLLECTED\", \"timeoutMs\": 200000}");
   }
 
-  /**
-   * A handover has five seconds, which a starved machine can miss. It must then say so, and a
-   * controller that always did would fail here.
-   */
   @Test
   void sigtermHandsOverBeforeItStops() throws IOException {
-    var endings = new ArrayList<String>();
-    do {
-      endings.add(terminateLeader("meanwhile-" + endings.size()));
-    } while (endings.getLast().contains(INCOMPLETE) && endings.size() < CONTROLLERS.size());
-
-    assertThat(endings.getLast())
+    assertThat(terminateLeader("meanwhile"))
         .startsWith("this controller owns 0 of")
         .doesNotContain(INCOMPLETE);
   }
