@@ -3,6 +3,7 @@ package dev.hitless.controller.rollout;
 import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
@@ -24,17 +25,30 @@ final class Waiters {
    */
   private static final long SETTLING_MS = 250;
 
+  /**
+   * The last owner may have said that a version is in force before the ledger heard of it. A read
+   * must not take that back, so it has no answer until the edges have confirmed it again. The limit
+   * keeps a tenant readable whose edge died at that very moment.
+   */
+  private static final long DOUBT_MS = 30_000;
+
   private static final class Waiter {
     final String requestId;
     final Stage wanted;
+    final boolean isRead;
     final long deadlineMs;
     Optional<Outcome> outcome;
 
     Waiter(Call call, Optional<Outcome> outcome, long nowMs) {
       this.requestId = call.getRequestId();
       this.wanted = call.getWait();
+      this.isRead = call.getKind() != Call.Kind.COMMIT;
       this.deadlineMs = nowMs + Integer.toUnsignedLong(call.getTimeoutMs());
       this.outcome = outcome;
+    }
+
+    boolean readsBeyond(Version inForce) {
+      return isRead && outcome.filter(known -> known.getVersion() > inForce.value()).isPresent();
     }
   }
 
@@ -43,14 +57,17 @@ final class Waiters {
   private final Delivery delivery;
   private final Map<Caller, Waiter> waiters = new LinkedHashMap<>();
   private final Version inherited;
-  private final long settledAtMs;
+  private final Version perhapsInForce;
+  private final long takenOverMs;
 
   Waiters(Surroundings around, Timer timer, Delivery delivery, Tenant tenant) {
     this.around = around;
     this.timer = timer;
     this.delivery = delivery;
     this.inherited = tenant.version();
-    this.settledAtMs = around.nowMs() + SETTLING_MS;
+    this.perhapsInForce =
+        tenant.pins().values().stream().map(Pin::through).reduce(inherited, Version::min);
+    this.takenOverMs = around.nowMs();
   }
 
   int size() {
@@ -79,13 +96,14 @@ final class Waiters {
     }
     Version inForce = delivery.inForce();
     Version collected = delivery.collected();
-    boolean settling = inForce.isBefore(inherited) && !timer.reached(settledAtMs);
+    boolean settling = inForce.isBefore(inherited) && !timer.reached(takenOverMs + SETTLING_MS);
+    boolean inDoubt = inForce.isBefore(perhapsInForce) && !timer.reached(takenOverMs + DOUBT_MS);
     waiters
         .entrySet()
         .removeIf(
             each -> {
               Waiter waiter = each.getValue();
-              if (waiter.outcome.isEmpty()) {
+              if (waiter.outcome.isEmpty() || (inDoubt && waiter.readsBeyond(inForce))) {
                 // The controller that took the call has told the client that the outcome is
                 // unknown.
                 return timer.reached(waiter.deadlineMs + Answers.PATIENCE_MS);

@@ -175,6 +175,31 @@ class ControllerTest {
   }
 
   @Test
+  void aNewOwnerDoesNotTakeBackThatAVersionIsInForce() {
+    commit(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE);
+    bench.disconnect(EAST);
+    bench.kill(owner());
+    var status = Call.newBuilder().setKind(Call.Kind.STATUS).setTenant(ACME.value());
+    CallId first = bench.call(bench.controllers.firstKey(), status);
+    assertThat(bench.await(first).hasUndecided()).isTrue();
+
+    bench.connect(EAST);
+    assertThat(bench.await(submit(status)).getCommitted().getInForceVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void aTenantWhoseEdgeDiedWithItsOwnerIsReadableInTheEnd() {
+    commit(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE);
+    bench.disconnect(EAST);
+    bench.kill(owner());
+    bench.run(35_000);
+
+    var status = Call.newBuilder().setKind(Call.Kind.STATUS).setTenant(ACME.value());
+    assertThat(bench.await(submit(status)).getCommitted().getPendingSwitchesList())
+        .containsExactly("east");
+  }
+
+  @Test
   void aCommitThatNeedsADeadSwitchIsRefusedByNameAndOvertaken() {
     bench.disconnect(CORE);
     CallId stuck = submit(call(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE));
