@@ -18,9 +18,20 @@ shared 50,000 entries a second, so 800,000 rules took 16 s, and only 15 full-siz
 | **A missing slice counts a tenth** | The slowest switch was 90% full 2.2 s after its first write, against 15.1 s, and no probe was lost |
 
 A missing slice is an outage that is going on, and 500,000 entries a second is a little above what loading reaches at full
-size. So the limit still exists, and no longer decides.
+size. So the limit still exists, and no longer decides for one host of switches.
+
+## The same at full size
+
+With all 2,400 switches empty, the rate was not what held things up. After 300 s a quarter of the rules were still missing,
+and two controllers had not applied a ledger record for minutes. Their stacks showed why: to learn what a switch lacks, the
+reconciler asked every tenant of its shards whether it had a slice there. One switch hides that, but 2,400 make 400 million
+questions, all queued on the deciding thread ahead of the ledger's records.
+
+Limiting the listings in flight would have kept the controllers responsive and taken as long. Instead the ledger keeps a set of
+tenant numbers for each switch, beside the digests (`812bb5b`). The same test then had all tables full 104 s after the loss, with the
+deciding threads a quarter busy. What the sets cost in memory and in each commit was not measured.
 
 ## What remains
 
-The 5 s hold for as many switches as can be written in that time, not for any number. A full-size fabric that loses
-all its tables needs at least 80 s. See [the runs](../docs/many-machines.md).
+The 5 s hold for as many switches as can be written in that time, not for any number. At full size the limit decides again,
+and the deciding threads have room for a higher one, which was not tried. See [the runs](../docs/many-machines.md).
