@@ -31,4 +31,13 @@
       <artifactId>progressbar</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>../packaging/jvm</directory>
+        <targetPath>dev/hitless/lab/process</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -1,5 +1,11 @@
 package dev.hitless.lab.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,16 +26,9 @@ public record Jvm(
   private static final String MAIN_CLASS = "dev.hitless.cli.Hitless";
   private static final int FEW_AGENTS = 50;
   private static final long MEBIBYTE = 1 << 20;
-  private static final List<String> COMMON =
-      List.of(
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-XX:+UseCompactObjectHeaders",
-          "-Dio.netty.leakDetection.level=disabled",
-          "-Dio.netty.buffer.checkAccessible=false",
-          // The counters live in a mapped file, and a safepoint that touches it waits for the disk.
-          "-XX:+PerfDisableSharedMem");
+
+  /** From this capacity on, a controller has the heap that it ships with. */
+  private static final long FULL_SIZE_RULES = 32 << 20;
 
   /**
    * How much one process serves.
@@ -49,7 +48,9 @@ public record Jvm(
   public List<String> command(Role role, Load load, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(COMMON);
+    command.addAll(shipped("every"));
+    command.addAll(shipped("server"));
+    command.addAll(shipped(role == Role.CONTROLLER ? "controller" : "agent"));
     command.addAll(
         switch (role) {
           case CONTROLLER -> controllerFlags(load);
@@ -68,9 +69,21 @@ public record Jvm(
     return command;
   }
 
+  /** The flags in a file of {@code packaging/jvm}, which the launcher uses too. */
+  private static List<String> shipped(String name) {
+    try (InputStream file = Jvm.class.getResourceAsStream(name + ".options")) {
+      String text = new String(requireNonNull(file, name).readAllBytes(), UTF_8);
+      return text.lines().filter(line -> line.startsWith("-")).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static List<String> controllerFlags(Load load) {
-    long heap = Math.min(1024 + 64 * load.capacity() / MEBIBYTE, 3072);
-    return List.of("-Xmx" + heap + "m", "-XX:SoftMaxHeapSize=" + heap * 3 / 4 + "m", "-XX:+UseZGC");
+    long heap = 1024 + 64 * load.capacity() / MEBIBYTE;
+    return load.capacity() >= FULL_SIZE_RULES
+        ? List.of()
+        : List.of("-Xmx" + heap + "m", "-XX:SoftMaxHeapSize=" + heap * 3 / 4 + "m");
   }
 
   // The optimising compiler pays only in a process that has many agents' work to do.
@@ -91,7 +104,6 @@ public record Jvm(
         "-Xmx" + heapMiB + "m",
         "-Xms" + 2 * youngMiB + "m",
         "-Xmn" + youngMiB + "m",
-        "-XX:+UseSerialGC",
         "-XX:SurvivorRatio=2",
         "-XX:MetaspaceSize=64m",
         "-XX:TieredStopAtLevel=" + (quickCompilerOnly ? 1 : 4),
