@@ -8,6 +8,7 @@ import dev.hitless.openflow.plane.PlaneListener;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /** The kinds of switch that a lab can run. All that differs between them starts here. */
 public enum Dataplane {
@@ -23,8 +24,8 @@ public enum Dataplane {
     throw new LabException("there is no dataplane " + label + ", only " + List.of(values()));
   }
 
-  public Switches switches(Site site) {
-    return this == BUILTIN ? new BuiltinSwitches(site) : new OvsSwitches(site);
+  public Switches switches(Site site, Optional<Cables> cables) {
+    return this == BUILTIN ? new BuiltinSwitches(site) : new OvsSwitches(site, cables);
   }
 
   public Tap tap(LabFile lab, PlaneListener listener) {

@@ -17,16 +17,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * A private Open vSwitch for each switch. A link is a socket, on which its end {@code a} listens
- * and which its end {@code b} dials.
+ * and which its end {@code b} dials, unless the lab carries the links on its {@link Cables}.
  */
 final class OvsSwitches implements Switches {
   /** The tables that the agent fills for tenants, and wants bounded. */
@@ -39,10 +38,11 @@ final class OvsSwitches implements Switches {
   private final Site site;
   private final List<String> ids;
   private final Map<String, PrivateOvs> bridges = new ConcurrentHashMap<>();
-  private final Set<Fabric.Link> cutLinks = new HashSet<>();
+  private final Optional<Cables> cables;
 
-  OvsSwitches(Site site) {
+  OvsSwitches(Site site, Optional<Cables> cables) {
     this.site = site;
+    this.cables = cables;
     ids = site.layout().switchIds();
     if (site.layout().groups().stream().anyMatch(group -> group.port() != 0)) {
       throw new LabException("a lab of Open vSwitches can't span hosts");
@@ -59,7 +59,9 @@ final class OvsSwitches implements Switches {
             progress.advance(1);
           });
       // Only now, because a dial that fails is tried again no sooner than a second later.
-      each(ids, id -> bridge(id).addPorts(List.of(), dialledBy(id)));
+      cables.ifPresentOrElse(
+          own -> own.lay(site.fabric().links(), this::socket),
+          () -> each(ids, id -> bridge(id).addPorts(List.of(), dialledBy(id))));
     }
   }
 
@@ -80,12 +82,18 @@ final class OvsSwitches implements Switches {
 
   @Override
   public void pause(Collection<String> switchIds) {
+    switchIds.forEach(id -> cables().inlet(id).freeze());
     each(switchIds, id -> pid(id).orElseThrow().pause());
   }
 
   @Override
   public void resume(Collection<String> switchIds) {
-    each(switchIds, id -> pid(id).orElseThrow().resume());
+    each(
+        switchIds,
+        id -> {
+          pid(id).orElseThrow().resume();
+          cables().inlet(id).thaw();
+        });
   }
 
   @Override
@@ -95,36 +103,25 @@ final class OvsSwitches implements Switches {
         id -> {
           site.supervisor().kill(processName(id, "ovs-vswitchd"));
           bridge(id).powerOff();
+          cables().inlet(id).thaw();
         });
   }
 
   @Override
   public void powerOn(Collection<String> switchIds) {
     each(switchIds, id -> bridge(id).powerOn());
-    // The neighbours have backed off by now, for up to eight seconds.
-    List<Fabric.Link> waiting =
-        site.fabric().links().stream()
-            .filter(link -> switchIds.contains(link.a().switchId()) && !cutLinks.contains(link))
-            .toList();
-    Parallel.forEach(
-        waiting,
-        Parallel.CORES,
-        link -> {
-          hangUp(link);
-          dial(link);
-        });
   }
 
   @Override
   public void cut(String switchId, int port) {
-    cutLinks.add(link(switchId, port));
-    hangUp(link(switchId, port));
+    cables().cut(new Fabric.Port(switchId, port));
   }
 
   @Override
   public void restore(String switchId, int port) {
-    cutLinks.remove(link(switchId, port));
-    dial(link(switchId, port));
+    cables()
+        .restore(
+            new Fabric.Port(switchId, port), requireNonNull(site.fabric().peer(switchId, port)));
   }
 
   private void launch(String id) throws IOException {
@@ -142,8 +139,9 @@ final class OvsSwitches implements Switches {
     ovs.limitTables(limits);
     List<Integer> listening = new ArrayList<>(site.layout().edgePortsOf(id));
     site.fabric().links().stream()
-        .filter(link -> link.a().switchId().equals(id))
-        .forEach(link -> listening.add(link.a().number()));
+        .flatMap(link -> cables.isPresent() ? Stream.of(link.a(), link.b()) : Stream.of(link.a()))
+        .filter(end -> end.switchId().equals(id))
+        .forEach(end -> listening.add(end.number()));
     ovs.addPorts(listening, Map.of());
   }
 
@@ -151,37 +149,16 @@ final class OvsSwitches implements Switches {
     Map<Integer, Endpoint.Unix> sockets = new HashMap<>();
     site.fabric().links().stream()
         .filter(link -> link.b().switchId().equals(id))
-        .forEach(link -> sockets.put(link.b().number(), socket(link)));
+        .forEach(link -> sockets.put(link.b().number(), socket(link.a())));
     return sockets;
   }
 
-  private void hangUp(Fabric.Link link) {
-    configure(link.b(), "options={}");
+  private Endpoint.Unix socket(Fabric.Port port) {
+    return PrivateOvs.port(folder(port.switchId()), port.number());
   }
 
-  private void dial(Fabric.Link link) {
-    configure(link.b(), "options:stream=\"" + socket(link) + '"');
-  }
-
-  // A switch that is off or frozen finds the change in its database when it is back.
-  private void configure(Fabric.Port end, String setting) {
-    boolean running = pid(end.switchId()).filter(p -> p.isAlive() && !p.isPaused()).isPresent();
-    String[] words = {
-      running ? "--" : "--no-wait", "set", "interface", "p" + end.number(), setting
-    };
-    each(List.of(end.switchId()), id -> bridge(id).vsctl(words));
-  }
-
-  private Endpoint.Unix socket(Fabric.Link link) {
-    return PrivateOvs.port(folder(link.a().switchId()), link.a().number());
-  }
-
-  private Fabric.Link link(String switchId, int port) {
-    var end = new Fabric.Port(switchId, port);
-    return site.fabric().links().stream()
-        .filter(link -> link.a().equals(end) || link.b().equals(end))
-        .findAny()
-        .orElseThrow();
+  private Cables cables() {
+    return cables.orElseThrow(() -> new IllegalStateException("this fault needs the lab's cables"));
   }
 
   private PrivateOvs bridge(String id) {

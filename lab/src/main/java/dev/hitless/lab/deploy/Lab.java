@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The processes of one lab. */
 public record Lab(Site site, Controllers controllers, Switches switches, Agents agents) {
   public static Lab at(Site site, Routes routes) {
-    Switches switches = Dataplane.named(site.layout().dataplane()).switches(site);
+    Switches switches = Dataplane.named(site.layout().dataplane()).switches(site, routes.cables());
     return new Lab(
         site, new Controllers(site, routes), switches, new Agents(site, switches, routes));
   }

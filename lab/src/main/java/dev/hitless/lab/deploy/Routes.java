@@ -1,5 +1,6 @@
 package dev.hitless.lab.deploy;
 
+import dev.hitless.lab.dataplane.Cables;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,6 +10,11 @@ public interface Routes {
 
   /** The controllers' addresses for this switch's agent, if not their own. */
   default Optional<List<String>> detourFrom(String switchId) {
+    return Optional.empty();
+  }
+
+  /** What carries the frames between Open vSwitches, if they don't dial each other. */
+  default Optional<Cables> cables() {
     return Optional.empty();
   }
 

@@ -7,6 +7,7 @@ import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.dataplane.Dataplane;
+import dev.hitless.lab.dataplane.Tap;
 import dev.hitless.lab.deploy.Health;
 import dev.hitless.lab.fault.Excuses;
 import dev.hitless.lab.fault.Faults;
@@ -105,7 +106,8 @@ public final class Run {
           new CommitDriver(
               setup.traffic().commits(),
               new Submission.Context(cluster.client(), recorder, activity, startNanos));
-      Parallel.run(() -> prober.run(observer.tap()), () -> play(commits, startNanos, observer));
+      Tap tap = setup.faults().inFrontOf(observer.tap());
+      Parallel.run(() -> prober.run(tap), () -> play(commits, startNanos, observer));
       var span = new Span(startWallNanos, WallClock.nanos());
       Witnesses witnesses = completeHistory(commits.submissions());
       troubles.addAll(setup.supervisor().crashes());

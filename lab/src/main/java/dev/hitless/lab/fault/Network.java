@@ -2,6 +2,8 @@ package dev.hitless.lab.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hitless.lab.dataplane.Cables;
+import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.deploy.Routes;
 import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Layout.ControllerSite;
@@ -32,9 +34,14 @@ public final class Network implements Routes, AutoCloseable {
   private final Map<String, Detour> detours = new HashMap<>();
   private final Map<String, Wire> controllerWires = new HashMap<>();
   private final Map<Integer, Integer> relayPorts = new HashMap<>();
+  private final Optional<Cables> cables;
 
   public Network(Site site, List<Fault> faults) {
     this.site = site;
+    boolean needsCables =
+        Dataplane.named(site.layout().dataplane()) == Dataplane.OVS
+            && faults.stream().anyMatch(Network::stopsFrames);
+    cables = needsCables ? Optional.of(new Cables()) : Optional.empty();
     Map<String, List<Fault>> faultsBySwitch = new HashMap<>();
     for (Fault fault : faults) {
       if (fault instanceof Fault.CutControl || fault instanceof Fault.SlowControl) {
@@ -66,7 +73,13 @@ public final class Network implements Routes, AutoCloseable {
   }
 
   @Override
+  public Optional<Cables> cables() {
+    return cables;
+  }
+
+  @Override
   public void close() {
+    cables.ifPresent(Cables::close);
     relays.forEach(Relay::close);
   }
 
@@ -110,6 +123,12 @@ public final class Network implements Routes, AutoCloseable {
     return caller == null
         ? List.copyOf(controllerWires.values())
         : List.of(controllerWire(caller), controllerWire(callee));
+  }
+
+  private static boolean stopsFrames(Fault fault) {
+    return fault instanceof Fault.CutLink
+        || fault instanceof Fault.PauseSwitches
+        || fault instanceof Fault.RebootSwitches;
   }
 
   private static InetSocketAddress local(int port) {

@@ -1,0 +1,39 @@
+# A paused Open vSwitch lost probes as it woke
+
+## The problem
+
+`chaos` never passed on Open vSwitch. Probes that were sent just *after* a pause, which nothing excuses, were lost, and that
+happened without any commit too. Where a later version denies the probe, such a loss also looks like that version arriving early.
+
+The cause is the lab's wiring. Links and edge ports are Open vSwitch's `dummy` ports, and its source shows that in one round of
+its loop each reads half a frame and writes one, and that each drops beyond 100 waiting frames. During a pause every socket into
+the switch fills up with a few hundred frames. The switch wakes, reads all its ports at once, and overruns its uplinks, and new
+probes fall into those full queues. A second way showed in the evidence: the lab's own connection to an edge port was still full,
+so that it gave a probe up in the microsecond that it sent it.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Excuse losses for a while after a pause | No. It hides exactly the moment when stale packets meet new tables, and a bystander on a link further on would still be lost |
+| Stop probing for that while | No, for the first of those reasons |
+| Bigger socket buffers | Not built: a longer backlog makes the burst worse, and the 100 is compiled in |
+| veth ports and the `netdev` datapath | Not built: it needs root, and moves the overrun to the next switch's socket |
+| **The lab queues for the frozen switch, and lets the queue in slowly** | Built |
+
+## The choice
+
+When a workload pauses or reboots a switch or cuts a link, the lab carries the frames between Open vSwitches (`Cables`). For a frozen
+switch it leaves 32 frames in the sockets, queues the rest, and lets those in at 500 a second once the switch runs (`Inlet`).
+New frames overtake that queue: behind it they could outlive the grace period, and be dropped with no fault to blame.
+No check, excuse or workload changed, and the switch is still frozen by SIGSTOP.
+
+Ten switches, each paused once for 2.5 s, under 200 commits and 2,000 probes/s, one run each on a busy machine:
+
+| | probes | lost and excused | lost with no excuse |
+|---|---|---|---|
+| Switches dial each other | 107,795 | 6,842 | **20** |
+| The lab carries the frames | 108,749 | 7,593 | **0** |
+
+Cutting a link is now a flag, and the lab plugs into a rebooted switch again within 20 ms. That replaced the code that
+rewrote the neighbours' databases to get round their back-off of up to 8 s. Workloads without these faults, and `lab up`, keep direct links.
