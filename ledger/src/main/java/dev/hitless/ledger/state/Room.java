@@ -72,9 +72,19 @@ public final class Room {
         committed[Table.VERSIONS.ordinal()]);
   }
 
-  /** The entries in the fullest table. */
+  /** The entries in the fullest table, with the row that is kept spare. */
   int fullest() {
-    return Arrays.stream(held).max().orElseThrow();
+    int rows = held[Table.VERSIONS.ordinal()] + spareRows(held, Slice.EMPTY);
+    return Math.max(rows, Arrays.stream(held).max().orElseThrow());
+  }
+
+  /**
+   * Deleting part of a slice takes a row beside the old one, and deletes must work on a full table.
+   * So the last row goes to a tenant only if no slice here has parts.
+   */
+  private static int spareRows(int[] use, Slice joining) {
+    int entries = use[Table.RULES.ordinal()] + use[Table.ATTACHMENTS.ordinal()];
+    return joining.size() > 1 || entries > use[Table.VERSIONS.ordinal()] ? 1 : 0;
   }
 
   /** Whether a tenant's slice can become as in {@code result} while its old one is still live. */
@@ -82,16 +92,19 @@ public final class Room {
     SwitchId id = on.id();
     int[] now = Table.in(LiveSlice.of(id, tenant.live(), tenant.committed()));
     int[] then = Table.in(tenant.sliceOn(id, result));
+    Slice next = result.sliceOn(id);
     Obstacle found = null;
     for (Table table : TABLES) {
       int index = table.ordinal();
       int needed = then[index] - now[index];
-      int free = on.capacity() - held[index];
+      boolean joins = table == Table.VERSIONS && tenant.committed().sliceOn(id).isEmpty();
+      int free = Math.max(0, on.capacity() - held[index] - (joins ? spareRows(held, next) : 0));
       if (needed > 0 && needed > free) {
         int[] both =
             Table.in(LiveSlice.of(id, List.of(tenant.committed(), result), tenant.committed()));
         int neededAtBest = both[index] - table.in(tenant.committed().sliceOn(id));
-        int freeAtBest = on.capacity() - least[index];
+        int freeAtBest =
+            Math.max(0, on.capacity() - least[index] - (joins ? spareRows(least, next) : 0));
         if (neededAtBest > freeAtBest) {
           return Optional.of(
               Obstacle.lasting(

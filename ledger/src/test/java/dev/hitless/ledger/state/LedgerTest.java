@@ -191,6 +191,26 @@ class LedgerTest {
   }
 
   @Test
+  void theLastRowOfTheVersionsTableIsKeptForDeletes() {
+    commit(ACME, "r1", rules(1, 2).with(Slice.of(HOST)));
+    IntStream.range(0, 8).forEach(each -> commit(new TenantId("t" + each), "r1", rules(1, 2)));
+
+    assertThat(obstacleTo(BOLT, rules(1, 2))).map(Obstacle::passing).hasValue(false);
+    assertThat(putFabric(new Fabric.Builder().add(LEAF, 9, false))).isPresent();
+    assertThat(obstacleTo(ACME, Slice.of(HOST))).isEmpty();
+  }
+
+  @Test
+  void tenantsOfOneRuleEachMayTakeEveryRow() {
+    IntStream.range(0, 9).forEach(each -> commit(new TenantId("t" + each), "r1", rules(1, 2)));
+    assertThat(obstacleTo(ACME, rules(1, 2).with(Slice.of(HOST)))).isPresent();
+    commit(ACME, "r1", rules(1, 2));
+
+    assertThat(ledger.use(LEAF).tenants()).isEqualTo(10);
+    assertThat(obstacleTo(ACME, Slice.EMPTY)).isEmpty();
+  }
+
+  @Test
   void anAttachmentIsFreeOnceNoLiveVersionUsesIt() {
     commit(ACME, "r1", Slice.of(HOST));
     assertThat(obstacleTo(BOLT, Slice.of(HOST))).map(Obstacle::passing).hasValue(false);
