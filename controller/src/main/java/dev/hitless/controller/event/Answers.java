@@ -15,7 +15,7 @@ public final class Answers {
   /** How long past its deadline a call waits for the ledger to record what became of it. */
   public static final long PATIENCE_MS = 2_000;
 
-  private static final int RETRY_AFTER_MS = 200;
+  public static final int RETRY_AFTER_MS = 200;
 
   private Answers() {}
 
@@ -24,8 +24,12 @@ public final class Answers {
   }
 
   public static Answer undecided(String why) {
+    return undecided(why, RETRY_AFTER_MS);
+  }
+
+  public static Answer undecided(String why, int retryAfterMs) {
     return Answer.newBuilder()
-        .setUndecided(Undecided.newBuilder().setMessage(why).setRetryAfterMs(RETRY_AFTER_MS))
+        .setUndecided(Undecided.newBuilder().setMessage(why).setRetryAfterMs(retryAfterMs))
         .build();
   }
 }

@@ -34,6 +34,7 @@ final class Backlog {
   private final Runnable onNews;
   private final Admission admission;
   private final Map<String, Request> requests = new LinkedHashMap<>();
+  private int heldBack;
 
   Backlog(Surroundings around, Timer timer, Runnable onNews) {
     this.around = around;
@@ -46,6 +47,11 @@ final class Backlog {
     return requests.size();
   }
 
+  /** Those that waited for no switch and no room when a wave was last planned, or are newer. */
+  int notHeldBack() {
+    return Math.max(0, requests.size() - heldBack);
+  }
+
   Optional<Request> find(String requestId) {
     return Optional.ofNullable(requests.get(requestId));
   }
@@ -56,6 +62,7 @@ final class Backlog {
 
   void remove(String requestId) {
     requests.remove(requestId);
+    heldBack = Math.min(heldBack, requests.size());
   }
 
   boolean hasMoreThan(Wave wave) {
@@ -127,6 +134,7 @@ final class Backlog {
         }
       }
     }
+    heldBack = waiting.size();
     if (begin.getStepsCount() > 0) {
       record.setBegin(begin);
     }

@@ -19,11 +19,13 @@ import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.TenantRecord;
+import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
@@ -76,28 +78,31 @@ final class Rollout {
   }
 
   /** Rule 10: the first outcome for a request id stands, so it is looked up before all else. */
-  void commit(Caller caller, Call call, boolean overloaded) {
+  void commit(Caller caller, Call call, Throttle throttle) {
     if (waiters.includes(caller)) {
       return;
     }
     Optional<Outcome> outcome = around.ledger().archive().outcome(tenant.id(), call.getRequestId());
     boolean isNew = outcome.isEmpty() && backlog.find(call.getRequestId()).isEmpty();
     int most = around.tuning().mostCallsPerTenant();
-    if (waiters.size() >= 4 * most || (isNew && (overloaded || backlog.size() >= most))) {
-      around.out().count(Counters.Name.CALLS_SHED);
-      around
-          .post()
-          .answer(
-              caller,
-              Answers.undecided(
-                  "too many commits are under way"
-                      + (overloaded ? "" : " for tenant " + tenant.id())));
+    if (waiters.size() >= 4 * most || (isNew && backlog.size() >= most)) {
+      shed(caller, Answers.undecided("too many commits are under way for tenant " + tenant.id()));
       return;
     }
     if (isNew) {
+      OptionalInt delayMs = throttle.delayFor(tenant.id(), backlog);
+      if (delayMs.isPresent()) {
+        shed(caller, Answers.undecided("too many commits are under way", delayMs.getAsInt()));
+        return;
+      }
       backlog.add(call);
     }
     waiters.add(caller, call, outcome);
+  }
+
+  private void shed(Caller caller, Answer answer) {
+    around.out().count(Counters.Name.CALLS_SHED);
+    around.post().answer(caller, answer);
   }
 
   /** Answers a lookup or a status call. The ledger must have been read since it arrived. */
@@ -346,8 +351,8 @@ final class Rollout {
         && delivery.isIdle();
   }
 
-  int undecided() {
-    return backlog.size();
+  Backlog backlog() {
+    return backlog;
   }
 
   /** The step that the tenant's newest commit is in; empty if it is only being collected. */

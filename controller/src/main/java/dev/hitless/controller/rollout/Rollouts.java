@@ -32,17 +32,18 @@ public final class Rollouts {
   private record Parked(Caller caller, Call call, long untilMs) {}
 
   private final Surroundings around;
+  private final Throttle throttle;
   private final Map<TenantId, Rollout> active = new LinkedHashMap<>();
   private final LinkedHashSet<TenantId> stirred = new LinkedHashSet<>();
   private final Deque<Parked> parked = new ArrayDeque<>();
   private Map<Integer, Epoch> ownedSince = Map.of();
-  private int undecided;
   private int reading;
   private long nextScanMs;
   private long seenSwitchChanges;
 
   public Rollouts(Surroundings around) {
     this.around = around;
+    throttle = new Throttle(around);
   }
 
   public void take(Caller caller, Call call) {
@@ -53,7 +54,7 @@ public final class Rollouts {
         parked.add(new Parked(caller, call, around.nowMs() + PARKED_MS));
       }
     } else if (call.getKind() == Call.Kind.COMMIT) {
-      change(id, rollout -> rollout.commit(caller, call, undecided > mostUndecidedFor(rollout)));
+      change(id, rollout -> rollout.commit(caller, call, throttle));
     } else if (reading < most) {
       reading++;
       around
@@ -64,14 +65,6 @@ public final class Rollouts {
                 read(id, caller, call);
               });
     }
-  }
-
-  /**
-   * An eighth of the calls, so that what is admitted is still done promptly. Half of that is kept
-   * for tenants with nothing queued, or a few that wait for a dead switch could shut out the rest.
-   */
-  private int mostUndecidedFor(Rollout rollout) {
-    return around.tuning().mostCalls() / (rollout.undecided() == 0 ? 8 : 16);
   }
 
   private void read(TenantId id, Caller caller, Call call) {
@@ -86,6 +79,7 @@ public final class Rollouts {
 
   public void onAdvanced(Applied.Advanced advanced) {
     if (around.replica().owns(advanced.tenant())) {
+      throttle.onDecided(advanced.outcomes().size());
       change(advanced.tenant(), rollout -> rollout.onOutcomes(advanced.outcomes()));
     }
   }
@@ -138,7 +132,7 @@ public final class Rollouts {
             each -> {
               boolean drop = gone.test(each.getKey());
               if (drop) {
-                undecided -= each.getValue().undecided();
+                throttle.count(each.getValue().backlog(), -1);
                 each.getValue().abandon();
               }
               return drop;
@@ -188,9 +182,9 @@ public final class Rollouts {
   }
 
   private void counting(Rollout rollout, Consumer<Rollout> change) {
-    undecided -= rollout.undecided();
+    throttle.count(rollout.backlog(), -1);
     change.accept(rollout);
-    undecided += rollout.undecided();
+    throttle.count(rollout.backlog(), 1);
   }
 
   /** How many tenants' newest commits are in each step; under no step, those being collected. */

@@ -127,6 +127,30 @@ class ControllerTest {
   }
 
   @Test
+  void aFloodFromManyTenantsIsToldToComeBackInTurnAndOthersGetIn() {
+    var change = new Change.Builder().put(EAST, rule(2));
+    List<CallId> flood =
+        IntStream.range(0, 6_000)
+            .mapToObj(
+                number ->
+                    call(new Change.Builder(), Stage.COMMITTED).setTenant("flood-" + number % 90))
+            .map(this::submit)
+            .toList();
+
+    assertThat(commit(change, Stage.IN_FORCE).getCommitted().getVersion()).isEqualTo(2);
+    List<Integer> retryMs =
+        flood.stream()
+            .map(bench::await)
+            .filter(Answer::hasUndecided)
+            .map(answer -> answer.getUndecided().getRetryAfterMs())
+            .toList();
+    assertThat(retryMs).hasSizeGreaterThan(4_500);
+    assertThat(retryMs.stream().filter(ms -> ms < 400)).hasSizeBetween(100, 600);
+    assertThat(bench.await(submit(call(change, Stage.IN_FORCE).setTenant("flood-1"))))
+        .matches(Answer::hasCommitted);
+  }
+
+  @Test
   void shardsAreSpreadOverAllControllers() {
     bench
         .controllers
