@@ -43,14 +43,16 @@ final class Chaos {
   private final Recipe recipe;
   private final RandomGenerator random;
   private final Faults faults;
+  private final Hindrances hindrances;
   private final List<Fabric.Link> links;
   private final List<String> switches;
   private final Map<String, Long> troubledUntilMs = new HashMap<>();
 
-  Chaos(Recipe recipe, Clos clos, Faults faults, RandomGenerator random) {
+  Chaos(Recipe recipe, Clos clos, Faults faults, Hindrances hindrances, RandomGenerator random) {
     this.recipe = recipe;
     this.random = random;
     this.faults = faults;
+    this.hindrances = hindrances;
     links = clos.links();
     switches = clos.switches().stream().map(Clos.Node::id).toList();
   }
@@ -81,7 +83,7 @@ final class Chaos {
     long forMs = random.nextLong(1_000, 6_000);
     var timed = Map.<String, Object>of("target", target, "forMs", forMs);
     long restartMs = recipe.scaled(COLD_START_MS, 10_000);
-    faults.blockAll(atMs, ELECTION_MS);
+    hindrances.blockAll(atMs, ELECTION_MS);
     switch (fault) {
       case KILL -> faults.addAfterRecovery(atMs, "killController", timed);
       case PAUSE -> faults.addAfterRecovery(atMs, "pauseController", timed);
@@ -95,11 +97,11 @@ final class Chaos {
       case TWO_AT_ONCE -> {
         faults.add(atMs, "isolateController", Map.of("target", "follower", "forMs", forMs));
         faults.add(atMs + 500, "pauseController", Map.of("target", "leader", "forMs", forMs));
-        faults.blockAll(atMs, forMs + 2 * ELECTION_MS);
+        hindrances.blockAll(atMs, forMs + 2 * ELECTION_MS);
       }
       case KILL_ALL -> {
         faults.add(atMs, "killController", Map.of("target", "all", "forMs", forMs));
-        faults.blockAll(atMs, forMs + COLD_START_MS);
+        hindrances.outage(atMs, forMs + COLD_START_MS);
       }
     }
     return forMs
@@ -135,7 +137,7 @@ final class Chaos {
       fields.put("delayMs", random.nextInt(20, 400));
     }
     faults.add(atMs, verb, fields);
-    faults.block(struck, atMs, blockMs);
+    hindrances.block(struck, atMs, blockMs);
   }
 
   /** Up to 1% of the fabric, leaving alone what another fault is still busy with. */

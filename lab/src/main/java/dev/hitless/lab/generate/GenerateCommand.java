@@ -24,7 +24,7 @@ public final class GenerateCommand implements Runnable {
 
   @Parameters(
       paramLabel = "NAME",
-      description = "steady, release, burst, pressure, chaos or fairness.")
+      description = "steady, release, burst, pressure, chaos, fairness or flood.")
   private String name;
 
   @Option(

@@ -8,7 +8,8 @@ public enum Scenario {
   BURST(30, 500),
   PRESSURE(120, 20),
   CHAOS(300, 20),
-  FAIRNESS(120, 20);
+  FAIRNESS(120, 20),
+  FLOOD(60, 20);
 
   final double seconds;
   final double commitsPerSecond;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 
@@ -14,6 +15,7 @@ import java.util.random.RandomGenerator;
 final class Script {
   private static final int PAUSE_BETWEEN_ROUNDS_MS = 10_000;
   private static final int RUNAWAY_PER_SECOND = 50;
+  private static final int FLOOD_FACTOR = 300;
   private static final int CHAOS_BURST_EVERY_MS = 60_000;
 
   /** A commit that is yet to be drawn, because they are drawn in time order. */
@@ -26,6 +28,7 @@ final class Script {
   private final RandomGenerator random;
   private final Operators operators;
   private final Faults faults = new Faults();
+  private final Hindrances hindrances = new Hindrances();
   private final List<Slot> slots = new ArrayList<>();
   private final List<Commit> commits = new ArrayList<>();
   private final List<Change> extraTenants = new ArrayList<>();
@@ -45,9 +48,10 @@ final class Script {
       case PRESSURE -> pressure();
       case CHAOS -> chaos();
       case FAIRNESS -> fairness();
+      case FLOOD -> flood();
     }
     drawSlots();
-    commits.replaceAll(faults::excusingIfBlocked);
+    hindrances.excuse(commits);
     commits.sort(comparingLong(Commit::atMs));
   }
 
@@ -116,7 +120,7 @@ final class Script {
           fromMs + random.nextLong(Math.min(CHAOS_BURST_EVERY_MS, recipe.lengthMs() - fromMs));
       schedule(atMs, 2_000, 10 * recipe.commitsPerSecond(), operators::everyday);
     }
-    new Chaos(recipe, clos, faults, random).draw();
+    new Chaos(recipe, clos, faults, hindrances, random).draw();
   }
 
   /** A calm first third to compare with, then a dead switch, a slow one and a runaway tenant. */
@@ -132,7 +136,7 @@ final class Script {
     List<String> slow = troubled.subList(1, 2);
     faults.add(fromMs, "rebootSwitches", Map.of("switches", dead, "forMs", forMs));
     faults.add(fromMs, "slowControl", Map.of("switches", slow, "forMs", forMs, "delayMs", 500));
-    faults.block(troubled, fromMs, forMs + Faults.TIMEOUT_MS);
+    hindrances.block(troubled, fromMs, forMs + Hindrances.TIMEOUT_MS);
     schedule(
         fromMs, forMs, RUNAWAY_PER_SECOND, at -> operators.small(at, runaway).labelled("runaway"));
     schedule(
@@ -145,6 +149,28 @@ final class Script {
               !commit.tenant().equals(runaway)
                   && Collections.disjoint(commit.tenant().switches(), troubled);
           return commit.labelled(!apart ? "affected" : atMs < fromMs ? "usual" : "bystander");
+        });
+  }
+
+  /** A quarter of the tenants send far more than the cluster can do, for a fifteenth of the run. */
+  private void flood() {
+    long fromMs = recipe.lengthMs() / 6;
+    List<OrdinaryTenant> all = population.ordinary();
+    List<OrdinaryTenant> flooding = all.subList(all.size() * 3 / 4, all.size());
+    Set<Tenant> affected = Set.copyOf(flooding);
+    schedule(
+        fromMs,
+        recipe.lengthMs() / 15,
+        FLOOD_FACTOR * recipe.commitsPerSecond(),
+        atMs -> operators.small(atMs, Draw.one(flooding, random)).labelled("flood"));
+    schedule(
+        0,
+        recipe.lengthMs(),
+        recipe.commitsPerSecond(),
+        atMs -> {
+          Commit commit = operators.everyday(atMs);
+          boolean apart = !affected.contains(commit.tenant());
+          return commit.labelled(atMs < fromMs ? "usual" : apart ? "bystander" : "affected");
         });
   }
 

@@ -48,7 +48,8 @@ class GeneratorTest {
   @ParameterizedTest
   @EnumSource(Scenario.class)
   void commitsAreValidAndFitInAnyOrder(Scenario scenario) {
-    Generated workload = generate(Recipe.of(scenario, 0.001, 3).lasting(10).atRate(60));
+    int rate = scenario == Scenario.FLOOD ? 3 : 60;
+    Generated workload = generate(Recipe.of(scenario, 0.001, 3).lasting(10).atRate(rate));
     var used = new HashMap<String, Integer>();
     Map<String, Policy> policies = workload.load(used);
     var commits = new ArrayList<>(workload.commits());
