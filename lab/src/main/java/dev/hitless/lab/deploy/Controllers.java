@@ -11,6 +11,7 @@ import dev.hitless.lab.process.Scratch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The lab's controllers and their disks. */
 public final class Controllers {
@@ -60,13 +61,21 @@ public final class Controllers {
     return health.isReady(siteOf(name).url());
   }
 
-  /** Outlasts other faults that kill it meanwhile, but not a crash. */
   public void awaitReady(String name) {
+    await(name, health::isReady);
+  }
+
+  public void awaitVoting(String name) {
+    await(name, health::votes);
+  }
+
+  /** Outlasts other faults that kill it meanwhile, but not a crash. */
+  private void await(String name, Predicate<String> ofUrl) {
     Waiting.require(
         READY_LIMIT,
         () -> {
           site.supervisor().requireNotCrashed(name);
-          return isReady(name);
+          return ofUrl.test(siteOf(name).url());
         },
         () -> name + " isn't ready: see " + site.supervisor().log(name));
   }

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,11 +42,22 @@ public final class Health {
     return fetch(url + "/readyz").isPresent();
   }
 
+  /** One that warms up has caught up with the ledger and votes, but takes no requests yet. */
+  public boolean votes(String url) {
+    return get(url + "/readyz")
+        .filter(page -> page.statusCode() == OK || page.body().contains("warming up"))
+        .isPresent();
+  }
+
   /** The page, if it comes promptly and with status 200. */
   public Optional<String> fetch(String url) {
+    return get(url).filter(page -> page.statusCode() == OK).map(HttpResponse::body);
+  }
+
+  private Optional<HttpResponse<String>> get(String url) {
     var request = HttpRequest.newBuilder(URI.create(url)).timeout(PATIENCE).build();
     return http.sendAsync(request, BodyHandlers.ofString())
-        .thenApply(page -> Optional.of(page.body()).filter(_ -> page.statusCode() == OK))
+        .thenApply(Optional::of)
         .exceptionally(_ -> Optional.empty())
         .join();
   }

@@ -32,6 +32,7 @@ final class ControllerFaults {
   private final Holds<String> dead = new Holds<>();
   private final Holds<String> diskLost = new Holds<>();
   private final Holds<Pid> paused = new Holds<>();
+  private final Turns turns = new Turns(System::nanoTime);
   private final Map<String, Jvm> builds = new HashMap<>();
   private final Jvm firstBuild;
   private int followerTurn;
@@ -56,10 +57,12 @@ final class ControllerFaults {
               lost.addAll(takeDown(names, fault.disk()));
               Waiting.pause(fault.length());
               bringUp(names);
-              names.forEach(controllers::awaitReady);
+              names.forEach(controllers::awaitVoting);
               synchronized (this) {
                 diskLost.release(lost);
               }
+              turns.end(fault);
+              names.forEach(controllers::awaitReady);
             });
     Fault.Disk disk = lost.isEmpty() ? Fault.Disk.KEPT : fault.disk();
     return new Occurrence(
@@ -99,9 +102,11 @@ final class ControllerFaults {
     for (String name : controllers.names()) {
       Waiting.require(
           UPGRADE_PATIENCE,
-          () -> controllers.names().stream().allMatch(controllers::isReady) && claimAlone(name),
+          () ->
+              controllers.names().stream().allMatch(controllers::isReady)
+                  && claimAlone(fault, name),
           () -> "the controllers are not all ready, so " + name + " can't be upgraded");
-      absence(fault, List.of(name), _ -> replace(name, next));
+      absence(fault, List.of(name), _ -> replace(fault, name, next));
       synchronized (this) {
         absent.release(List.of(name));
       }
@@ -109,19 +114,20 @@ final class ControllerFaults {
     return new Occurrence(fault, controllers.names(), Span.since(from));
   }
 
-  synchronized boolean allPresent() {
-    return controllers.names().stream().noneMatch(absent::has);
+  /** Whether the fault may begin now without taking the majority. If so, it must. */
+  boolean tryTakeTurn(Fault fault) {
+    return turns.tryTake(fault);
   }
 
-  private synchronized boolean claimAlone(String name) {
-    if (!allPresent()) {
+  private synchronized boolean claimAlone(Fault fault, String name) {
+    if (controllers.names().stream().anyMatch(absent::has) || !turns.tryTake(fault)) {
       return false;
     }
     absent.take(List.of(name));
     return true;
   }
 
-  private void replace(String name, Jvm next) {
+  private void replace(Fault fault, String name, Jvm next) {
     Pid old;
     synchronized (this) {
       dead.take(List.of(name));
@@ -130,15 +136,19 @@ final class ControllerFaults {
     }
     Waiting.require(UPGRADE_PATIENCE, () -> !old.isAlive(), () -> name + " ignores SIGTERM");
     bringUp(List.of(name));
+    controllers.awaitVoting(name);
+    turns.end(fault);
     controllers.awaitReady(name);
   }
 
   private Occurrence absence(Fault fault, List<String> names, Consumer<List<String>> effect) {
     long from = WallClock.nanos();
+    turns.barge(fault);
     synchronized (this) {
       absent.take(names);
     }
     effect.accept(names);
+    turns.end(fault);
     Span span = Span.since(from);
     names.forEach(name -> log.absences.add(new Absence(name, span)));
     synchronized (this) {

@@ -52,7 +52,7 @@ public record Injector(
   public void run(long startNanos, Observer observer, Supplier<String> leader) {
     var ofControllers = new ControllerFaults(lab, network, log, leader);
     var ofSwitches = new SwitchFaults(lab, network, observer, log);
-    Set<Scheduled> over = ConcurrentHashMap.newKeySet();
+    Set<Scheduled> begun = ConcurrentHashMap.newKeySet();
     Set<String> tooLate = new ConcurrentSkipListSet<>();
     Parallel.forEach(
         schedule,
@@ -60,15 +60,15 @@ public record Injector(
         one -> {
           Waiting.untilNanos(startNanos + TimeUnit.MILLISECONDS.toNanos(one.atMs()));
           if (one.afterRecovery()) {
-            awaitRecovery(one, over, ofControllers);
+            awaitRecovery(one, begun, ofControllers);
           }
+          begun.add(one);
           double seconds = (System.nanoTime() - startNanos) / 1e9;
           Progress.say("%7.1f s  %s".formatted(seconds, one.fault().name()));
           if (one.isTooLate(seconds * 1000, lastCommitMs)) {
             tooLate.add(one.fault().name());
           }
           log.add(inflict(one, ofControllers, ofSwitches));
-          over.add(one);
         });
     if (!tooLate.isEmpty()) {
       throw new LabException(
@@ -77,14 +77,12 @@ public record Injector(
     }
   }
 
-  private void awaitRecovery(Scheduled next, Set<Scheduled> over, ControllerFaults controllers) {
+  private void awaitRecovery(Scheduled next, Set<Scheduled> begun, ControllerFaults controllers) {
     List<Scheduled> earlier =
-        schedule.stream()
-            .filter(one -> one.atMs() < next.atMs() && one.fault() instanceof Fault.OnControllers)
-            .toList();
+        schedule.stream().filter(one -> one.atMs() < next.atMs() && one.afterRecovery()).toList();
     Waiting.require(
         RECOVERY_PATIENCE,
-        () -> over.containsAll(earlier) && controllers.allPresent(),
+        () -> begun.containsAll(earlier) && controllers.tryTakeTurn(next.fault()),
         () -> "the controllers haven't recovered, so " + next.fault().name() + " can't begin");
   }
 

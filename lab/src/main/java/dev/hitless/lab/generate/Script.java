@@ -121,6 +121,9 @@ final class Script {
       schedule(atMs, 2_000, 10 * recipe.commitsPerSecond(), operators::everyday);
     }
     new Chaos(recipe, clos, faults, hindrances, random).draw();
+    // The last faults may have to wait for a restart, and must still fall among commits.
+    schedule(
+        recipe.lengthMs(), recipe.lengthMs() / 10, recipe.commitsPerSecond(), operators::everyday);
   }
 
   /** A calm first third to compare with, then a dead switch, a slow one and a runaway tenant. */
