@@ -26,15 +26,13 @@ public sealed interface Fault {
     List<String> switches();
   }
 
-  sealed interface OnControllers extends Fault {}
+  record KillController(Target target, Duration length, Disk disk) implements Fault {}
 
-  record KillController(Target target, Duration length, Disk disk) implements OnControllers {}
+  record PauseController(Target target, Duration length) implements Fault {}
 
-  record PauseController(Target target, Duration length) implements OnControllers {}
+  record IsolateController(Target target, Duration length) implements Fault {}
 
-  record IsolateController(Target target, Duration length) implements OnControllers {}
-
-  record UpgradeControllers() implements OnControllers {}
+  record UpgradeControllers() implements Fault {}
 
   record KillAgents(List<String> switches, Duration length) implements OnSwitches {}
 
