@@ -47,9 +47,9 @@ final class Backlog {
     return requests.size();
   }
 
-  /** Those that waited for no switch and no room when a wave was last planned, or are newer. */
-  int notHeldBack() {
-    return Math.max(0, requests.size() - heldBack);
+  /** How many were waiting for a switch or for room when a wave was last planned. */
+  int heldBack() {
+    return heldBack;
   }
 
   Optional<Request> find(String requestId) {

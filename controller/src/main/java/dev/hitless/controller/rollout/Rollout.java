@@ -90,7 +90,7 @@ final class Rollout {
       return;
     }
     if (isNew) {
-      OptionalInt delayMs = throttle.delayFor(tenant.id(), backlog);
+      OptionalInt delayMs = throttle.delayFor(tenant.id(), backlog.size() > 0, around.nowMs());
       if (delayMs.isPresent()) {
         shed(caller, Answers.undecided("too many commits are under way", delayMs.getAsInt()));
         return;

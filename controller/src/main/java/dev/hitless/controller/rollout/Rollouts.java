@@ -10,6 +10,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.peer.Call;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -43,7 +44,7 @@ public final class Rollouts {
 
   public Rollouts(Surroundings around) {
     this.around = around;
-    throttle = new Throttle(around);
+    throttle = new Throttle(around.tuning().mostCalls());
   }
 
   public void take(Caller caller, Call call) {
@@ -79,9 +80,16 @@ public final class Rollouts {
 
   public void onAdvanced(Applied.Advanced advanced) {
     if (around.replica().owns(advanced.tenant())) {
-      throttle.onDecided(advanced.outcomes().size());
-      change(advanced.tenant(), rollout -> rollout.onOutcomes(advanced.outcomes()));
+      change(advanced.tenant(), rollout -> onOutcomes(rollout, advanced.outcomes()));
     }
+  }
+
+  private void onOutcomes(Rollout rollout, Map<String, Outcome> outcomes) {
+    outcomes.keySet().stream()
+        .flatMap(requestId -> rollout.backlog().find(requestId).stream())
+        .filter(request -> request.waitingFor.isEmpty())
+        .forEach(request -> throttle.onDecided(around.nowMs() - request.arrivedMs()));
+    rollout.onOutcomes(outcomes);
   }
 
   /** Has a slice of a tenant that this controller owns written again. */
@@ -132,7 +140,7 @@ public final class Rollouts {
             each -> {
               boolean drop = gone.test(each.getKey());
               if (drop) {
-                throttle.count(each.getValue().backlog(), -1);
+                count(each.getValue(), -1);
                 each.getValue().abandon();
               }
               return drop;
@@ -182,9 +190,13 @@ public final class Rollouts {
   }
 
   private void counting(Rollout rollout, Consumer<Rollout> change) {
-    throttle.count(rollout.backlog(), -1);
+    count(rollout, -1);
     change.accept(rollout);
-    throttle.count(rollout.backlog(), 1);
+    count(rollout, 1);
+  }
+
+  private void count(Rollout rollout, int sign) {
+    throttle.count(rollout.backlog().size(), rollout.backlog().heldBack(), sign);
   }
 
   /** How many tenants' newest commits are in each step; under no step, those being collected. */
