@@ -25,8 +25,19 @@ revalidator idle. The wait returns when the *current* pass ends, and that pass m
 every other flip came 10 ms after another bundle, as it does under load, stale packets appeared. Two waits are right,
 but the second often sleeps until the next periodic pass, half a second later.
 
-**What this can't show** is the price of having no cache. The dummy ports carry about 14,000 packets/s whatever the
-cure, which hides it. A kernel datapath would send every packet to user space, and was not available.
+**The price of having no cache** doesn't show there, because dummy ports carry about 14,000 packets/s whatever the cure.
+`scripts/measure-cache-throughput` copies the 6,010 flows that an agent wrote for a leaf to a bridge of the user-space
+datapath with veth ports, and floods it with the workload's 125 probes for that leaf. Five rounds of 3 s, in turn, at a load
+average of 41 on 32 cores:
+
+| | packets/s: median (range) | µs of CPU a packet |
+|---|---|---|
+| cache on | 439,000 (360,000 to 459,000) | 2.3 |
+| **cache on, purged 20 times a second** | 316,000 (283,000 to 387,000) | 3.3 |
+| `flow-limit=0` | 74,000 (62,000 to 81,000) | 13.5 |
+
+So no cache costs 83% of the throughput, and 20 bundles a second on one switch cost 28%. That is with few distinct flows: each
+purge makes every active flow miss once, so traffic with thousands would lose more. The kernel's datapath was not available.
 
 ## The choice
 
@@ -36,4 +47,4 @@ refilling it made the next 10,000 packets 13 to 21% slower. Writes that wait tog
 The first version skipped the purge when the database said `flow-limit=0`. That made a promise depend on a setting that
 can change while the agent runs, so now it always purges.
 
-`OpenVswitchTest` holds this with 10,000 flows, and fails when the purge is taken out.
+`OpenVswitchTest` holds a prepare, a flip and a collection to this with 10,000 flows. Both of its tests of the cache fail when the purge is taken out.

@@ -4,6 +4,7 @@ import static dev.hitless.agent.Examples.LINK;
 import static dev.hitless.agent.Examples.attachment;
 import static dev.hitless.agent.Examples.forwarding;
 import static dev.hitless.agent.Examples.frame;
+import static dev.hitless.agent.Examples.live;
 import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.Examples.survey;
 import static dev.hitless.agent.Examples.write;
@@ -47,6 +48,9 @@ class OpenVswitchTest {
   private static final int CACHED_FLOWS = 10_000;
   private static final int WINDOW = 40;
 
+  /** The newest row serves it, so a frame of this version shows that those before it are done. */
+  private static final int MARKER_VERSION = 9;
+
   private final Path folder;
   private final Site site;
   private final PrivateOvs ovs;
@@ -89,7 +93,7 @@ class OpenVswitchTest {
     Peer peer = site.surveyed(1, CAPACITY);
     Slice slice = forwarding(0, CACHED_FLOWS).with(Slice.of(attachment(1, 20)));
     peer.ask(write(1, 7, settled(1, slice))).join();
-    var link = new DataInputStream(Channels.newInputStream(connect(LINK)));
+    SocketChannel link = connect(LINK);
     SocketChannel edge = connect(1);
     ovs.appctl("version"); // Its main loop has accepted both connections by the time it answers.
 
@@ -97,19 +101,33 @@ class OpenVswitchTest {
       peer.ask(write(1, 7, settled(version, slice), slice)).join();
       for (int first = 0; first < CACHED_FLOWS; first += WINDOW) {
         for (int host = first; host < first + WINDOW; host++) {
-          byte[] frame = frame(20, host);
-          edge.write(
-              ByteBuffer.allocate(2 + frame.length)
-                  .putShort((short) frame.length)
-                  .put(frame)
-                  .flip());
+          send(edge, frame(20, host));
         }
         for (int count = 0; count < WINDOW; count++) {
-          byte[] frame = link.readNBytes(link.readUnsignedShort());
-          assertThat((int) Headers.of(frame).get(Field.ETH_SRC)).isEqualTo(version);
+          assertThat(nextVersion(link)).isEqualTo(version);
         }
       }
     }
+  }
+
+  @Test
+  void noCachedDropOutlivesAPrepareAndNoCachedRuleACollection() throws Exception {
+    ovs.addPorts(List.of(LINK), Map.of());
+    ovs.vsctl("set", "Open_vSwitch", ".", "other_config:max-idle=600000");
+    site.startAgent(ovs.openflow(), Duration.ofHours(1));
+    Peer peer = site.surveyed(1, CAPACITY);
+    Slice old = forwarding(0, CACHED_FLOWS / 2);
+    Slice next = forwarding(0, CACHED_FLOWS);
+    SocketChannel link = connect(LINK);
+    peer.ask(write(1, 7, settled(1, old))).join();
+    assertThat(passing(link, 2)).isEqualTo(CACHED_FLOWS / 2);
+
+    peer.ask(write(1, 7, live(0, old, next), old)).join();
+    assertThat(passing(link, 2)).isEqualTo(CACHED_FLOWS);
+    assertThat(passing(link, 1)).isEqualTo(CACHED_FLOWS / 2);
+
+    peer.ask(write(1, 7, settled(2, next), old, next)).join();
+    assertThat(passing(link, 1)).isZero();
   }
 
   @Test
@@ -165,6 +183,44 @@ class OpenVswitchTest {
     assertThatThrownBy(Device.connect(loop, address)::join)
         .hasMessageContaining("protocols OpenFlow14");
     assertThat(site.startAgent(ovs.openflow()).awaitFinished()).isFalse();
+  }
+
+  /** Sends a frame to each host, the two halves mixed, and counts those that come back out. */
+  private static int passing(SocketChannel link, int version) throws IOException {
+    int passed = 0;
+    for (int first = 0; first < CACHED_FLOWS / 2; first += WINDOW / 2) {
+      for (int host = first; host < first + WINDOW / 2; host++) {
+        send(link, tagged(version, host));
+        send(link, tagged(version, host + CACHED_FLOWS / 2));
+      }
+      send(link, tagged(MARKER_VERSION, 0));
+      while (nextVersion(link) != MARKER_VERSION) {
+        passed++;
+      }
+    }
+    return passed;
+  }
+
+  /** As tenant 7's frames are on a link: no VLAN tag, and the tenant and version as addresses. */
+  private static byte[] tagged(int version, int host) {
+    byte[] frame = frame(20, host);
+    return ByteBuffer.allocate(frame.length - 4)
+        .putShort((short) 0x0200)
+        .putInt(7)
+        .putShort((short) 0x0200)
+        .putInt(version)
+        .put(frame, 16, frame.length - 16)
+        .array();
+  }
+
+  private static void send(SocketChannel port, byte[] frame) throws IOException {
+    port.write(
+        ByteBuffer.allocate(2 + frame.length).putShort((short) frame.length).put(frame).flip());
+  }
+
+  private static int nextVersion(SocketChannel link) throws IOException {
+    var in = new DataInputStream(Channels.newInputStream(link));
+    return (int) Headers.of(in.readNBytes(in.readUnsignedShort())).get(Field.ETH_SRC);
   }
 
   private SocketChannel connect(int port) throws IOException {
