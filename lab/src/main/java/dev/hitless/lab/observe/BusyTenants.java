@@ -1,26 +1,43 @@
 package dev.hitless.lab.observe;
 
+import dev.hitless.openflow.frame.WallClock;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** The tenants that have a commit in some stage. Any thread may enter and leave. */
 public final class BusyTenants {
   private final Map<String, Integer> commits = new ConcurrentHashMap<>();
+  private final Map<String, NavigableMap<Long, Boolean>> busyFromNanos = new ConcurrentHashMap<>();
   private Iterator<String> turn = Collections.emptyIterator();
 
-  public void enter(String tenant) {
-    commits.merge(tenant, 1, Integer::sum);
+  public synchronized void enter(String tenant) {
+    if (commits.merge(tenant, 1, Integer::sum) == 1) {
+      note(tenant, true);
+    }
   }
 
-  public void leave(String tenant) {
-    commits.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1);
+  public synchronized void leave(String tenant) {
+    if (commits.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1) == null) {
+      note(tenant, false);
+    }
   }
 
-  boolean has(String tenant) {
-    return commits.containsKey(tenant);
+  private void note(String tenant, boolean busy) {
+    busyFromNanos
+        .computeIfAbsent(tenant, _ -> new ConcurrentSkipListMap<>())
+        .put(WallClock.nanos(), busy);
+  }
+
+  /** Asks about the past, because a lab that is short of processor time hears of things late. */
+  boolean had(String tenant, long wallNanos) {
+    var last =
+        busyFromNanos.getOrDefault(tenant, Collections.emptyNavigableMap()).floorEntry(wallNanos);
+    return last != null && last.getValue();
   }
 
   /** Each busy tenant in turn, or null if there is none. For one thread only. */

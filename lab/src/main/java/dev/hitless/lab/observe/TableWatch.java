@@ -155,7 +155,10 @@ public final class TableWatch {
       if (Flows.isVersioned(flow)) {
         table.versionedSince.put(rule, since == null ? change.timeNanos() : since);
       }
-      if (recorder.tenant(rule.tenant()).filter(t -> !activity.settling().has(t)).isPresent()) {
+      if (recorder
+          .tenant(rule.tenant())
+          .filter(tenant -> !activity.settling().had(tenant, change.timeNanos()))
+          .isPresent()) {
         rewritten.add(change.timeNanos(), 1);
       }
     }

@@ -13,6 +13,7 @@ import dev.hitless.openflow.flow.Action;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.Match;
+import dev.hitless.openflow.frame.WallClock;
 import dev.hitless.openflow.plane.Change;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,17 +48,22 @@ class ObservingTest {
   }
 
   @Test
-  void ruleCountsAsRewrittenOnlyIfNoCommitAsksForIt() {
+  void ruleCountsAsRewrittenIfNoCommitAskedForItThenHoweverLateTheLabHears() {
     try (var recorder = new Recorder(dir, FABRIC)) {
       recorder.learn(7, "acme");
       var watch = new TableWatch(recorder, activity, FABRIC);
       watch.follow("leaf", 0);
+      long before = WallClock.nanos() - SECOND;
       activity.settling().enter("acme");
-      watch.onChange(change(1, List.of(), List.of(rule(1))));
+      long during = WallClock.nanos();
+      watch.onChange(new Change("leaf", before, List.of(), List.of(rule(1))));
       activity.settling().leave("acme");
-      watch.onChange(change(2, List.of(), List.of(rule(2), rule(3))));
+      long after = WallClock.nanos() + SECOND;
+      watch.onChange(new Change("leaf", during, List.of(), List.of(rule(2), rule(3))));
+      watch.onChange(
+          new Change("leaf", after, List.of(), List.of(rule(4), rule(5), rule(6), rule(7))));
 
-      assertThat(watch.rewritten().between(0, 9 * SECOND)).isEqualTo(2);
+      assertThat(watch.rewritten().between(0, after)).isEqualTo(1 + 4);
     }
   }
 
