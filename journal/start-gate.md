@@ -42,9 +42,20 @@ passed four further seeds of 30 rounds, two overlapping faults each, on a machin
 
 ## Limits
 
-With three voters a restart needs both others. A disk from when the cluster had one voter is not caught, because Ratis elects
-a lone voter without asking anybody. With five voters, a vote cast just before a crash is covered only by time: unless every
+With three voters a restart needs both others. Ratis elects a lone voter without asking anybody, so a disk from when the cluster had
+one is caught only by comparing it with the `--member` list. With five voters, a vote cast just before a crash is covered only by time: unless every
 voter answers, the gate waits for twice the longest election time-out. Ratis counts votes for one, but starts that clock after
 it has handed out the requests, and doesn't look at it again between taking a reply and counting it. A paused candidate could
 therefore count a late vote, so `VotingWindow` drops any that comes more than one time-out after the term's first request. The
 hole was found by reading `LeaderElection.waitForResults`, and was not reproduced on real processes.
+
+A second reading tried to break the window on paper, and didn't: with a candidate that asks again in one term, a late reply from an
+earlier term, two voters that both lose their disks (each needs the other running, or else all present), and a second vote in the
+forgotten term (the member opens only with an entry of that term or a later one, which no rival of that term has). It rests on
+equal time-outs, and on a clock that runs while a machine is suspended, which Linux's monotonic clock doesn't.
+
+## A disk that hangs
+
+Ratis's leader commits nothing that its own disk lacks, and its heartbeats keep it in office. Stopping the process would stop all
+three when they share a slow disk. So after 2 s without a flush it only counts as unfit, and yields to a voter that is fit, if there
+is one. `BadDiskTest` puts a full pipe in the place of the log's file.

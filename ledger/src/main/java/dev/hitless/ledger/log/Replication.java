@@ -16,6 +16,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,6 +85,7 @@ final class Replication {
     } catch (IOException | RuntimeException e) {
       throw abandon(alarm.describeDisk(e), e);
     }
+    refuseOutgrownDisk();
     var proposer = new Proposer(outbox, standing, raft, transport);
     new Doorkeeper(raft, standing, alarm).serveOn(transport);
     try {
@@ -93,7 +95,7 @@ final class Replication {
     }
     spawn("proposer", proposer);
     spawn("gate", new Gatekeeper(settings, rollCall, standing, raft, transport));
-    spawn("watchdog", new Watchdog(settings, raft, decider, snapshotter, alarm));
+    spawn("watchdog", new Watchdog(settings, standing, raft, decider, snapshotter, alarm));
     spawn("handover", handover::yieldWhileUnfit);
   }
 
@@ -107,7 +109,22 @@ final class Replication {
     }
   }
 
-  private LogFailure abandon(String message, Exception cause) {
+  /** Ratis elects a lone voter without asking anybody, so the start gate can't hold it back. */
+  private void refuseOutgrownDisk() throws LogFailure {
+    List<String> named = Roster.names(settings.members());
+    if (named.size() > 1
+        && raft.outgoingVoters().isEmpty()
+        && Roster.names(raft.voters()).equals(List.of(settings.name()))) {
+      throw abandon(
+          """
+          the disk in %s says that %s is the only voter, but its members are given as %s. If the \
+          cluster has more voters by now, this disk is old: empty it. If not, give only %2$s as a member."""
+              .formatted(settings.directory(), settings.name(), named),
+          null);
+    }
+  }
+
+  private LogFailure abandon(String message, @Nullable Exception cause) {
     alarm.silence();
     stop();
     return new LogFailure(message, cause);

@@ -17,6 +17,7 @@ final class Standing {
   private volatile StartGate gate;
   private volatile boolean restored;
   private volatile boolean serving;
+  private volatile boolean diskHangs;
   private volatile long asideUntilNanos = System.nanoTime();
   private long committedSequence;
   private long changes;
@@ -61,6 +62,10 @@ final class Standing {
     return serving && restored;
   }
 
+  void setDiskHangs(boolean hangs) {
+    diskHangs = hangs;
+  }
+
   /** Keeps a member that is about to stop from becoming the leader. */
   void standAside(Duration time) {
     asideUntilNanos = System.nanoTime() + time.toNanos();
@@ -68,7 +73,7 @@ final class Standing {
 
   /** Whether the cluster would be well served by this member as its leader. */
   boolean isFitToLead() {
-    return serving && mayStand() && replicaCanLead.getAsBoolean();
+    return serving && !diskHangs && mayStand() && replicaCanLead.getAsBoolean();
   }
 
   /** While the state loads, entries pile up unapplied, and a leader would soon take no more. */

@@ -4,9 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,5 +124,40 @@ class BadDiskTest {
       assertThat(holder.awaitFailure()).contains(MESSAGE, "checksum");
       assertThat(newcomer.failure).isNotDone();
     }
+  }
+
+  @Test
+  void aLeaderWhoseDiskHangsMakesWay() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll();
+        var stuck = fullPipe()) {
+      Node leader = cluster.leader();
+      Node other = cluster.others(leader).getFirst();
+      leader.commit("before");
+      Object writer = leader.log.parts.raft.division().getRaftLog();
+      for (String part : List.of("fileLogWorker", "out", "out")) {
+        writer = field(writer, part).get(writer);
+      }
+      field(writer, "fileChannel").set(writer, stuck);
+
+      other.commit("in spite of the hung disk");
+
+      assertThat(other.log.status().leader()).isNotEqualTo(Optional.of(leader.name));
+    }
+  }
+
+  /** A write to it waits in the kernel, as one to a hung disk does. */
+  private FileChannel fullPipe() throws IOException, InterruptedException {
+    Path pipe = root.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    var channel = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    var moreThanFits = ByteBuffer.allocate(4 << 20);
+    Thread.ofPlatform().daemon().start(new FutureTask<>(() -> channel.write(moreThanFits)));
+    return channel;
+  }
+
+  private static Field field(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 }

@@ -18,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Real members in one process, with a relay on every link, and disks that can be rolled back. */
 final class Cluster implements AutoCloseable {
@@ -30,6 +31,7 @@ final class Cluster implements AutoCloseable {
   private record Direction(String from, String to) {}
 
   Tuning tuning = Tuning.DEFAULT;
+  List<String> laterMembers = List.of();
   Function<String, Optional<Credentials>> credentials = _ -> Optional.empty();
 
   private final Path root;
@@ -69,7 +71,7 @@ final class Cluster implements AutoCloseable {
   /** A name that is no founder's starts as joining. */
   Node start(String name) throws LogFailure {
     List<Member> members = new ArrayList<>();
-    for (String other : founders) {
+    for (String other : Stream.concat(founders.stream(), laterMembers.stream()).toList()) {
       members.add(new Member(other, relay(name, other).address(), "details of " + other));
     }
     if (!founders.contains(name)) {

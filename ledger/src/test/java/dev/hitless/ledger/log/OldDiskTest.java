@@ -3,6 +3,7 @@ package dev.hitless.ledger.log;
 import static dev.hitless.ledger.log.Cluster.eventually;
 import static dev.hitless.ledger.log.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hitless.ledger.gate.Phase;
 import java.nio.file.Path;
@@ -167,6 +168,27 @@ class OldDiskTest {
       for (Node node : cluster.startAll().nodes()) {
         assertThat(node.read()).containsExactly("kept");
       }
+    }
+  }
+
+  @Test
+  void aDiskFromWhenItWasTheOnlyVoterDoesNotLeadAgain() throws Exception {
+    try (var cluster = new Cluster(root, "a").startAll()) {
+      cluster.stop("a");
+      cluster.copyDisk("a");
+      cluster.start("a").awaitCaughtUp();
+      for (String name : List.of("b", "c")) {
+        cluster.start(name);
+        cluster.node("a").log.add(cluster.newcomer(name), true).join();
+      }
+      cluster.node("b").commit("among three");
+      cluster.crash("a");
+      cluster.rollBackDisk("a");
+      cluster.laterMembers = List.of("b", "c");
+
+      assertThatThrownBy(() -> cluster.start("a")).hasMessageContaining("a is the only voter");
+      cluster.emptyDisk("a");
+      assertThat(cluster.start("a").read()).containsExactly("among three");
     }
   }
 }
