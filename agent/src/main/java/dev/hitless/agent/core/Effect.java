@@ -64,6 +64,15 @@ public sealed interface Effect {
   /** That many flow entries were written or deleted because they had drifted. */
   record Repaired(int entries) implements Fact {}
 
+  /** It read that many rules from its switch in order to take it over. */
+  record Learned(int rules) implements Fact {}
+
+  /** It read that many rules back while serving, other than in its slow cycle. */
+  record ReadBack(int rules) implements Fact {}
+
+  /** It sent a controller that many digests of single slices. */
+  record Listed(int digests) implements Fact {}
+
   /** Another agent has the switch. This one does nothing more, and its streams must end. */
   record Replaced() implements Fact {}
 

@@ -126,6 +126,9 @@ final class Fence {
     batch.facts().forEach(outbox::emit);
     var reports = new LinkedHashMap<Inbox, List<Report>>();
     for (Batch.Taken taken : batch.taken()) {
+      if (taken.answer().hasSliceList()) {
+        outbox.emit(new Effect.Listed(taken.answer().getSliceList().getDigestsCount()));
+      }
       reports
           .computeIfAbsent(taken.inbox(), _ -> new ArrayList<>())
           .add(taken.answer().setId(taken.order().getId()).build());

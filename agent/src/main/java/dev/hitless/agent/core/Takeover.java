@@ -33,6 +33,7 @@ final class Takeover {
   private final BitSet unread = new BitSet();
   private final BitSet damaged = new BitSet();
   private int strays;
+  private int rulesRead;
   private boolean signed;
   private long generation;
 
@@ -52,6 +53,10 @@ final class Takeover {
   /** Whether there were entries of no tenant where only tenants' belong. */
   boolean sawStrays() {
     return strays > 0;
+  }
+
+  int rulesRead() {
+    return rulesRead;
   }
 
   void start() {
@@ -76,7 +81,8 @@ final class Takeover {
 
   private void take(Part part, Event.FlowsRead read) {
     Reading reading = Reading.of(part, read.flows(), read.foreign());
-    tables.adopt(reading);
+    tables.adopt(tables.driftIn(reading));
+    rulesRead += reading.ruleCount();
     fingerprints[part.index()] = fingerprintsOf(read.flows())[part.index()];
     damaged.set(part.index(), reading.hasDamage());
     signed |= reading.unowned().stream().anyMatch(Fixtures::isSignature);

@@ -2,32 +2,38 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.pipeline.Fixtures;
 import dev.hitless.agent.pipeline.FlowDiff;
+import dev.hitless.agent.tables.Holding;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Reading;
 import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
+import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.Drifted;
 import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps what the agent remembers true of the switch, and the fixtures true of the fabric. It reads
- * one part at a time, with no write in between, so whatever differs is drift. It deletes entries
- * that belong to no tenant; what a tenant should hold is for the controllers to say.
+ * one part at a time, with no write in between, so whatever differs is drift. It puts back what it
+ * remembers and deletes the rest. What was wrong before it started is for the controllers to find.
  */
 final class Upkeep {
   private final Outbox outbox;
   private final Tables tables;
   private final Streams streams;
   private final BitSet due = new BitSet();
+  private final BitSet cyclic = new BitSet();
   private @Nullable Settings settings;
   private int ruleLimit;
   private int nextInCycle;
@@ -73,6 +79,7 @@ final class Upkeep {
 
   void advanceCycle() {
     due.set(nextInCycle);
+    cyclic.set(nextInCycle);
     nextInCycle = (nextInCycle + 1) % Part.COUNT;
     maySweep = true;
   }
@@ -106,13 +113,46 @@ final class Upkeep {
         part,
         read -> {
           Reading reading = Reading.of(part, read.flows(), read.foreign());
-          if (tables.adopt(reading)) {
-            due.set(Part.FIXTURES.index());
-            var drifted = Report.newBuilder().setDrifted(Drifted.getDefaultInstance()).build();
-            streams.where(Inbox::isGreeted).forEach(inbox -> streams.send(inbox, List.of(drifted)));
+          if (!cyclic.get(part.index()) && reading.ruleCount() > 0) {
+            outbox.emit(new Effect.ReadBack(reading.ruleCount()));
           }
-          repair(reading, afterRepair, refused);
+          cyclic.clear(part.index());
+          mend(tables.driftIn(reading), () -> repair(reading, afterRepair, refused));
         });
+  }
+
+  /** Needs no controller, so drift ends on time even on a switch that is cut off. */
+  private void mend(SortedMap<TenantNumber, Holding> drift, Runnable then) {
+    var bundle = new ArrayList<FlowMod>();
+    var unknown = new TreeMap<TenantNumber, Holding>();
+    drift.forEach(
+        (tenant, found) -> {
+          if (tables.of(tenant) instanceof Holding.Intact remembered) {
+            FlowDiff.between(found.flows(tenant), remembered.flows(tenant)).addTo(bundle);
+          } else {
+            unknown.put(tenant, found);
+          }
+        });
+    if (bundle.isEmpty()) {
+      report(drift, then);
+    } else {
+      outbox.apply(
+          new Effect.Apply(bundle, List.of()),
+          () -> {
+            repaired(bundle.size());
+            report(unknown, then);
+          },
+          _ -> report(drift, then));
+    }
+  }
+
+  private void report(Map<TenantNumber, Holding> drift, Runnable then) {
+    if (tables.adopt(drift)) {
+      due.set(Part.FIXTURES.index());
+      var drifted = Report.newBuilder().setDrifted(Drifted.getDefaultInstance()).build();
+      streams.where(Inbox::isGreeted).forEach(inbox -> streams.send(inbox, List.of(drifted)));
+    }
+    then.run();
   }
 
   private void repair(Reading reading, IntConsumer afterRepair, Consumer<OpenFlowError> refused) {

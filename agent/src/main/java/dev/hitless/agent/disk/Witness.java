@@ -54,6 +54,9 @@ public final class Witness implements AutoCloseable {
           words("accepted", did.epoch(), did.writes(), did.added(), did.removed(), did.retagged());
       case Effect.Rejected rejected -> words("rejected", rejected.stale(), rejected.current());
       case Effect.Repaired repaired -> words("repaired", repaired.entries());
+      case Effect.Learned learned -> words("learned", learned.rules());
+      case Effect.ReadBack read -> words("readback", read.rules());
+      case Effect.Listed listed -> words("listed", listed.digests());
       case Effect.Replaced _ -> "demoted";
     };
   }

@@ -185,7 +185,12 @@ final class Session {
       case Effect.Replaced _ -> end(new End.Replaced());
       case Effect.Repaired(int entries) ->
           log.warn("{} had drifted: {} flow entries were put right", assignment.id(), entries);
-      case Effect.EpochAccepted _, Effect.Accepted _, Effect.Rejected _ -> {}
+      case Effect.EpochAccepted _,
+          Effect.Accepted _,
+          Effect.Rejected _,
+          Effect.Learned _,
+          Effect.ReadBack _,
+          Effect.Listed _ -> {}
     }
   }
 

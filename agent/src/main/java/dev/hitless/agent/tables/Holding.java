@@ -38,6 +38,8 @@ public sealed interface Holding {
 
   FlowDiff changesFor(TenantNumber tenant, Placement next);
 
+  List<Flow> flows(TenantNumber tenant);
+
   static Holding of(Placement placement) {
     LiveSlice live = placement.live();
     if (live.isAbsent() || !live.isTidy()) {
@@ -84,6 +86,11 @@ public sealed interface Holding {
     default FlowDiff changesFor(TenantNumber tenant, Placement next) {
       return SliceFlows.between(tenant, placement(), next);
     }
+
+    @Override
+    default List<Flow> flows(TenantNumber tenant) {
+      return SliceFlows.of(tenant, placement());
+    }
   }
 
   /** One open-ended row. Millions of slices are so at any time, hence the flat form. */
@@ -118,6 +125,11 @@ public sealed interface Holding {
     @Override
     public Usage usage() {
       return new Usage(count(Layout.RULES), count(Layout.DELIVERY), count(Layout.VERSIONS));
+    }
+
+    @Override
+    public List<Flow> flows(TenantNumber tenant) {
+      return flows;
     }
 
     private int count(int table) {

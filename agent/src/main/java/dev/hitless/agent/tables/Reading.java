@@ -45,6 +45,10 @@ public record Reading(
         foreign.stream().filter(flow -> part.holds(flow.table(), flow.cookie())).toList());
   }
 
+  public int ruleCount() {
+    return holdings.values().stream().mapToInt(holding -> holding.usage().rules()).sum();
+  }
+
   public boolean hasDamage() {
     return holdings.values().stream().anyMatch(Holding.Damaged.class::isInstance);
   }

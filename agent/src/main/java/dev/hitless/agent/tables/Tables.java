@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -74,22 +75,26 @@ public final class Tables {
     }
   }
 
-  /** Takes the switch's word for one part, and says whether that changed any digest. */
-  public boolean adopt(Reading reading) {
-    var found = new TreeMap<>(reading.holdings());
+  /** The tenants for whom the switch holds something else than is remembered, and what. */
+  public SortedMap<TenantNumber, Holding> driftIn(Reading reading) {
+    var found = new TreeMap<TenantNumber, Holding>();
+    reading.holdings().forEach((tenant, holding) -> found.put(new TenantNumber(tenant), holding));
     for (int tenant : holdings.keySet()) {
       if (Part.of(tenant).equals(reading.part())) {
-        found.putIfAbsent(tenant, Holding.NOTHING);
+        found.putIfAbsent(new TenantNumber(tenant), Holding.NOTHING);
       }
     }
+    found.entrySet().removeIf(entry -> of(entry.getKey()).equals(entry.getValue()));
+    return found;
+  }
+
+  /** Takes the switch's word, and says whether that changed any digest. */
+  public boolean adopt(Map<TenantNumber, Holding> drift) {
     boolean changed = false;
-    for (var entry : found.entrySet()) {
-      var tenant = new TenantNumber(entry.getKey());
-      Holding held = of(tenant);
-      if (!held.equals(entry.getValue())) {
-        changed |= held.digest(tenant) != entry.getValue().digest(tenant);
-        put(tenant, entry.getValue());
-      }
+    for (var entry : drift.entrySet()) {
+      TenantNumber tenant = entry.getKey();
+      changed |= of(tenant).digest(tenant) != entry.getValue().digest(tenant);
+      put(tenant, entry.getValue());
     }
     return changed;
   }

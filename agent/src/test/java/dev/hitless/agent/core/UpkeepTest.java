@@ -87,18 +87,34 @@ class UpkeepTest {
   }
 
   @Test
-  void aDamagedSliceKeepsForwardingAndRepairTouchesOnlyWhatIsWrong() {
+  void anAgentMendsWhatItRemembersWithNoController() {
     Rig.Running agent = rig.serving();
-    LiveSlice live = settled(1, forwarding(0, 20));
-    agent.ask(write(1, 7, live));
+    agent.ask(write(1, 7, settled(1, forwarding(0, 20))));
+    Set<Flow> right = rig.flows();
+    agent.rereadAll();
+    assertThat(agent.seen).noneMatch(Effect.ReadBack.class::isInstance);
     rig.tables.apply(List.of(FlowMod.deleteStrict(rig.flowsIn(Layout.RULES).getFirst())));
+
+    agent.rereadAll();
+
+    assertThat(rig.flows()).isEqualTo(right);
+    assertThat(agent.seen).contains(new Effect.Repaired(1), new Effect.ReadBack(20));
+  }
+
+  @Test
+  void aSliceDamagedBeforeARestartKeepsForwardingAndRepairTouchesOnlyWhatIsWrong() {
+    LiveSlice live = settled(1, forwarding(0, 20));
+    rig.serving().ask(write(1, 7, live));
+    rig.tables.apply(List.of(FlowMod.deleteStrict(rig.flowsIn(Layout.RULES).getFirst())));
+    Rig.Running agent = rig.serving();
     agent.rereadAll();
     assertThat(rig.flowsIn(Layout.RULES)).hasSize(19);
 
     rig.flowMods = 0;
     agent.ask(write(1, 7, live));
     assertThat(rig.flowMods).isEqualTo(1);
-    assertThat(agent.seen).contains(new Effect.Repaired(1));
+    // What looks damaged is read a second time, as master.
+    assertThat(agent.seen).contains(new Effect.Learned(2 * 19), new Effect.Repaired(1));
   }
 
   @Test
@@ -112,7 +128,7 @@ class UpkeepTest {
     agent.tell(new Event.RereadDue());
     agent.settle();
 
-    assertThat(agent.reports.getLast().hasDrifted()).isTrue();
+    assertThat(rig.flowsIn(Layout.RULES)).containsExactly(rule);
   }
 
   @Test

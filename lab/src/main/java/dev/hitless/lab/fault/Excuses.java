@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  */
 public record Excuses(FaultLog log, int controllers, Duration rereadPeriod) {
   private static final Duration REBUILD = Duration.ofSeconds(5);
+  private static final Duration MENDING = Duration.ofSeconds(1);
 
   public List<Event> events(IntFunction<String> tenantNames) {
     List<Event> events = new ArrayList<>(outages());
@@ -65,17 +66,26 @@ public record Excuses(FaultLog log, int controllers, Duration rereadPeriod) {
   }
 
   /**
-   * Only a frozen switch puts the re-read off. A switch that is cut off when that is due gets the
-   * time of a rebuild afterwards, and no new period.
+   * One period after the damage. A re-read that falls due on a frozen switch is made as it wakes.
+   * An agent mends by itself, unless it was replaced meanwhile: its successor needs the cluster.
    */
   private long mendedBy(Damage damage) {
     String id = damage.switchId();
     long due =
         afterUnhindered(
             spansOf(id, Fault.PauseSwitches.class::isInstance),
-            damage.span().untilNanos(),
-            rereadPeriod);
-    return afterUnhindered(separations(id), due - REBUILD.toNanos(), REBUILD);
+            damage.span().untilNanos() + rereadPeriod.minus(MENDING).toNanos(),
+            MENDING);
+    var unmended = new Span(damage.span().fromNanos(), due);
+    boolean forgotten =
+        log.occurrences().stream()
+            .anyMatch(one -> one.span().overlaps(unmended) && replacesAgent(one, id));
+    return forgotten ? afterUnhindered(separations(id), due - REBUILD.toNanos(), REBUILD) : due;
+  }
+
+  private static boolean replacesAgent(Occurrence one, String switchId) {
+    return one.fault() instanceof Fault.UpgradeAgents
+        || (one.fault() instanceof Fault.KillAgents && one.hit().contains(switchId));
   }
 
   /** When the switch couldn't reach a working cluster. */

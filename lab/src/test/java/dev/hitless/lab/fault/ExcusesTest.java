@@ -65,7 +65,19 @@ class ExcusesTest {
   }
 
   @Test
-  void beingCutOffGivesCorruptionTheTimeOfARebuildAndNoNewPeriod() {
+  void neitherAPauseNorACutProlongsCorruptionOnceTheRereadCanBeMade() {
+    log.damages.add(new Damage("leaf", Set.of(7), new Span(SECOND, 2 * SECOND)));
+    happen(new Fault.PauseSwitches(LEAF, Duration.ZERO), 3, 9);
+    happen(new Fault.CutControl(LEAF, Duration.ZERO), 0, 60);
+    List.of("c1", "c2", "c3").forEach(name -> absent(name, 0, 60));
+    assertThat(events()).contains(new Event.Corrupted("leaf", "t7", SECOND, 12 * SECOND));
+
+    happen(new Fault.PauseSwitches(LEAF, Duration.ZERO), 10, 15);
+    assertThat(events()).contains(new Event.Corrupted("leaf", "t7", SECOND, 16 * SECOND));
+  }
+
+  @Test
+  void aNewAgentThatIsCutOffGetsTheTimeOfARebuildAndNoNewPeriod() {
     log.damages.add(new Damage("leaf", Set.of(7), new Span(SECOND, 2 * SECOND)));
     happen(new Fault.KillAgents(LEAF, Duration.ZERO), 3, 6);
     assertThat(events()).containsExactly(new Event.Corrupted("leaf", "t7", SECOND, 12 * SECOND));
