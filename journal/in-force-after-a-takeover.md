@@ -11,11 +11,23 @@ that claims too much, and this one claimed too little.
 | option | |
 |---|---|
 | Record the flip before answering | Exact, and adds a third append to every commit, where latency matters most. Not built |
-| No answer until the edges confirm | Exact, but a tenant whose edge died with its owner can't be read, just when someone must move it. Not built |
-| The same, for 30 s at most | Chosen |
+| The same from the ledger alone, for reads | A read would then take back what the commit's own answer had said. Not built |
+| No answer until the edges confirm, for 30 s at most | Built first (see `Waiters` at f9a99aa). After 30 s the read went back |
+| **No answer until they confirm, and make that rare** | Chosen |
 
-**The choice.** Reads and lookups wait while the last owner may have claimed more than this one can prove, and end in a 503
-if that outlasts them. A pin bounds what can have been claimed, so an edge that was dead before the commit delays nothing.
-Commits never wait for this.
+A successor can't tell an edge that flipped from one that didn't, if it hears from neither that edge nor the last owner. So an
+answer is either recorded first, or sometimes withheld, or sometimes wrong.
 
-**What remains.** If the edge stays silent for over 30 s after the takeover, a read gives the older version.
+**The choice.** Reads and lookups end in a 503 that names the edge, for as long as the last owner may have claimed more than
+this one can prove. Commits never wait for this, and `policyOnly` reads the policy regardless. Two things keep it rare (`Claims`):
+
+- A pin bounds what can have been claimed, so an edge that was dead before the commit delays nothing.
+- An owner that has waited a second for an edge records that it has claimed no more, and from then until the version is in force
+  claims only what the ledger says. Without this, any later upgrade would have made the tenant unreadable. It is format level 2.
+
+The simulation now checks that no read says less than any earlier answer, and `in-force-taken-back` plants the bug. It had passed 600
+seeds with the 30 s limit too, so the limit is guarded by `ControllerTest`.
+
+**What remains.** If an owner and an edge fail within a second of the same flip, `inForceVersion` is a 503 until the edge returns or
+leaves the fabric. A repeated *commit* answers at its deadline with what can be proved, and `COLLECTED` may likewise be followed by
+`IN_FORCE` while a switch is silent.

@@ -20,6 +20,9 @@ shared 50,000 entries a second, so 800,000 rules took 16 s, and only 15 full-siz
 A missing slice is an outage that is going on, and 500,000 entries a second is a little above what loading reaches at full
 size. So the limit still exists, and no longer decides for one host of switches.
 
+That factor later became a limit of its own, `--refill-rate`, for a switch that lacks most of its slices. As a factor it let a few
+slices that were deleted from a working switch come back at ten times the rate that the operator had set.
+
 ## The same at full size
 
 With all 2,400 switches empty, the rate was not what held things up. After 300 s a quarter of the rules were still missing,

@@ -137,7 +137,10 @@ class ControllerProcessIT {
     assertThat(call(0, "/v1/cluster", "").get("alarms")).hasSize(1);
     assertThat(call(0, "/v1/switches/s0", "").get("used").asInt()).isEqualTo(usedBefore);
 
+    long confirmedMicros = 1000 * System.currentTimeMillis();
     JsonNode done = call(2, "/v1/restore", "{\"confirm\": true}");
+    // The backup agrees with this switch, but the tenant must leave it until all are put back.
+    assertThat(rulesRemovedFrom("s5", confirmedMicros)).isOne();
     assertThat(done.get("ledgerEpoch").asInt())
         .isGreaterThan(done.get("highestSwitchEpoch").asInt());
     await()
@@ -147,6 +150,21 @@ class ControllerProcessIT {
             each ->
                 each.get("reachable").asBoolean() && each.get("used").asInt() == usedBefore - 2);
     assertThat(commit(1, "edited", "again", 20, 21).get("version").asInt()).isEqualTo(2);
+  }
+
+  private long rulesRemovedFrom(String switchId, long sinceMicros) throws IOException {
+    List<String> lines = new ArrayList<>();
+    try (var logs = Files.list(dir.witnesses())) {
+      for (Path log : logs.toList()) {
+        lines.addAll(Files.readAllLines(log));
+      }
+    }
+    return lines.stream()
+        .filter(line -> line.contains(" " + switchId + " accepted "))
+        .map(line -> line.split(" ", -1))
+        .filter(words -> Long.parseLong(words[0]) >= sinceMicros)
+        .mapToLong(words -> Long.parseLong(words[6]))
+        .sum();
   }
 
   private void restoreFrom(Path backup) throws IOException {

@@ -1,12 +1,16 @@
 package dev.hitless.protocol;
 
 /**
- * The level of the stored and wire formats. The cluster's level rises only once every controller
- * understands the new one, so that two releases can run side by side.
+ * The level of the stored and wire formats. A new cluster starts at its founders' level. After that
+ * it rises only when an operator says so and every node understands the new one, so two releases
+ * can run side by side, and an upgrade can be undone until then.
  */
 public final class FormatLevel {
+  /** The ledger can record that answers say no more is in force than it does. */
+  public static final int EXACT_IN_FORCE = 2;
+
   /** The highest level that this build understands. */
-  public static final int SUPPORTED = 1;
+  public static final int SUPPORTED = EXACT_IN_FORCE;
 
   private FormatLevel() {}
 }

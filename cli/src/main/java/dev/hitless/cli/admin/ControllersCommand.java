@@ -10,6 +10,7 @@ import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.RaiseLevelRequest;
 import dev.hitless.wire.api.RemoveControllerRequest;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +76,14 @@ public final class ControllersCommand extends ClusterCommand {
           boolean resume) {
     var request = HandOverRequest.newBuilder().setName(name).setResume(resume);
     report(session().call(OperatorGrpc.getHandOverMethod(), request.build()));
+  }
+
+  @Command(
+      name = "raise-level",
+      description = "Take up the newest formats after an upgrade, which then can't be undone.")
+  void raiseLevel() {
+    report(
+        session().call(OperatorGrpc.getRaiseLevelMethod(), RaiseLevelRequest.getDefaultInstance()));
   }
 
   @Command(

@@ -44,7 +44,7 @@ public final class GetCommand extends ClusterCommand implements Runnable {
     } else if (source) {
       printSource(session().summary(tenant, version));
     } else {
-      TenantPolicy policy = session().policy(tenant, version);
+      TenantPolicy policy = session().policy(tenant, version, !wantsJson());
       print(policy, () -> describe(policy));
     }
   }

@@ -33,7 +33,7 @@ public final class TraceCommand extends ClusterCommand implements Callable<Integ
 
   @Override
   public Integer call() {
-    TenantPolicy stored = session().policy(options.tenant(), version);
+    TenantPolicy stored = session().policy(options.tenant(), version, false);
     Sending sending = options.resolve(stored.getSource());
     Journey journey =
         Journey.of(

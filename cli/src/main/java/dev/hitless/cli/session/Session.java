@@ -79,12 +79,12 @@ public final class Session {
   }
 
   /** All the pages of a version. The latest if null. */
-  public TenantPolicy policy(String tenant, @Nullable Integer version) {
-    GetTenantRequest.Builder request = request(tenant, version);
+  public TenantPolicy policy(String tenant, @Nullable Integer version, boolean policyOnly) {
+    GetTenantRequest.Builder request = request(tenant, version).setPolicyOnly(policyOnly);
     TenantPolicy page = call(OperatorGrpc.getGetTenantMethod(), request.build());
     TenantPolicy.Builder whole = page.toBuilder().clearNextPageToken();
     while (!page.getNextPageToken().isEmpty()) {
-      request.setPageToken(page.getNextPageToken());
+      request.setPageToken(page.getNextPageToken()).setPolicyOnly(true);
       page = call(OperatorGrpc.getGetTenantMethod(), request.build());
       whole.addAllAttachments(page.getAttachmentsList()).addAllRules(page.getRulesList());
     }

@@ -8,6 +8,8 @@ package dev.hitless.controller.event;
  * @param silenceMs after which a controller's shards are moved
  * @param graceMs from the last stamping of a version until it is collected
  * @param repairEntriesPerSecond that the cluster may send to put switches right
+ * @param refillEntriesPerSecond that it may send, apart from those, to switches that came back
+ *     blank
  * @param mostCalls under way at this controller, and {@code mostCallsPerTenant} queued for a tenant
  */
 public record Tuning(
@@ -15,7 +17,8 @@ public record Tuning(
     long silenceMs,
     long graceMs,
     int repairEntriesPerSecond,
+    int refillEntriesPerSecond,
     int mostCalls,
     int mostCallsPerTenant) {
-  public static final Tuning DEFAULT = new Tuning(60, 400, 500, 50_000, 20_000, 1_000);
+  public static final Tuning DEFAULT = new Tuning(60, 400, 500, 50_000, 500_000, 20_000, 1_000);
 }

@@ -38,6 +38,7 @@ public final class AgentLink implements StreamObserver<Reports> {
   private final AtomicLong lastQuestion = new AtomicLong(FIRST_QUESTION);
   private final Map<Long, CompletableFuture<Optional<Report>>> questions =
       new ConcurrentHashMap<>();
+  private volatile int level;
   private boolean greeted;
   private boolean ended;
 
@@ -56,11 +57,16 @@ public final class AgentLink implements StreamObserver<Reports> {
     return switchId;
   }
 
+  /** The highest format level that the agent understands. */
+  public int level() {
+    return level;
+  }
+
   StreamId id() {
     return id;
   }
 
-  /** Sends an order that changes nothing. Completes empty if no answer comes in time. */
+  /** Sends an order past the core. Completes empty if no answer comes in time. */
   public CompletableFuture<Optional<Report>> ask(Order.Builder order, Duration patience) {
     long number = lastQuestion.incrementAndGet();
     var answer = new CompletableFuture<Optional<Report>>();
@@ -110,6 +116,7 @@ public final class AgentLink implements StreamObserver<Reports> {
                   .formatted(switchId, report.getHello().getSwitch())));
     } else if (!greeted) {
       greeted = true;
+      level = report.getHello().getLevel();
       port.greeted(this);
     }
     return !ended;

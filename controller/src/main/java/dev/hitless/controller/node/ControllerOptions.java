@@ -92,9 +92,14 @@ final class ControllerOptions {
   @Option(
       names = "--repair-rate",
       paramLabel = "N",
-      description =
-          "Entries a second for repairs; ten times that for empty tables (default: ${DEFAULT-VALUE}).")
+      description = "Entries a second, cluster-wide, for repairs (default: ${DEFAULT-VALUE}).")
   private int repairRate = Tuning.DEFAULT.repairEntriesPerSecond();
+
+  @Option(
+      names = "--refill-rate",
+      paramLabel = "N",
+      description = "The same for switches that came back blank (default: ${DEFAULT-VALUE}).")
+  private int refillRate = Tuning.DEFAULT.refillEntriesPerSecond();
 
   /** Throws IllegalArgumentException, naming the setting, if one makes no sense. */
   NodeSettings settings() {
@@ -103,6 +108,7 @@ final class ControllerOptions {
     requireAtLeast("silence-ms", silenceMs, 100);
     requireAtLeast("grace-ms", graceMs, 0);
     requireAtLeast("repair-rate", repairRate, 1);
+    requireAtLeast("refill-rate", refillRate, 1);
     if (Stream.of(api, agents, peers, ledger).distinct().count() < 4) {
       throw new IllegalArgumentException("the four addresses to listen on must differ");
     }
@@ -120,6 +126,7 @@ final class ControllerOptions {
             silenceMs,
             graceMs,
             repairRate,
+            refillRate,
             usual.mostCalls(),
             usual.mostCallsPerTenant()));
   }

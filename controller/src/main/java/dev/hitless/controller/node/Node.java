@@ -48,7 +48,7 @@ public final class Node implements AutoCloseable {
   private final Scrapes scrapes;
   private final AuditLog audit;
   private final LogFollower follower;
-  private final Parts parts;
+  final Parts parts;
   private final Gateway gateway;
   private final ApiServer api;
   private final ScheduledExecutorService timers =

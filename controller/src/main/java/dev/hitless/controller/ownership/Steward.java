@@ -129,7 +129,8 @@ public final class Steward {
           Member.newBuilder()
               .setName(self.value())
               .setIncarnation(around.replica().incarnation())
-              .setLevel(FormatLevel.SUPPORTED)
+              .setLevel(map.shardCount() == 0 ? FormatLevel.SUPPORTED : map.level())
+              .setSupportedLevel(FormatLevel.SUPPORTED)
               .build());
       placement.evacuate(self::equals, others);
     } else if (leader.filter(self::equals).isPresent()) {

@@ -275,13 +275,7 @@ public final class Switchboard {
     line.surveyedEpoch = epoch;
     line.surveyedFabric = revision;
     toSurvey.remove(line);
-    Fabric.Switch spec = ledger.fabric().require(line.switchId);
-    var survey =
-        Survey.newBuilder()
-            .setShardCount(ledger.ownership().shardCount())
-            .setFabricRevision(revision)
-            .addAllLinkPorts(spec.links().keySet())
-            .setCapacity(spec.capacity());
+    Survey.Builder survey = surveyOf(ledger, line.switchId);
     send(
         line,
         Order.newBuilder().setSurvey(survey),
@@ -298,5 +292,14 @@ public final class Switchboard {
             surveyAgain(line.switchId);
           }
         });
+  }
+
+  public static Survey.Builder surveyOf(Ledger ledger, SwitchId switchId) {
+    Fabric.Switch spec = ledger.fabric().require(switchId);
+    return Survey.newBuilder()
+        .setShardCount(ledger.ownership().shardCount())
+        .setFabricRevision(ledger.fabricRevision())
+        .addAllLinkPorts(spec.links().keySet())
+        .setCapacity(spec.capacity());
   }
 }

@@ -3,6 +3,7 @@ package dev.hitless.controller.reconcile;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.controller.reach.Switchboard;
+import dev.hitless.controller.reconcile.RepairQueue.Repair;
 import dev.hitless.controller.rollout.Rollouts;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
@@ -22,41 +23,36 @@ import java.util.Set;
 
 /**
  * Compares digests: per switch and shard, then per tenant where those differ. It reads back no
- * rule. A slice that differs goes to its tenant's rollout, under the repair rate.
+ * rule. A slice that differs goes to its tenant's rollout, under the repair rate; or, if its switch
+ * has lost most of its slices, which is an outage, under the refill rate.
  */
 public final class Reconciler {
   /** Listing waits while this many repairs are queued. */
   private static final int MOST_QUEUED = 50_000;
 
   private static final int MOST_LISTINGS = 16;
-  private static final long BURST_MS = 50;
-
-  /** A missing slice is an outage for its tenant, so it goes this many times as fast as drift. */
-  private static final double REBUILD_SPEED = 10;
-
-  private record Repair(TenantNumber tenant, boolean missing) {}
 
   private final Surroundings around;
   private final Rollouts rollouts;
   private final LinkedHashMap<SwitchId, List<Integer>> toList = new LinkedHashMap<>();
-  private final LinkedHashMap<SwitchId, LinkedHashMap<TenantNumber, Repair>> toRepair =
-      new LinkedHashMap<>();
   private final Set<SwitchId> listing = new HashSet<>();
-  private int queued;
-  private double allowance;
+  private final RepairQueue repairs;
+  private final RepairQueue refills;
   private long lastFlushMs;
 
   public Reconciler(Surroundings around, Rollouts rollouts) {
     this.around = around;
     this.rollouts = rollouts;
+    repairs = new RepairQueue(around.tuning().repairEntriesPerSecond());
+    refills = new RepairQueue(around.tuning().refillEntriesPerSecond());
   }
 
   public int queuedRepairs() {
-    return queued;
+    return repairs.size() + refills.size();
   }
 
   public int differingSwitches() {
-    return toList.size() + listing.size() + toRepair.size();
+    return toList.size() + listing.size() + repairs.switchCount() + refills.switchCount();
   }
 
   public void onFindings(Switchboard.Findings findings) {
@@ -77,22 +73,20 @@ public final class Reconciler {
     long elapsedMs = around.nowMs() - lastFlushMs;
     lastFlushMs = around.nowMs();
     for (int started = 0;
-        started < MOST_LISTINGS && queued < MOST_QUEUED && !toList.isEmpty() && elapsedMs > 0;
+        started < MOST_LISTINGS
+            && queuedRepairs() < MOST_QUEUED
+            && !toList.isEmpty()
+            && elapsedMs > 0;
         started++) {
       var next = toList.pollFirstEntry();
       list(next.getKey(), next.getValue());
     }
-    if (!toRepair.isEmpty()) {
-      // The rate is the cluster's, so each owner has the share that its shards are of the whole.
-      double perMs =
-          around.tuning().repairEntriesPerSecond()
-              / 1000.0
-              * Math.max(1, around.replica().ownedShards().size())
+    if (queuedRepairs() > 0) {
+      double share =
+          Math.max(1.0, around.replica().ownedShards().size())
               / around.ledger().ownership().shardCount();
-      allowance = Math.min(allowance + perMs * elapsedMs, perMs * BURST_MS);
-      while (allowance > 0 && !toRepair.isEmpty()) {
-        repairNext();
-      }
+      refills.release(elapsedMs, share, this::start);
+      repairs.release(elapsedMs, share, this::start);
     }
   }
 
@@ -134,56 +128,48 @@ public final class Reconciler {
         long expected =
             ledger.tenant(number).map(tenant -> tenant.sliceOn(id).digest(number)).orElse(0L);
         if (expected != list.getDigests(i)) {
-          enqueue(id, new Repair(number, false));
+          repairs.add(id, new Repair(number, false));
         }
       }
     }
-    for (TenantNumber number : ledger.tenantsOn(id)) {
-      if (!listed.contains(number) && shards.contains(number.shard(shardCount))) {
-        enqueue(id, new Repair(number, true));
-      }
-    }
+    List<TenantNumber> owned =
+        ledger.tenantsOn(id).stream()
+            .filter(number -> around.replica().owns(number.shard(shardCount)))
+            .toList();
+    List<TenantNumber> missing =
+        owned.stream()
+            .filter(number -> !listed.contains(number) && shards.contains(number.shard(shardCount)))
+            .toList();
+    // Commits may have put a few slices on a blank switch before it was listed.
+    RepairQueue queue = 2 * missing.size() > owned.size() ? refills : repairs;
+    missing.forEach(number -> queue.add(id, new Repair(number, true)));
   }
 
-  private void enqueue(SwitchId id, Repair repair) {
-    if (toRepair.computeIfAbsent(id, _ -> new LinkedHashMap<>()).put(repair.tenant(), repair)
-        == null) {
-      queued++;
-    }
-  }
-
-  private void repairNext() {
-    var first = toRepair.firstEntry();
-    SwitchId id = first.getKey();
-    Repair repair = first.getValue().pollFirstEntry().getValue();
-    queued--;
-    if (first.getValue().isEmpty()) {
-      toRepair.remove(id);
-    }
+  /** Returns the number of entries that it sends. */
+  private int start(SwitchId id, Repair repair) {
     if (!around.switches().reaches(id)
         || !around
             .replica()
             .owns(repair.tenant().shard(around.ledger().ownership().shardCount()))) {
-      return;
+      return 0;
     }
     around.out().count(Counters.Name.SLICES_SUSPECTED);
     Optional<Tenant> tenant = around.ledger().tenant(repair.tenant());
     if (tenant.isPresent()) {
       LiveSlice.Size size = tenant.get().sliceOn(id).size();
-      allowance -= (1 + size.rules() + size.attachments()) / (repair.missing() ? REBUILD_SPEED : 1);
       rollouts.repair(tenant.get().id(), id, repair.missing());
-    } else {
-      allowance--;
-      around
-          .switches()
-          .send(
-              id,
-              Order.newBuilder().setWrite(Write.newBuilder().setTenant(repair.tenant().value())),
-              answer -> {
-                if (answer.filter(Report::hasWritten).isEmpty()) {
-                  around.switches().surveyAgain(id);
-                }
-              });
+      return 1 + size.rules() + size.attachments();
     }
+    around
+        .switches()
+        .send(
+            id,
+            Order.newBuilder().setWrite(Write.newBuilder().setTenant(repair.tenant().value())),
+            answer -> {
+              if (answer.filter(Report::hasWritten).isEmpty()) {
+                around.switches().surveyAgain(id);
+              }
+            });
+    return 1;
   }
 }

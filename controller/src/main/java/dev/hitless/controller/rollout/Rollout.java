@@ -52,6 +52,7 @@ final class Rollout {
   private final Delivery delivery;
   private final Collector collector;
   private final Backlog backlog;
+  private final Claims claims;
   private final Waiters waiters;
   private final Runnable onNews;
   private Tenant tenant;
@@ -71,7 +72,8 @@ final class Rollout {
     delivery = new Delivery(around, timer, tenant, onNews);
     collector = new Collector(around, timer, delivery);
     backlog = new Backlog(around, timer, onNews);
-    waiters = new Waiters(around, timer, delivery, tenant);
+    claims = new Claims(around, timer, delivery, tenant);
+    waiters = new Waiters(around, timer, delivery, claims);
     phaseBeganMs = around.nowMs();
     findNeeded();
     around.out().count(Counters.Name.WAVES_INHERITED, tenant.open().isPresent() ? 1 : 0);
@@ -200,6 +202,7 @@ final class Rollout {
     collector
         .report(tenant, record, open.isPresent() && !timer.reached(phaseBeganMs + STUCK_MS))
         .ifPresent(record::setProgress);
+    claims.addTo(record, tenant);
     if (record.hasProgress()
         || record.getRefusalsCount() > 0
         || record.getStepCase() != TenantRecord.StepCase.STEP_NOT_SET) {
@@ -310,6 +313,7 @@ final class Rollout {
                 LedgerRecord.newBuilder().setTenant(record),
                 _ -> {
                   proposal = null;
+                  claims.onLanded();
                   onLanded(step);
                   onNews.run();
                 });

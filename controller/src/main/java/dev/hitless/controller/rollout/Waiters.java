@@ -3,7 +3,6 @@ package dev.hitless.controller.rollout;
 import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Surroundings;
-import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
@@ -20,53 +19,37 @@ import java.util.Set;
 
 /** The calls that wait for one tenant's commits to be decided, or to get further. */
 final class Waiters {
-  /**
-   * For this long a new owner hears from the edges before it says that a version isn't in force.
-   */
+  /** For this long a new owner hears from the edges before it gives any call less than it might. */
   private static final long SETTLING_MS = 250;
-
-  /**
-   * The last owner may have said that a version is in force before the ledger heard of it. A read
-   * must not take that back, so it has no answer until the edges have confirmed it again. The limit
-   * keeps a tenant readable whose edge died at that very moment.
-   */
-  private static final long DOUBT_MS = 30_000;
 
   private static final class Waiter {
     final String requestId;
     final Stage wanted;
-    final boolean isRead;
+    final Call.Kind kind;
     final long deadlineMs;
     Optional<Outcome> outcome;
 
     Waiter(Call call, Optional<Outcome> outcome, long nowMs) {
       this.requestId = call.getRequestId();
       this.wanted = call.getWait();
-      this.isRead = call.getKind() != Call.Kind.COMMIT;
+      this.kind = call.getKind();
       this.deadlineMs = nowMs + Integer.toUnsignedLong(call.getTimeoutMs());
       this.outcome = outcome;
-    }
-
-    boolean readsBeyond(Version inForce) {
-      return isRead && outcome.filter(known -> known.getVersion() > inForce.value()).isPresent();
     }
   }
 
   private final Surroundings around;
   private final Timer timer;
   private final Delivery delivery;
+  private final Claims claims;
   private final Map<Caller, Waiter> waiters = new LinkedHashMap<>();
-  private final Version inherited;
-  private final Version perhapsInForce;
   private final long takenOverMs;
 
-  Waiters(Surroundings around, Timer timer, Delivery delivery, Tenant tenant) {
+  Waiters(Surroundings around, Timer timer, Delivery delivery, Claims claims) {
     this.around = around;
     this.timer = timer;
     this.delivery = delivery;
-    this.inherited = tenant.version();
-    this.perhapsInForce =
-        tenant.pins().values().stream().map(Pin::through).reduce(inherited, Version::min);
+    this.claims = claims;
     this.takenOverMs = around.nowMs();
   }
 
@@ -91,40 +74,55 @@ final class Waiters {
   }
 
   void answer(Tenant tenant) {
-    if (waiters.isEmpty()) {
-      return;
+    waiters.entrySet().removeIf(each -> isDealtWith(tenant, each.getKey(), each.getValue()));
+  }
+
+  private boolean isDealtWith(Tenant tenant, Caller caller, Waiter waiter) {
+    if (waiter.outcome.isEmpty()) {
+      // The controller that took the call has told the client that the outcome is unknown.
+      return timer.reached(waiter.deadlineMs + Answers.PATIENCE_MS);
     }
-    Version inForce = delivery.inForce();
-    Version collected = delivery.collected();
-    boolean settling = inForce.isBefore(inherited) && !timer.reached(takenOverMs + SETTLING_MS);
-    boolean inDoubt = inForce.isBefore(perhapsInForce) && !timer.reached(takenOverMs + DOUBT_MS);
-    waiters
-        .entrySet()
-        .removeIf(
-            each -> {
-              Waiter waiter = each.getValue();
-              if (waiter.outcome.isEmpty() || (inDoubt && waiter.readsBeyond(inForce))) {
-                // The controller that took the call has told the client that the outcome is
-                // unknown.
-                return timer.reached(waiter.deadlineMs + Answers.PATIENCE_MS);
-              }
-              Outcome outcome = waiter.outcome.get();
-              if (outcome.hasRefusal()) {
-                around.post().answer(each.getKey(), Answers.refused(outcome.getRefusal()));
-                return true;
-              }
-              var version = new Version(outcome.getVersion());
-              Stage stage =
-                  inForce.isBefore(version)
-                      ? Stage.COMMITTED
-                      : collected.isBefore(version) ? Stage.IN_FORCE : Stage.COLLECTED;
-              boolean enough = stage.getNumber() >= waiter.wanted.getNumber() && !settling;
-              if (enough || timer.reached(waiter.deadlineMs) || waitsOnlyForEvicted(version)) {
-                around.post().answer(each.getKey(), standing(tenant, version, stage, inForce));
-                return true;
-              }
-              return false;
-            });
+    Outcome outcome = waiter.outcome.get();
+    Optional<Answer> answer =
+        outcome.hasRefusal()
+            ? Optional.of(Answers.refused(outcome.getRefusal()))
+            : answerIfDue(tenant, waiter, new Version(outcome.getVersion()));
+    answer.ifPresent(due -> around.post().answer(caller, due));
+    return answer.isPresent();
+  }
+
+  private Optional<Answer> answerIfDue(Tenant tenant, Waiter waiter, Version version) {
+    Version inForce = claims.inForce(tenant);
+    boolean inDoubt = inForce.isBefore(claims.inherited().min(version));
+    boolean mayTakeBack =
+        waiter.kind == Call.Kind.STATUS
+            || (waiter.kind == Call.Kind.LOOKUP && !claims.inherited().isBefore(version));
+    if (inDoubt && mayTakeBack) {
+      return timer.reached(waiter.deadlineMs + Answers.PATIENCE_MS * 3 / 4)
+          ? Optional.of(doubt(tenant))
+          : Optional.empty();
+    }
+    Stage stage =
+        inForce.isBefore(version)
+            ? Stage.COMMITTED
+            : delivery.collected().isBefore(version) ? Stage.IN_FORCE : Stage.COLLECTED;
+    boolean settling = inDoubt && !timer.reached(takenOverMs + SETTLING_MS);
+    boolean enough = stage.getNumber() >= waiter.wanted.getNumber() && !settling;
+    return enough || timer.reached(waiter.deadlineMs) || waitsOnlyForEvicted(version)
+        ? Optional.of(standing(tenant, version, stage, inForce))
+        : Optional.empty();
+  }
+
+  private Answer doubt(Tenant tenant) {
+    List<SwitchId> silent = delivery.edgesBehind(claims.inherited());
+    var answer =
+        Answers.undecided(
+            ("whether version %s of %s is in force is unknown until %s answers or"
+                    + " leaves the fabric. Commits go on, and policyOnly reads the policy")
+                .formatted(claims.inherited(), tenant.id(), Admission.named(silent)))
+            .toBuilder();
+    silent.forEach(edge -> answer.getUndecidedBuilder().addPendingSwitches(edge.value()));
+    return answer.build();
   }
 
   private boolean waitsOnlyForEvicted(Version version) {

@@ -2,12 +2,16 @@ package dev.hitless.controller.service;
 
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.link.AgentLink;
 import dev.hitless.controller.link.ControllerAddresses;
 import dev.hitless.ledger.log.MemberStatus;
 import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Ownership;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.api.AddControllerRequest;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.ControllerStatus;
@@ -15,11 +19,14 @@ import dev.hitless.wire.api.ForceStartRequest;
 import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.Problem;
-import dev.hitless.wire.ledger.Member;
+import dev.hitless.wire.ledger.OwnershipRecord;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The controllers: how they are, and adding, removing and handing over. */
 final class Cluster {
@@ -46,6 +53,7 @@ final class Cluster {
             .setLeader(parts.log().status().leader().orElse(""))
             .setAnsweredBy(parts.self().value())
             .setLevel(map.level())
+            .setTerm((int) parts.log().status().term())
             .addAllAlarms(parts.health().alarms());
     map.owners().forEach(owner -> status.addShardOwners(owner.value()));
     Desk.await(rollCall, ROLL_CALL_PATIENCE).stream()
@@ -64,7 +72,7 @@ final class Cluster {
         .setReachable(member.reachable())
         .setCaughtUp(member.caughtUp())
         .setShardCount(Collections.frequency(map.owners(), id))
-        .setLevel(map.members().getOrDefault(id, Member.getDefaultInstance()).getLevel())
+        .setLevel(map.supportedBy(id))
         .setLedgerAddress(addresses.ledger())
         .setPeerAddress(addresses.peer())
         .build();
@@ -127,6 +135,35 @@ final class Cluster {
       throw ProblemException.notFound("there is no controller %.80s".formatted(name));
     }
     return id;
+  }
+
+  ClusterStatus raiseLevel() {
+    Maps.amend(parts, map -> map.level() >= FormatLevel.SUPPORTED, this::atNewestLevel);
+    return status();
+  }
+
+  private OwnershipRecord.Builder atNewestLevel(Ownership map) {
+    int level = FormatLevel.SUPPORTED;
+    var older = new TreeSet<String>();
+    Stream.concat(map.members().keySet().stream(), parts.peers().others().stream())
+        .filter(id -> map.supportedBy(id) < level)
+        .forEach(id -> older.add(id.value()));
+    Set<SwitchId> evicted = parts.desk().read(Ledger::evicted);
+    for (Fabric.Switch each : parts.desk().read(Ledger::fabric).switches()) {
+      if (!evicted.contains(each.id())
+          && parts.agents().find(each.id()).map(AgentLink::level).orElse(0) < level) {
+        older.add("the agent of " + each.id());
+      }
+    }
+    if (!older.isEmpty()) {
+      throw new ProblemException(
+          Problem.Reason.CONFLICT,
+          "not known to understand format level %d: %.400s. Upgrade and start those, or remove or evict them"
+              .formatted(level, String.join(", ", older)));
+    }
+    OwnershipRecord.Builder raised = map.again(map.epoch().value() + 1);
+    raised.getMembersBuilderList().forEach(member -> member.setLevel(level));
+    return raised;
   }
 
   Notice forceStart(ForceStartRequest request) {

@@ -90,6 +90,7 @@ public final class OperatorApi {
         ADMINISTER,
         (_, request) -> cluster.remove(request.getName()));
     add(OperatorGrpc.getHandOverMethod(), ADMINISTER, (_, request) -> cluster.handOver(request));
+    add(OperatorGrpc.getRaiseLevelMethod(), ADMINISTER, (_, _) -> cluster.raiseLevel());
     add(OperatorGrpc.getBackUpMethod(), ADMINISTER, (_, _) -> restoration.backUp());
     add(
         OperatorGrpc.getFinishRestoreMethod(),

@@ -28,6 +28,7 @@ import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Reads tenants' policies, present and past. */
 final class Policies {
@@ -39,7 +40,10 @@ final class Policies {
 
   TenantPolicy get(GetTenantRequest request) {
     // Asked first, so that the version read afterwards is never below the one in force.
-    int inForce = inForceVersion(request.getTenant());
+    OptionalInt inForce =
+        request.getPolicyOnly()
+            ? OptionalInt.empty()
+            : OptionalInt.of(inForceVersion(request.getTenant()));
     TenantView view = view(request.getTenant());
     Tenant tenant = view.tenant();
     int version = request.hasVersion() ? request.getVersion() : tenant.version().value();
@@ -54,8 +58,8 @@ final class Policies {
         page(policy, first, Paging.size(request.getPageSize(), 10_000, 100_000))
             .setTenant(tenant.id().value())
             .setTenantNumber(tenant.number().value())
-            .setVersion(version)
-            .setInForceVersion(inForce);
+            .setVersion(version);
+    inForce.ifPresent(answer::setInForceVersion);
     if (first == 0) {
       view.archive()
           .provenance(tenant, policy.version())

@@ -3,20 +3,25 @@ package dev.hitless.controller.service;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.link.AgentLink;
+import dev.hitless.controller.reach.Switchboard;
 import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.ledger.state.Ledger;
-import dev.hitless.ledger.state.Ownership;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.Echoed;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.Survey;
+import dev.hitless.wire.agent.Write;
 import dev.hitless.wire.api.Backup;
 import dev.hitless.wire.api.FinishRestoreRequest;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.RestorePlan;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
-import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.ledger.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,8 +31,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Backups, and the way back from one. A restored ledger may be behind the fabric, so it carries a
@@ -42,7 +52,10 @@ public final class Restoration {
   private static final Duration BACKUP_PATIENCE = Duration.ofMinutes(10);
   private static final DateTimeFormatter BACKUP_NAME =
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
-  private static final int MOST_ATTEMPTS = 10;
+  private static final Duration REMOVAL_PATIENCE = Duration.ofMinutes(1);
+
+  /** A packet that was stamped with a lost version must be gone before its tenant is back. */
+  private static final Duration PACKETS_IN_FLIGHT = Duration.ofSeconds(1);
 
   /** Room for a switch that can't be asked now, and that has seen later epochs than the rest. */
   private static final long EPOCH_MARGIN = 10_000;
@@ -92,20 +105,22 @@ public final class Restoration {
     }
     Map<SwitchId, Echoed> echoes = Switches.echo(parts.agents().all());
     long highest = echoes.values().stream().mapToLong(Echoed::getEpoch).max().orElse(0);
-    RestorePlan.Builder plan = plan(echoes).setHighestSwitchEpoch((int) highest);
+    int shardCount = parts.desk().read(Ledger::ownership).shardCount();
+    var comparison =
+        new SliceComparison(Paging.tenantsAfter(parts.desk(), Optional.empty()), shardCount);
+    RestorePlan.Builder plan = plan(comparison, echoes).setHighestSwitchEpoch((int) highest);
     if (request.getConfirm()) {
-      raiseEpoch(Math.max(highest, epoch()) + EPOCH_MARGIN);
+      withdraw(comparison, echoes);
+      long target = Math.max(highest, epoch()) + EPOCH_MARGIN;
+      Maps.amend(parts, map -> map.epoch().value() >= target, map -> map.again(target));
       Answers.administer(
           parts.desk(), AdminRecord.newBuilder().setSetting(Setting.newBuilder().setKey(HOLD)));
     }
     return plan.setLedgerEpoch((int) epoch()).setResumed(request.getConfirm()).build();
   }
 
-  private RestorePlan.Builder plan(Map<SwitchId, Echoed> echoes) {
+  private RestorePlan.Builder plan(SliceComparison comparison, Map<SwitchId, Echoed> echoes) {
     Fabric fabric = parts.desk().read(Ledger::fabric);
-    int shardCount = parts.desk().read(Ledger::ownership).shardCount();
-    var comparison =
-        new SliceComparison(Paging.tenantsAfter(parts.desk(), Optional.empty()), shardCount);
     var plan = RestorePlan.newBuilder();
     for (Fabric.Switch each : fabric.switches()) {
       Echoed echoed = echoes.get(each.id());
@@ -124,27 +139,42 @@ public final class Restoration {
     return plan;
   }
 
-  private void raiseEpoch(long target) {
-    for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
-      Ownership map = parts.desk().read(Ledger::ownership);
-      if (map.epoch().value() >= target) {
-        return;
-      }
-      var same =
-          OwnershipRecord.newBuilder()
-              .setReadEpoch(map.epoch().value())
-              .setEpoch(target)
-              .addAllMembers(map.members().values());
-      map.owners().forEach(owner -> same.addOwners(owner.value()));
-      var record =
-          LedgerRecord.newBuilder()
-              .setAuthor(parts.self().value())
-              .setTimeMs(System.currentTimeMillis())
-              .setLevel(map.level())
-              .setOwnership(same);
-      parts.log().append(record.build().toByteArray());
+  /**
+   * Repair goes switch by switch, which is no versioned update. So a tenant that is to change first
+   * leaves every switch: until it is back its packets are dropped, and none sees both policies.
+   */
+  private void withdraw(SliceComparison comparison, Map<SwitchId, Echoed> echoes) {
+    List<CompletableFuture<Optional<Report>>> answers = new ArrayList<>();
+    comparison
+        .slicesOfDifferingTenants()
+        .forEach(
+            (id, tenants) -> {
+              AgentLink link = parts.agents().find(id).orElseThrow(Restoration::interrupted);
+              long epoch = Objects.requireNonNull(echoes.get(id)).getEpoch();
+              Survey.Builder survey =
+                  parts.desk().peek(core -> Switchboard.surveyOf(core.ledger(), id));
+              answers.add(
+                  link.ask(Order.newBuilder().setEpoch(epoch).setSurvey(survey), REMOVAL_PATIENCE));
+              for (TenantNumber tenant : tenants) {
+                var removal = Write.newBuilder().setTenant(tenant.value());
+                answers.add(
+                    link.ask(
+                        Order.newBuilder().setEpoch(epoch).setWrite(removal), REMOVAL_PATIENCE));
+              }
+            });
+    if (!answers.stream()
+        .map(CompletableFuture::join)
+        .allMatch(
+            answer -> answer.filter(done -> done.hasWritten() || done.hasSurveyed()).isPresent())) {
+      throw interrupted();
     }
-    throw ProblemException.askLater("shards are moving, and the epoch couldn't be raised");
+    new CompletableFuture<>()
+        .completeOnTimeout(true, PACKETS_IN_FLIGHT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private static ProblemException interrupted() {
+    return ProblemException.askLater("a switch stopped answering, so the restore is still held");
   }
 
   private long epoch() {

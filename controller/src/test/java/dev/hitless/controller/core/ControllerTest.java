@@ -212,15 +212,32 @@ class ControllerTest {
   }
 
   @Test
-  void aTenantWhoseEdgeDiedWithItsOwnerIsReadableInTheEnd() {
+  void theDoubtLastsAsLongAsTheEdgeIsSilentAndNamesIt() {
     commit(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE);
     bench.disconnect(EAST);
     bench.kill(owner());
     bench.run(35_000);
 
     var status = Call.newBuilder().setKind(Call.Kind.STATUS).setTenant(ACME.value());
-    assertThat(bench.await(submit(status)).getCommitted().getPendingSwitchesList())
+    assertThat(bench.await(submit(status)).getUndecided().getPendingSwitchesList())
         .containsExactly("east");
+    Answer later = commit(new Change.Builder().put(CORE, rule(3)), Stage.COMMITTED);
+    assertThat(later.getCommitted().getVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void anOwnerThatOutlivesAStalledEdgeLeavesItsSuccessorInNoDoubt() {
+    bench.agent(EAST).connected = false;
+    commit(new Change.Builder().put(CORE, rule(2)), Stage.COMMITTED);
+    bench.run(2_000);
+    bench.kill(owner());
+    bench.run(2_000);
+
+    var status = Call.newBuilder().setKind(Call.Kind.STATUS).setTenant(ACME.value());
+    assertThat(bench.await(submit(status)).getCommitted().getInForceVersion()).isEqualTo(1);
+    bench.connect(EAST);
+    assertSettles();
+    assertThat(bench.await(submit(status)).getCommitted().getInForceVersion()).isEqualTo(2);
   }
 
   @Test

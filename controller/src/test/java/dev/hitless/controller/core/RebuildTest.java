@@ -31,7 +31,7 @@ class RebuildTest {
   private Map<Integer, LiveSlice> whole = Map.of();
 
   @BeforeEach
-  void fillTheSwitchAndRebootIt() {
+  void fillTheSwitch() {
     var change = new Change.Builder();
     IntStream.rangeClosed(1, RULES)
         .forEach(priority -> change.put(CORE, new Rule(priority, Match.ALL, Action.DROP)));
@@ -47,13 +47,21 @@ class RebuildTest {
         .forEach(bench::await);
     whole = Map.copyOf(bench.agent(CORE).slices);
     assertThat(whole).hasSize(TENANTS);
+  }
+
+  private void lose(int slices) {
     bench.disconnect(CORE);
-    bench.agent(CORE).slices.clear();
+    bench
+        .agent(CORE)
+        .slices
+        .keySet()
+        .removeAll(whole.keySet().stream().sorted().limit(slices).toList());
     bench.connect(CORE);
   }
 
   @Test
   void emptyTablesAreFilledFasterThanTheRepairRate() {
+    lose(TENANTS);
     bench.run(2_000);
 
     assertThat(bench.agent(CORE).slices.keySet()).isEqualTo(whole.keySet());
@@ -61,8 +69,21 @@ class RebuildTest {
 
   @Test
   void evenEmptyTablesAreFilledAtALimitedRate() {
+    lose(TENANTS);
     bench.run(200);
 
     assertThat(bench.agent(CORE).slices.size()).isBetween(1, TENANTS / 2);
+  }
+
+  @Test
+  void slicesMissingFromAWorkingSwitchComeBackAtTheRepairRate() {
+    int lost = TENANTS / 4;
+    lose(lost);
+    bench.run(1_000);
+
+    int oneAheadForEachOwner = bench.controllers.size();
+    assertThat(bench.agent(CORE).slices.size() - (TENANTS - lost))
+        .isBetween(1, TENANTS / SECONDS_AT_THE_REPAIR_RATE + oneAheadForEachOwner);
+    bench.runUntil(() -> bench.agent(CORE).slices.size() == TENANTS);
   }
 }

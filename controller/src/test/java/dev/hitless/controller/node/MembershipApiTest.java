@@ -5,6 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hitless.controller.link.ControllerAddresses;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Member;
+import dev.hitless.wire.ledger.OwnershipRecord;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,5 +40,32 @@ class MembershipApiTest {
 
   private static int shardsOfSecond(Rest.Reply status) {
     return status.ok().at("/controllers/1/shardCount").asInt(-1);
+  }
+
+  @Test
+  void formatLevelRisesOnlyWhenAskedAndEveryNodeUnderstandsIt() throws Exception {
+    try (var cluster = new TestCluster(folder, MembershipApiTest::foundAtLevelOne, "c1")) {
+      Rest api = cluster.api(0);
+      assertThat(api.get("/v1/cluster").ok().get("level").asInt()).isOne();
+      assertThat(api.send("POST", "/v1/cluster/raise-level", "{}").problem(409, "CONFLICT"))
+          .contains("the agent of dead");
+      api.send("POST", "/v1/switches/dead/evict", "{}").ok();
+
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .untilAsserted(() -> api.send("POST", "/v1/cluster/raise-level", "{}").ok());
+      assertThat(api.get("/v1/cluster").ok().get("level").asInt()).isEqualTo(FormatLevel.SUPPORTED);
+      cluster.assertUnharmed();
+    }
+  }
+
+  /** Writes the first map as the oldest release would have. */
+  private static void foundAtLevelOne(Node node) {
+    var map =
+        OwnershipRecord.newBuilder()
+            .setEpoch(1)
+            .addMembers(Member.newBuilder().setName("c1").setLevel(1))
+            .addOwners("c1");
+    node.parts.log().append(LedgerRecord.newBuilder().setOwnership(map).build().toByteArray());
   }
 }

@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /**
  * Real controllers in this JVM. The fabric has leaf-1 and leaf-2, linked by their ports 49, whose
@@ -45,12 +46,18 @@ final class TestCluster implements AutoCloseable {
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
 
   TestCluster(Path folder, String... names) throws IOException, LogFailure {
+    this(folder, _ -> {}, names);
+  }
+
+  TestCluster(Path folder, Consumer<Node> beforeJoining, String... names)
+      throws IOException, LogFailure {
     settings = PrivateCluster.in(folder, List.of(names));
     Authority.in(certificates()).issueAgents(List.of("leaf-1", "leaf-2", "spare"));
     for (NodeSettings each : settings) {
       nodes.add(new Node(each, failures::add));
       apis.add(Rest.to(each.listening().api(), certificates(), AdminToken.read(certificates())));
     }
+    beforeJoining.accept(nodes.getFirst());
     nodes.forEach(Node::joinWhenCaughtUp);
     await().atMost(PATIENCE).until(() -> nodes.stream().allMatch(Node::isReady));
     settings.forEach(this::playAgents);

@@ -42,9 +42,20 @@ public final class Ownership {
     return Collections.unmodifiableSortedMap(members);
   }
 
-  /** The format level that every member understands. It never falls. */
+  /** The format level in use. It never falls. */
   public int level() {
     return stored.getLevel();
+  }
+
+  /** The highest format level that a member understands; 0 if it hasn't joined. */
+  public int supportedBy(ControllerId controller) {
+    Member member = members.getOrDefault(controller, Member.getDefaultInstance());
+    return Math.max(member.getLevel(), member.getSupportedLevel());
+  }
+
+  /** A record that keeps this map, under a later epoch. */
+  public OwnershipRecord.Builder again(long epoch) {
+    return stored.getMap().toBuilder().setReadEpoch(epoch().value()).setEpoch(epoch);
   }
 
   public int shardCount() {

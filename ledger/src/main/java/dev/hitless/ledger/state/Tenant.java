@@ -43,6 +43,7 @@ public final class Tenant {
   private SortedSet<SwitchId> untidy = Collections.emptySortedSet();
   private SortedMap<SwitchId, Pin> pins = Collections.emptySortedMap();
   private Version inForce = Version.NONE;
+  private boolean inForceExact;
   private Version collected = Version.NONE;
   private @Nullable Rollback rollback;
 
@@ -103,6 +104,11 @@ public final class Tenant {
   /** No edge stamps anything older. The owner may know of more than is recorded. */
   public Version inForce() {
     return inForce;
+  }
+
+  /** Whether answers keep to {@link #inForce}, as they do once an edge has stalled. */
+  public boolean isInForceExact() {
+    return inForceExact;
   }
 
   /** No switch holds anything for an older version. The owner may know of more than is recorded. */
@@ -193,6 +199,8 @@ public final class Tenant {
           next.untidy = without(untidy, each -> confirmed.contains(each) && sliceOn(each).isTidy());
           next.pins = frozen(nextPins);
           next.inForce = inForce.max(new Version(progress.getInForce()));
+          next.inForceExact =
+              (inForceExact || progress.getInForceExact()) && next.inForce.isBefore(version());
           next.collected = collected.max(new Version(progress.getCollected()));
         });
   }
@@ -267,6 +275,7 @@ public final class Tenant {
             .setNumber(number.value())
             .setRevision(revision)
             .setInForce(inForce.value())
+            .setInForceExact(inForceExact)
             .setCollected(collected.value());
     live.forEach(policy -> stored.addLive(policy.version().value()));
     open().ifPresent(wave -> stored.setOpen(wave.begin()).setOpenedAtRevision(wave.attempt()));
@@ -303,6 +312,7 @@ public final class Tenant {
                     new Pin(new Version(pin.getFrom()), new Version(pin.getThrough()))));
     tenant.pins = frozen(pins);
     tenant.inForce = new Version(stored.getInForce());
+    tenant.inForceExact = stored.getInForceExact();
     tenant.collected = new Version(stored.getCollected());
     tenant.rollback =
         stored.getRollbackAtMs() == 0
@@ -320,6 +330,7 @@ public final class Tenant {
     next.untidy = untidy;
     next.pins = pins;
     next.inForce = inForce;
+    next.inForceExact = inForceExact;
     next.collected = collected;
     next.rollback = rollback;
     change.accept(next);

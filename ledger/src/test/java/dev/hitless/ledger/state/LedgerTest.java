@@ -1,6 +1,7 @@
 package dev.hitless.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Action;
@@ -16,6 +17,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -269,5 +271,19 @@ class LedgerTest {
     assertThat(ledger.archive().policyAt(acme, new Version(49))).isEmpty();
     assertThat(ledger.archive().policyAt(acme, new Version(50)).orElseThrow().sliceOn(LEAF))
         .containsExactlyElementsOf(rules(50, 51));
+  }
+
+  @Test
+  void aRaisedLevelShutsOlderReleasesOut() {
+    OwnershipRecord.Builder raised = ledger.ownership().again(2);
+    raised.getMembersBuilder(0).setLevel(2);
+    ledger.apply(LedgerRecord.newBuilder().setOwnership(raised).build());
+
+    giveAllTo("older");
+
+    assertThat(ledger.ownership().members()).containsOnlyKeys(new ControllerId("c1"));
+    assertThat(new Ledger(store).ownership().level()).isEqualTo(2);
+    var newer = LedgerRecord.newBuilder().setLevel(FormatLevel.SUPPORTED + 1).build();
+    assertThatThrownBy(() -> ledger.apply(newer)).hasMessageContaining("Upgrade this controller");
   }
 }

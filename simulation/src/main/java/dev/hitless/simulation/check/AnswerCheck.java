@@ -20,6 +20,7 @@ public final class AnswerCheck {
   private final Call call;
   private final boolean calm;
   private final int latestWhenAsked;
+  private final int inForceWhenAsked;
   private final boolean decidedWhenAsked;
 
   AnswerCheck(Engine engine, TenantWatch tenant, Call call, boolean calm) {
@@ -29,6 +30,7 @@ public final class AnswerCheck {
     this.call = call;
     this.calm = calm;
     latestWhenAsked = history.latest();
+    inForceWhenAsked = history.saidInForce();
     decidedWhenAsked =
         history.versionOf(call.getRequestId()) > 0 || history.wasRefused(call.getRequestId());
   }
@@ -61,6 +63,16 @@ public final class AnswerCheck {
         Math.max(
             standing.getInForceVersion(), standing.getStage() == Stage.COMMITTED ? 0 : version);
     tenant.slices().forEach(slice -> slice.requireInForce(inForce));
+    Check.READS_ARE_LINEARIZABLE.require(
+        switch (call.getKind()) {
+          case STATUS -> inForce >= inForceWhenAsked;
+          case LOOKUP -> standing.getStage() != Stage.COMMITTED || version > inForceWhenAsked;
+          default -> true;
+        },
+        () ->
+            "a read of %s gave %d as in force after %d"
+                .formatted(history, inForce, inForceWhenAsked));
+    history.sayInForce(inForce);
     if (standing.getStage() == Stage.COLLECTED) {
       engine.reach(RarePath.ANSWERED_COLLECTED);
       tenant.slices().forEach(slice -> slice.requireCollectedBefore(version));

@@ -33,7 +33,13 @@ final class LedgerDump {
 
   private void add(Tenant tenant, List<SwitchId> switches) {
     String name = tenant.id().value();
-    add(name, tenant.number(), tenant.revision(), tenant.inForce(), tenant.collected());
+    add(
+        name,
+        tenant.number(),
+        tenant.revision(),
+        tenant.inForce(),
+        tenant.isInForceExact(),
+        tenant.collected());
     add(name + "'s debts", tenant.leftovers(), tenant.untidy(), tenant.pins(), tenant.rollback());
     add(name + "'s wave", tenant.open().map(wave -> List.of(wave.attempt(), wave.begin())));
     add(name + "'s versions", tenant.live().stream().map(Policy::version).toList());

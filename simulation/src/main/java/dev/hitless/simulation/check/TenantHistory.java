@@ -32,6 +32,7 @@ public final class TenantHistory {
   private final Set<String> refused = new HashSet<>();
   private final BitSet waveEnds = new BitSet();
   private int unconfirmedSince = -1;
+  private int saidInForce;
 
   TenantHistory(TenantId id, Fabric cabling) {
     this.id = id;
@@ -53,6 +54,15 @@ public final class TenantHistory {
 
   public Intent at(int version) {
     return versions.get(version);
+  }
+
+  /** The latest version that any answer has said to be in force. */
+  int saidInForce() {
+    return saidInForce;
+  }
+
+  void sayInForce(int version) {
+    saidInForce = Math.max(saidInForce, version);
   }
 
   /** The versions so far are all that their record committed. */

@@ -62,11 +62,16 @@ public record Scenario(
   }
 
   private static Tuning drawTuning(Dice dice) {
+    int shardCount = dice.oneOf(1, 2, 3, 7, 60);
+    int silenceMs = dice.oneOf(200, 400, 400);
+    int graceMs = dice.oneOf(0, 20, 100, 500, 500, 1_000);
+    int repairRate = dice.oneOf(500, 50_000, 50_000);
     return new Tuning(
-        dice.oneOf(1, 2, 3, 7, 60),
-        dice.oneOf(200, 400, 400),
-        dice.oneOf(0, 20, 100, 500, 500, 1_000),
-        dice.oneOf(500, 50_000, 50_000),
+        shardCount,
+        silenceMs,
+        graceMs,
+        repairRate,
+        10 * repairRate,
         dice.percent(8) ? 24 : 20_000,
         dice.percent(8) ? 4 : 1_000);
   }

@@ -1,0 +1,77 @@
+package dev.hitless.controller.rollout;
+
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Pin;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.TenantRecord;
+import java.util.OptionalLong;
+
+/**
+ * What answers may say is in force. An owner says so before the ledger hears of it, which saves
+ * every commit an append, and its successor must never take that back.
+ */
+final class Claims {
+  /** After this long behind an edge, a successor probably couldn't ask that edge either. */
+  private static final long STALLED_MS = 1_000;
+
+  private final Surroundings around;
+  private final Timer timer;
+  private final Delivery delivery;
+  private final Version inherited;
+  private Version claimed = Version.NONE;
+  private OptionalLong stalledSinceMs = OptionalLong.empty();
+  private boolean promising;
+
+  Claims(Surroundings around, Timer timer, Delivery delivery, Tenant tenant) {
+    this.around = around;
+    this.timer = timer;
+    this.delivery = delivery;
+    this.inherited = mostClaimed(tenant);
+  }
+
+  /** The most that any owner can have said, by the ledger alone. */
+  private static Version mostClaimed(Tenant tenant) {
+    return tenant.isInForceExact()
+        ? tenant.inForce()
+        : tenant.pins().values().stream().map(Pin::through).reduce(tenant.version(), Version::min);
+  }
+
+  /** An earlier owner may have said that this version is in force. */
+  Version inherited() {
+    return inherited;
+  }
+
+  Version inForce(Tenant tenant) {
+    claimed =
+        claimed.max(promising || tenant.isInForceExact() ? tenant.inForce() : delivery.inForce());
+    return claimed;
+  }
+
+  /** Adds what must be recorded before more is claimed, or to spare a successor its doubt. */
+  void addTo(TenantRecord.Builder record, Tenant tenant) {
+    Version proven = delivery.inForce();
+    promising =
+        isStalled(tenant, proven)
+            && !proven.isBefore(inherited)
+            && around.ledger().ownership().level() >= FormatLevel.EXACT_IN_FORCE;
+    if (promising || (tenant.isInForceExact() && tenant.inForce().isBefore(proven))) {
+      record.getProgressBuilder().setInForce(proven.value()).setInForceExact(promising);
+    }
+  }
+
+  /** The ledger now shows the promise, if it took it. */
+  void onLanded() {
+    promising = false;
+  }
+
+  private boolean isStalled(Tenant tenant, Version proven) {
+    if (!proven.isBefore(mostClaimed(tenant))) {
+      stalledSinceMs = OptionalLong.empty();
+      return false;
+    }
+    stalledSinceMs = OptionalLong.of(stalledSinceMs.orElse(around.nowMs()));
+    return timer.reached(stalledSinceMs.getAsLong() + STALLED_MS);
+  }
+}

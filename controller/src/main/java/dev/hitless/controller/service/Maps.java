@@ -1,0 +1,35 @@
+package dev.hitless.controller.service;
+
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.OwnershipRecord;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Changes the ownership map for an operator, in competition with the stewards. */
+final class Maps {
+  private static final int MOST_ATTEMPTS = 10;
+
+  private Maps() {}
+
+  /** Returns once the map in the ledger is as wanted. */
+  static void amend(
+      Parts parts, Predicate<Ownership> wanted, Function<Ownership, OwnershipRecord.Builder> next) {
+    for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
+      Ownership map = parts.desk().read(Ledger::ownership);
+      if (wanted.test(map)) {
+        return;
+      }
+      var record =
+          LedgerRecord.newBuilder()
+              .setAuthor(parts.self().value())
+              .setTimeMs(System.currentTimeMillis())
+              .setLevel(map.level())
+              .setOwnership(next.apply(map));
+      parts.log().append(record.build().toByteArray());
+    }
+    throw ProblemException.askLater("shards are moving, and the map couldn't be changed");
+  }
+}

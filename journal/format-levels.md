@@ -1,0 +1,13 @@
+# Who raises the format level
+
+**The problem.** The level was the lowest that the members understood, so it rose as the last controller was upgraded. With only one
+level nothing showed. With the second, that would have ended the way back at the moment when a new release first runs everywhere.
+
+| option | |
+|---|---|
+| Rise by itself, perhaps after a while | Nobody knows how long an operator wants to be able to go back |
+| A new rule in the ledger for raising it | An older release replays the same records by the old rule, and would reach another level. Not built |
+| **Keep the rule, and change what members say** | Chosen. A member joins at the cluster's level, and says separately what it supports. `cluster raise-level` raises them all in one record |
+
+Agents are checked when the level is raised, and not afterwards, because level 2 changes nothing that they see. A level that
+does will have to turn older agents away.
