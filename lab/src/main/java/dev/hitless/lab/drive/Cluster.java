@@ -6,6 +6,7 @@ import dev.hitless.client.HitlessClient;
 import dev.hitless.lab.LabException;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.layout.LabFile;
+import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.ListSwitchesRequest;
 import dev.hitless.wire.api.ListTenantsRequest;
@@ -66,6 +67,13 @@ public final class Cluster implements AutoCloseable {
               return lastLeader;
             })
         .join();
+  }
+
+  ClusterStatus status() {
+    var request = GetClusterRequest.getDefaultInstance();
+    return Waiting.result(
+        "read the cluster's status",
+        client.call(OperatorGrpc.getGetClusterMethod(), request, PATIENCE));
   }
 
   List<TenantSummary> tenants() {

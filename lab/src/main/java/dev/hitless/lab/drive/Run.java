@@ -29,6 +29,7 @@ import dev.hitless.lab.report.Spread;
 import dev.hitless.lab.workload.Fault;
 import dev.hitless.lab.workload.Traffic;
 import dev.hitless.openflow.frame.WallClock;
+import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.CommitStatus;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,6 +72,8 @@ public final class Run {
   private final Map<String, Spread> floors = new TreeMap<>();
   private final List<String> troubles = new ArrayList<>();
 
+  private Report.Moves moves = new Report.Moves(0, 0);
+
   private Run(Setup setup, Cluster cluster, Recorder recorder) {
     this.setup = setup;
     this.cluster = cluster;
@@ -100,6 +103,7 @@ public final class Run {
         var observer = new Observer(setup.lab(), recorder, prober, tables)) {
       Report.Load load = new Loader(cluster, this::onLoaded).load(setup.traffic().workload());
       prepare(observer);
+      ClusterStatus before = cluster.status();
       long startNanos = System.nanoTime() + LEAD_IN.toNanos();
       long startWallNanos = WallClock.nanos() + LEAD_IN.toNanos();
       var commits =
@@ -109,10 +113,12 @@ public final class Run {
       Tap tap = setup.faults().inFrontOf(observer.tap());
       Parallel.run(() -> prober.run(tap), () -> play(commits, startNanos, observer));
       var span = new Span(startWallNanos, WallClock.nanos());
+      noting(() -> moves = movesSince(before));
       Witnesses witnesses = completeHistory(commits.submissions());
       troubles.addAll(setup.supervisor().crashes());
       return new Measurements(
           span,
+          moves,
           load,
           commits.submissions().stream().map(Submission::timing).toList(),
           floors,
@@ -123,6 +129,11 @@ public final class Run {
           cluster.client().counters(),
           troubles);
     }
+  }
+
+  private Report.Moves movesSince(ClusterStatus before) {
+    ClusterStatus now = cluster.status();
+    return new Report.Moves(now.getTerm() - before.getTerm(), now.getEpoch() - before.getEpoch());
   }
 
   private void onLoaded(String line, CommitStatus status) {

@@ -17,11 +17,22 @@ import java.util.stream.Stream;
  * @param switches those whose agents' logs were found
  * @param repaired flow entries that an agent rewrote because they had drifted
  * @param rejected writes and fences that carried a stale epoch
+ * @param readBack rules that a serving agent read from its switch, outside its slow cycle
+ * @param learned rules that an agent read from its switch as it started
+ * @param listed digests of single slices that an agent sent to a controller
  */
-public record Witnesses(Set<String> switches, Tally repaired, Tally rejected) {
+public record Witnesses(
+    Set<String> switches,
+    Tally repaired,
+    Tally rejected,
+    Tally readBack,
+    Tally learned,
+    Tally listed) {
   /** Reads every log in the folder, and hands over what the fences let through. */
   public static Witnesses read(Path dir, Consumer<Event> history) {
-    var witnesses = new Witnesses(new HashSet<>(), new Tally(), new Tally());
+    var witnesses =
+        new Witnesses(
+            new HashSet<>(), new Tally(), new Tally(), new Tally(), new Tally(), new Tally());
     try (Stream<Path> files = Files.isDirectory(dir) ? Files.list(dir) : Stream.empty()) {
       for (Path file : files.sorted().toList()) {
         try (Stream<String> lines = Files.lines(file)) {
@@ -45,6 +56,9 @@ public record Witnesses(Set<String> switches, Tally repaired, Tally rejected) {
       case "rejected" -> rejected.add(nanos, 1);
 
       case "repaired" -> repaired.add(nanos, number(words, 3));
+      case "readback" -> readBack.add(nanos, number(words, 3));
+      case "learned" -> learned.add(nanos, number(words, 3));
+      case "listed" -> listed.add(nanos, number(words, 3));
       default -> {}
     }
   }

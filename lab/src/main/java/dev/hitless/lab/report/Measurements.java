@@ -17,6 +17,7 @@ import java.util.Map;
  */
 public record Measurements(
     Span span,
+    Report.Moves moves,
     Report.Load load,
     List<CommitTiming> commits,
     Map<String, Spread> floors,

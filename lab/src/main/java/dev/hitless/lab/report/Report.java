@@ -24,6 +24,7 @@ public record Report(
     List<String> findings,
     List<FaultCost> faults,
     Repair repair,
+    Moves moves,
     Load load,
     Map<String, Long> peakMemoryMiB,
     Counters client,
@@ -32,6 +33,9 @@ public record Report(
     List<Moment> timeline) {
 
   public record Probes(long sent, long excused, long perSecond) {}
+
+  /** By how much the ledger's term and the epoch rose while the clock ran. */
+  public record Moves(long elections, long epochs) {}
 
   public record Load(long tenants, long rules, double seconds) {}
 
@@ -52,6 +56,8 @@ public record Report(
   /** The work that wasn't for any commit, by the agents' and the switches' own counts. */
   public record Repair(
       long rulesReadBack,
+      long rulesReadByNewAgents,
+      long sliceDigestsListed,
       @Nullable Long rulesRewritten,
       long flowsMendedByAgents,
       long staleWritesRejected) {}

@@ -29,9 +29,6 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
   /** Repair that a fault causes may come this long after it. */
   private static final Duration AFTERMATH = Duration.ofSeconds(5);
 
-  /** Not a measurement: an agent's stream carries digests, and has no message for reading rules. */
-  private static final long RULES_READ_BACK = 0;
-
   private static final int SLOWEST_LISTED = 100;
   private static final int NAMES_LISTED = 5;
 
@@ -52,6 +49,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
         verdict.findings().stream().map(Finding::toString).toList(),
         run.faults().stream().map(this::cost).toList(),
         repair(run.span().fromNanos(), run.span().untilNanos()),
+        run.moves(),
         run.load(),
         run.gauges().peakMiB(),
         run.client(),
@@ -130,7 +128,9 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
 
   private Report.Repair repair(long fromNanos, long untilNanos) {
     return new Report.Repair(
-        RULES_READ_BACK,
+        run.witnesses().readBack().between(fromNanos, untilNanos),
+        run.witnesses().learned().between(fromNanos, untilNanos),
+        run.witnesses().listed().between(fromNanos, untilNanos),
         sawTables() ? run.tables().rewritten().between(fromNanos, untilNanos) : null,
         run.witnesses().repaired().between(fromNanos, untilNanos),
         run.witnesses().rejected().between(fromNanos, untilNanos));

@@ -28,7 +28,9 @@ final class Tables {
 
   static List<List<String>> faults(Report report) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("Fault", "at s", "for s", "slowest ms", "rewritten", "stale rejected"));
+    rows.add(
+        List.of(
+            "Fault", "at s", "for s", "slowest ms", "read back", "rewritten", "stale rejected"));
     for (Report.FaultCost fault : report.faults()) {
       rows.add(
           List.of(
@@ -36,6 +38,7 @@ final class Tables {
               format("%.1f", fault.atMs() / 1000),
               format("%.1f", (fault.untilMs() - fault.atMs()) / 1000),
               ms(fault.slowestCommitMs()),
+              format("%,d", fault.repair().rulesReadBack()),
               fault.repair().rulesRewritten() == null
                   ? "unseen"
                   : format("%,d", fault.repair().rulesRewritten()),
@@ -59,6 +62,8 @@ final class Tables {
             setting.cores()),
         format("Commits: %s.", words(report.commits())),
         format("Probes: %,d sent, %,d excused.", report.probes().sent(), report.probes().excused()),
+        format(
+            "Elections: %d. New epochs: %d.", report.moves().elections(), report.moves().epochs()),
         format("Peak memory in MiB: %s.", words(report.peakMemoryMiB())),
         report.passed()
             ? "PASSED: every promise was kept."
