@@ -68,7 +68,7 @@ public final class Agent {
     if (takeover.sawStrays()) {
       upkeep.sweep();
     }
-    outbox.emit(new Effect.Learned(takeover.rulesRead()));
+
     outbox.emit(serving);
   }
 

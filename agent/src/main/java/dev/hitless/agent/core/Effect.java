@@ -47,8 +47,8 @@ public sealed interface Effect {
   /** A fact for the witness log. */
   sealed interface Fact extends Effect {}
 
-  /** The takeover is complete. */
-  record Serving(long generation, Epoch epoch) implements Fact {}
+  /** The takeover is complete, for which it read that many rules from its switch. */
+  record Serving(long generation, Epoch epoch, int rulesRead) implements Fact {}
 
   record EpochAccepted(Epoch epoch) implements Fact {}
 
@@ -63,9 +63,6 @@ public sealed interface Effect {
 
   /** That many flow entries were written or deleted because they had drifted. */
   record Repaired(int entries) implements Fact {}
-
-  /** It read that many rules from its switch in order to take it over. */
-  record Learned(int rules) implements Fact {}
 
   /** It read that many rules back while serving, other than in its slow cycle. */
   record ReadBack(int rules) implements Fact {}

@@ -55,10 +55,6 @@ final class Takeover {
     return strays > 0;
   }
 
-  int rulesRead() {
-    return rulesRead;
-  }
-
   void start() {
     unread.set(0, Part.COUNT);
     readUnread(this::chooseGeneration);
@@ -140,7 +136,8 @@ final class Takeover {
                 Event.FlowsRead.class,
                 read -> {
                   markChanged(fingerprintsOf(read.flows()));
-                  readUnread(() -> done.accept(new Effect.Serving(generation, disk.epoch())));
+                  readUnread(
+                      () -> done.accept(new Effect.Serving(generation, disk.epoch(), rulesRead)));
                 }));
   }
 

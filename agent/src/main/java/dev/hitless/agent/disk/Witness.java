@@ -48,13 +48,14 @@ public final class Witness implements AutoCloseable {
 
   private static String describe(Effect.Fact fact) {
     return switch (fact) {
-      case Effect.Serving serving -> words("serving", serving.generation(), serving.epoch());
+      case Effect.Serving serving ->
+          words("serving", serving.generation(), serving.epoch(), serving.rulesRead());
       case Effect.EpochAccepted accepted -> words("epoch", accepted.epoch());
       case Effect.Accepted did ->
           words("accepted", did.epoch(), did.writes(), did.added(), did.removed(), did.retagged());
       case Effect.Rejected rejected -> words("rejected", rejected.stale(), rejected.current());
       case Effect.Repaired repaired -> words("repaired", repaired.entries());
-      case Effect.Learned learned -> words("learned", learned.rules());
+
       case Effect.ReadBack read -> words("readback", read.rules());
       case Effect.Listed listed -> words("listed", listed.digests());
       case Effect.Replaced _ -> "demoted";

@@ -188,7 +188,6 @@ final class Session {
       case Effect.EpochAccepted _,
           Effect.Accepted _,
           Effect.Rejected _,
-          Effect.Learned _,
           Effect.ReadBack _,
           Effect.Listed _ -> {}
     }

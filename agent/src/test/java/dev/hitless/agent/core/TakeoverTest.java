@@ -142,7 +142,7 @@ class TakeoverTest {
     rig.serving();
     rig.storedGeneration = 0;
 
-    assertThat(rig.serving().seen).contains(new Effect.Serving(3, new Epoch(1)));
+    assertThat(rig.serving().seen).contains(new Effect.Serving(3, new Epoch(1), 0));
   }
 
   @Test

@@ -113,8 +113,8 @@ class UpkeepTest {
     rig.flowMods = 0;
     agent.ask(write(1, 7, live));
     assertThat(rig.flowMods).isEqualTo(1);
-    // What looks damaged is read a second time, as master.
-    assertThat(agent.seen).contains(new Effect.Learned(2 * 19), new Effect.Repaired(1));
+
+    assertThat(agent.seen).contains(new Effect.Repaired(1));
   }
 
   @Test

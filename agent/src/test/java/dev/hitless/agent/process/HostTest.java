@@ -60,11 +60,11 @@ class HostTest {
     fresh.ask(write(3, 7, settled(1, forwarding(0, 5)))).join();
     assertThat(site.witnessed())
         .containsExactlyInAnyOrder(
-            "serving 1 0",
+            "serving 1 0 0",
             "epoch 3",
             "accepted 3 1 5 0 0",
             "demoted",
-            "serving 2 3",
+            "serving 2 3 5",
             "rejected 2 3",
             "accepted 3 1 0 0 0");
   }

@@ -50,14 +50,18 @@ public record Witnesses(
     String id = words.get(1);
     switches.add(id);
     switch (words.get(2)) {
-      case "serving" -> history.accept(new Event.AgentAccepted(id, nanos, number(words, 4), false));
+      case "serving" -> {
+        history.accept(new Event.AgentAccepted(id, nanos, number(words, 4), false));
+        // An older release's line ends with the epoch.
+        learned.add(nanos, words.size() > 5 ? number(words, 5) : 0);
+      }
       case "epoch" -> history.accept(new Event.AgentAccepted(id, nanos, number(words, 3), false));
       case "accepted" -> history.accept(new Event.AgentAccepted(id, nanos, number(words, 3), true));
       case "rejected" -> rejected.add(nanos, 1);
 
       case "repaired" -> repaired.add(nanos, number(words, 3));
       case "readback" -> readBack.add(nanos, number(words, 3));
-      case "learned" -> learned.add(nanos, number(words, 3));
+
       case "listed" -> listed.add(nanos, number(words, 3));
       default -> {}
     }
