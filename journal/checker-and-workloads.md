@@ -58,7 +58,11 @@ known greatest size, from which the capacities follow. The price is that policie
 
 The first rule for `either` in `chaos` (blocked for over half of the deadline, with a fault every 4 s) excused 60% of the
 commits at 48 switches, and all of them in a 20 s run at 12 switches, which a test caught. Now a commit must get through
-if it has any clear 2.5 s, and faults are a little sparser; 39% remain `either`.
+if it has any clear 2.5 s, and faults are a little sparser. That left 39%, most of them for two wrong reasons. A fault
+on any switch of the tenant excused a commit, although it needs only those that it changes and its tenant's leftovers. And
+30 s were excused after each kill of all controllers, although a commit's time starts only when a controller takes it.
+Without those, seed 4101 has 12% at 240 switches instead of 36%. At 48 it has 30% instead of 39%, because there the majority is taken
+again just as both cold starts may end, and the generator can't know when they do.
 
 **A wrong guess.** I spaced controller faults by how long I thought a restart takes. The first real runs at 48 switches,
 shortened and on a machine with a load of 200, broke no promise but reported 52 (`release`) and 28 (`chaos`) wrong
@@ -70,3 +74,11 @@ guess, and excusing commits whenever the lab sees no majority would also excuse 
 The first version of that was too kind: on the same overloaded machine `release` then passed with the kill and the pause
 both after the last commit. A fault that begins over 60 s late now fails the run. A review found that this still let
 `release`'s pause, due 30 s before the end, slip past the last commit, so that fails the run too.
+
+**The same guess again.** `chaos` then failed three runs of four for late faults. Its schedule allows 10 s for a restart, but a fault
+waited until the controller was *ready*, and the warm-up alone may take 10 s. It also waited for a whole upgrade, of 75 to 100 s.
+The faults that had queued up then struck with no gap between them: three elections in 8 s after a cold start, and three
+commits timed out. Wider gaps would have meant fewer faults, and running without the warm-up a system that nobody runs. Now a
+fault waits only until the last one's controller *votes*, and 3 s more. It therefore also lands in the middle of upgrades, and beside a
+controller that can't serve yet, which is harder than before. The commits go on for a tenth longer, because a fault that is due in
+the last seconds could not be late at all. The limits on lateness are as they were.

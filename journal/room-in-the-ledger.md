@@ -29,10 +29,21 @@ same sums, and attachments are claimed in the same step.
 The agent still checks, because the ledger frees room when it records a collection and the switch a moment
 later. Such a write is declined and tried again.
 
+## Deletes on a full versions table
+
+Deleting part of a slice needs no room for rules, but it needs a row for the new version beside the old one's. A switch with
+as many tenants as its capacity therefore refused it, for good. There were three ways out:
+
+- One row beyond the capacity. That breaks the bound that the fabric states.
+- One row for both versions, with dying rules that match the version itself. That is a second encoding for a rare corner.
+- Keep a row spare. Chosen: a tenant can't join a switch by taking its last row, and the capacity can't be lowered onto it.
+  If every slice there is a single entry, no delete is partial, so then the last row is given out too.
+
 ## What it costs
 
 - Every replica does the sums for every record, which is work on the deciding thread in proportion to the
-  slices touched.
+  slices touched. The owner does them twice, since it judges a wave before it proposes it. Its first result can't be reused:
+  other shards' records land in between, and all replicas must decide by the same code.
 - The ledger believes the fabric's `capacity`. If a switch really has less, a commit waits until its
   deadline before it is refused.
 - Room is not queued for. A large change that waits for collection can be passed by small ones.
