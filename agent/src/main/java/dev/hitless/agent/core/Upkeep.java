@@ -139,7 +139,7 @@ final class Upkeep {
       outbox.apply(
           new Effect.Apply(bundle, List.of()),
           () -> {
-            repaired(bundle.size());
+            outbox.emit(new Effect.Repaired(bundle.size()));
             report(unknown, then);
           },
           _ -> report(drift, then));

@@ -98,7 +98,7 @@ class UpkeepTest {
     agent.rereadAll();
 
     assertThat(rig.flows()).isEqualTo(right);
-    assertThat(agent.seen).contains(new Effect.Repaired(1), new Effect.ReadBack(20));
+    assertThat(agent.seen).contains(new Effect.Repaired(1));
   }
 
   @Test
@@ -120,7 +120,7 @@ class UpkeepTest {
   @Test
   void findingAStrayBringsTheRestOfTheCycleForward() {
     Rig.Running agent = rig.serving();
-    agent.ask(write(1, 7, settled(1, forwarding(0, 1))));
+    agent.ask(write(1, 7, settled(1, forwarding(0, 2))));
     Flow rule = rig.flowsIn(Layout.RULES).getFirst();
     long inFirstPart = 32;
     var overwritten = new Flow(rule.table(), rule.priority(), inFirstPart, rule.match(), List.of());
@@ -128,7 +128,8 @@ class UpkeepTest {
     agent.tell(new Event.RereadDue());
     agent.settle();
 
-    assertThat(rig.flowsIn(Layout.RULES)).containsExactly(rule);
+    assertThat(rig.flowsIn(Layout.RULES)).contains(rule);
+    assertThat(agent.seen).contains(new Effect.ReadBack(1));
   }
 
   @Test

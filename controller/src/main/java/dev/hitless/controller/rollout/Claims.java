@@ -35,7 +35,10 @@ final class Claims {
   private static Version mostClaimed(Tenant tenant) {
     return tenant.isInForceExact()
         ? tenant.inForce()
-        : tenant.pins().values().stream().map(Pin::through).reduce(tenant.version(), Version::min);
+        : tenant.pins().values().stream()
+            .map(Pin::through)
+            .reduce(tenant.version(), Version::min)
+            .max(tenant.inForce());
   }
 
   /** An earlier owner may have said that this version is in force. */
@@ -44,8 +47,8 @@ final class Claims {
   }
 
   Version inForce(Tenant tenant) {
-    claimed =
-        claimed.max(promising || tenant.isInForceExact() ? tenant.inForce() : delivery.inForce());
+    Version proven = promising ? Version.NONE : delivery.inForce().min(mostClaimed(tenant));
+    claimed = claimed.max(proven).max(tenant.inForce());
     return claimed;
   }
 
@@ -56,7 +59,7 @@ final class Claims {
         isStalled(tenant, proven)
             && !proven.isBefore(inherited)
             && around.ledger().ownership().level() >= FormatLevel.EXACT_IN_FORCE;
-    if (promising || (tenant.isInForceExact() && tenant.inForce().isBefore(proven))) {
+    if (promising || mostClaimed(tenant).isBefore(proven)) {
       record.getProgressBuilder().setInForce(proven.value()).setInForceExact(promising);
     }
   }
