@@ -7,6 +7,7 @@ import dev.hitless.ledger.store.StoreFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Turns a backup into the first snapshot of a new cluster. */
@@ -23,8 +24,7 @@ final class Backups {
     var shelf = new Shelf(directory);
     Path copy = directory.resolve("seed");
     Folders.copyStore(backup, copy);
-    try (var store = RocksStore.open(copy)) {
-      store.verify();
+    try (var store = openWhole(copy, backup)) {
       amend.accept(store);
       var unpacker = new Unpacker(store);
       // The new cluster counts its terms from 1 again, and a log's terms must never fall.
@@ -39,5 +39,21 @@ final class Backups {
     } finally {
       Folders.delete(copy);
     }
+  }
+
+  /** RocksDB takes a damaged manifest for one torn by a crash, and opens an older state. */
+  private static RocksStore openWhole(Path copy, Path backup) throws IOException {
+    try (var store = RocksStore.inspect(copy)) {
+      store.verify();
+      Set<String> listed = store.tableFiles();
+      boolean listsAll =
+          Folders.storeFiles(copy).stream()
+              .map(file -> file.toFile().getName())
+              .allMatch(name -> !name.endsWith(".sst") || listed.contains(name));
+      if (listed.isEmpty() || !listsAll) {
+        throw new IOException("the backup " + backup + " is damaged: its manifest is incomplete");
+      }
+    }
+    return RocksStore.open(copy);
   }
 }

@@ -1,11 +1,14 @@
 package dev.hitless.ledger.store;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -193,6 +196,18 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Reads every file, and fails if a checksum is wrong. */
   public void verify() {
     use("verify", database::verifyChecksum);
+  }
+
+  /** The names of the table files that the manifest lists. */
+  public Set<String> tableFiles() {
+    var names = new HashSet<String>();
+    use(
+        "inspect",
+        () ->
+            database
+                .getLiveFilesMetaData()
+                .forEach(file -> names.add(new File(file.fileName()).getName())));
+    return names;
   }
 
   @Override
