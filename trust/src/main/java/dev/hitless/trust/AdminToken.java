@@ -32,7 +32,7 @@ public final class AdminToken {
     try {
       return Files.readString(secretFile(folder)).strip();
     } catch (IOException e) {
-      throw new TrustException("can't read the admin token", e);
+      throw new TrustException("can't read " + secretFile(folder), e);
     }
   }
 
@@ -50,7 +50,7 @@ public final class AdminToken {
     } catch (NoSuchFileException _) {
       return "revoked";
     } catch (IOException e) {
-      throw new TrustException("can't read the admin token's hash", e);
+      throw new TrustException("can't read " + hashFile(folder), e);
     }
   }
 }

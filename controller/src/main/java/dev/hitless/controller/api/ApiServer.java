@@ -14,6 +14,7 @@ import com.linecorp.armeria.server.file.FileService;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.trust.Credentials;
+import dev.hitless.wire.api.OperatorGrpc;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -90,6 +91,9 @@ public final class ApiServer implements AutoCloseable {
           "/" + endpoint.method().getFullMethodName(),
           entrance.guard(endpoint, grpc, GrpcFront::refuse));
     }
+    builder.serviceUnder(
+        "/" + OperatorGrpc.SERVICE_NAME + "/",
+        (context, _) -> GrpcFront.noSuchCall(context.path()));
     builder.service(
         GrpcService.builder().addService(ProtoReflectionServiceV1.newInstance()).build());
   }

@@ -3,6 +3,7 @@ package dev.hitless.controller.api;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.common.grpc.protocol.GrpcHeaderNames;
 import com.linecorp.armeria.common.grpc.protocol.StatusMessageEscaper;
@@ -92,14 +93,24 @@ final class GrpcFront {
 
   /** Answers a call that never reached the service. */
   static HttpResponse refuse(Problem problem) {
-    Status status = Problems.toException(problem).getStatus();
+    Status.Code code = Problems.toException(problem).getStatus().getCode();
     return HttpResponse.of(
-        ResponseHeaders.builder(HttpStatus.OK)
-            .contentType(GrpcSerializationFormats.PROTO.mediaType())
-            .addInt(GrpcHeaderNames.GRPC_STATUS, status.getCode().value())
-            .add(GrpcHeaderNames.GRPC_MESSAGE, StatusMessageEscaper.escape(problem.getMessage()))
+        ending(code, problem.getMessage())
             .add(Problems.TRAILER_NAME, Base64.getEncoder().encodeToString(problem.toByteArray()))
-            .endOfStream(true)
             .build());
+  }
+
+  /** Such as a call of a later release. */
+  static HttpResponse noSuchCall(String path) {
+    String message = "this release has no call %.200s".formatted(path);
+    return HttpResponse.of(ending(Status.Code.UNIMPLEMENTED, message).build());
+  }
+
+  private static ResponseHeadersBuilder ending(Status.Code code, String message) {
+    return ResponseHeaders.builder(HttpStatus.OK)
+        .contentType(GrpcSerializationFormats.PROTO.mediaType())
+        .addInt(GrpcHeaderNames.GRPC_STATUS, code.value())
+        .add(GrpcHeaderNames.GRPC_MESSAGE, StatusMessageEscaper.escape(message))
+        .endOfStream(true);
   }
 }
