@@ -31,6 +31,8 @@
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
+    <!-- Jazzer would instrument every test that follows it. Only scripts/fuzz lets it. -->
+    <jazzer.hooks>false</jazzer.hooks>
     <test.jvm.flags>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.flags>
   </properties>
 
@@ -294,6 +296,9 @@
           <argLine>${test.jvm.flags}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <systemPropertyVariables>
+            <jazzer.hooks>${jazzer.hooks}</jazzer.hooks>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

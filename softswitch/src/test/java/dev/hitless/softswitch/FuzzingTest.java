@@ -37,7 +37,7 @@ import org.projectfloodlight.openflow.types.BundleId;
 
 /**
  * Hostile messages and frames. An ordinary run damages sound ones at random, from a fixed seed.
- * With {@code JAZZER_FUZZ=1} and one {@code @FuzzTest} selected, Jazzer searches by coverage.
+ * Under {@code scripts/fuzz}, Jazzer searches by coverage.
  */
 final class FuzzingTest {
   private static final int DAMAGED_INPUTS = 10_000;
@@ -54,7 +54,7 @@ final class FuzzingTest {
 
   /** Any bytes are answered with whole messages, and a refused message changes nothing. */
   @MethodSource("soundMessages")
-  @FuzzTest(maxDuration = "3m")
+  @FuzzTest
   void aSessionSurvivesAnyMessages(byte @NotNull [] stream) {
     FlowTables tables = filledTables(0, 4);
     List<Integer> answers = new ArrayList<>();
@@ -85,7 +85,7 @@ final class FuzzingTest {
   }
 
   @MethodSource("soundFrames")
-  @FuzzTest(maxDuration = "1m")
+  @FuzzTest
   void thePipelineSurvivesAnyFrame(byte @NotNull [] frame) {
     byte[] before = frame.clone();
     FlowTables tables = filledTables(Arrays.hashCode(frame), 12);

@@ -2,15 +2,20 @@ package dev.hitless.agent.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.hitless.agent.core.Event;
 import dev.hitless.policy.Epoch;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class FenceFileTest {
   @TempDir Path folder;
@@ -46,5 +51,22 @@ class FenceFileTest {
         assertThat(fence.read()).isEqualTo(new Event.DiskRead(new Epoch(5), 3));
       }
     }
+  }
+
+  static Stream<byte[]> soundLines() {
+    return Stream.of("\nepoch 5 f8c27395\ngeneration 3 0".getBytes(StandardCharsets.US_ASCII));
+  }
+
+  @MethodSource("soundLines")
+  @FuzzTest
+  void garbageLowersNothingStoredBeforeOrAfterIt(byte[] garbage) throws IOException {
+    var fence = new FenceFile(folder);
+    Path file = Files.write(folder.resolve("fence"), garbage);
+    fence.storeEpoch(new Epoch(678));
+    Files.writeString(file, "\n", StandardOpenOption.APPEND);
+    Files.write(file, garbage, StandardOpenOption.APPEND);
+    fence.storeGeneration(9);
+
+    assertThat(fence.read()).isEqualTo(new Event.DiskRead(new Epoch(678), 9));
   }
 }

@@ -2,13 +2,17 @@ package dev.hitless.controller.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.hitless.wire.api.AuditEntry;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class AuditFileTest {
   @TempDir Path folder;
@@ -35,5 +39,20 @@ class AuditFileTest {
     var restarted = new AuditFile(path, 1 << 20);
     restarted.append(entry("after"));
     assertThat(restarted.latest(9)).map(AuditEntry::getSubject).containsExactly("after", "before");
+  }
+
+  static Stream<byte[]> soundLine() {
+    return Stream.of(
+        "{\"timeMs\":\"1800000000000\",\"actor\":\"admin\",\"other\":[1e3,{}]}\n"
+            .getBytes(StandardCharsets.UTF_8));
+  }
+
+  @MethodSource("soundLine")
+  @FuzzTest
+  void garbageCostsNoLaterEntry(byte[] garbage) throws Exception {
+    var file = new AuditFile(Files.write(folder.resolve("trail"), garbage), 1 << 20);
+    file.append(entry("after"));
+
+    assertThat(file.latest(9)).first().extracting(AuditEntry::getSubject).isEqualTo("after");
   }
 }

@@ -61,6 +61,14 @@ final class Bench {
     boolean declinesSurveys;
     int surveys;
 
+    /** Each takes the place of the next answer, after the order has been carried out. */
+    final Deque<Report> forged = new ArrayDeque<>();
+
+    Report answer(Order order) {
+      Report honest = handle(order);
+      return forged.isEmpty() ? honest : forged.remove().toBuilder().setId(order.getId()).build();
+    }
+
     Report handle(Order order) {
       var report = Report.newBuilder().setId(order.getId());
       if (order.getEpoch() < epoch) {
@@ -232,7 +240,7 @@ final class Bench {
       case Effect.TellAgent(StreamId stream, Order order) -> {
         Agent agent = agent(Objects.requireNonNull(streams.get(stream)));
         if (agent.connected) {
-          tell(from, new Event.AgentSaid(stream, agent.handle(order)));
+          tell(from, new Event.AgentSaid(stream, agent.answer(order)));
         }
       }
       case Effect.TellPeer(ControllerId to, PeerMessage message) ->

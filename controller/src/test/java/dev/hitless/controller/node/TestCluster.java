@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 final class TestCluster implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  private static final String FABRIC =
+  static final String FABRIC =
       """
       {"switches": [{"id": "leaf-1", "capacity": 1000}, {"id": "leaf-2", "capacity": 5},
                     {"id": "dead", "capacity": 1000}],
@@ -133,6 +133,10 @@ final class TestCluster implements AutoCloseable {
             .build();
     channels.add(channel);
     return channel;
+  }
+
+  List<Throwable> failures() {
+    return List.copyOf(failures);
   }
 
   void assertUnharmed() {
