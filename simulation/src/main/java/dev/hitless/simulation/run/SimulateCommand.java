@@ -24,7 +24,6 @@ import picocli.CommandLine.Spec;
     subcommands = PlantedCommand.class,
     description = "Run the real cores under simulated faults. Exits 0 only if every check held.")
 public final class SimulateCommand implements Callable<Integer> {
-  /** From this many seeds on, a rare path that was never reached fails the run. */
   private static final int LARGE_RUN = 1_000;
 
   private static final int LINES_BEFORE_FAILURE = 60;
@@ -39,6 +38,12 @@ public final class SimulateCommand implements Callable<Integer> {
       paramLabel = "S",
       description = "The same seed gives the same run.")
   private long firstSeed = 1;
+
+  @Option(
+      names = "--all-paths-from",
+      paramLabel = "N",
+      description = "From this many seeds on, a rare path that none reached fails the run.")
+  private long allPathsFrom = LARGE_RUN;
 
   @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")
   private int threads = Runtime.getRuntime().availableProcessors();
@@ -96,7 +101,7 @@ public final class SimulateCommand implements Callable<Integer> {
     out.printf(
         "Seeds %d to %d passed every check, in %d s.%n",
         firstSeed, firstSeed + seeds - 1, Duration.between(start, Instant.now()).toSeconds());
-    List<String> missed = seeds < LARGE_RUN ? List.of() : campaign.coverage().neverReached();
+    List<String> missed = seeds < allPathsFrom ? List.of() : campaign.coverage().neverReached();
     missed.forEach(path -> out.println("But no seed reached " + path + ", so it was not tested."));
     return missed.isEmpty();
   }

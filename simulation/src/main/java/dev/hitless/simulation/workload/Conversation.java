@@ -10,6 +10,7 @@ import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
 import dev.hitless.simulation.cluster.Transcript;
 import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import java.util.Optional;
@@ -22,6 +23,7 @@ public final class Conversation {
   private final Referee referee;
   private final Call call;
   private @Nullable Answer heard;
+  private int attemptsUnderWay;
 
   Conversation(Cluster cluster, Referee referee, Call call) {
     this.cluster = cluster;
@@ -58,12 +60,17 @@ public final class Conversation {
     engine.note("operator", () -> "asks " + node + " " + Transcript.of(call));
     node.process()
         .ifPresent(
-            process ->
-                process.ask(id -> new Event.Called(id, call), said -> hear(node, check, said)));
+            process -> {
+              if (attemptsUnderWay++ > 0 && call.getKind() == Call.Kind.COMMIT) {
+                engine.reach(RarePath.COMMIT_HEDGED);
+              }
+              process.ask(id -> new Event.Called(id, call), said -> hear(node, check, said));
+            });
   }
 
   private void hear(ControllerNode node, AnswerCheck check, Answer answer) {
     engine.note(node, () -> "answers " + this + " " + Transcript.of(answer));
+    attemptsUnderWay--;
     check.judge(answer);
     if (!answer.hasUndecided() && cluster.network().copies() > 0) {
       heard = answer;

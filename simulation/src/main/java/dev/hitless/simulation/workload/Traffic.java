@@ -17,6 +17,7 @@ import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Dice;
 import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.simulation.engine.Volume;
 import dev.hitless.simulation.reference.Item;
 import dev.hitless.simulation.reference.Packet;
@@ -82,8 +83,12 @@ public final class Traffic {
         Objects.requireNonNull(cluster.scenario().cabling().require(on).links().get(left.port()));
     int dscp = (int) Headers.of(left.frame()).get(Field.IP_DSCP);
     Packet next = packet.arrivingAt(link.peer().number(), dscp);
+    long heldMicros =
+        dice.percent(30) ? dice.spread(MILLISECOND, 10 * SECOND) : dice.between(10, 500);
+    if (heldMicros > (1 + cluster.scenario().tuning().graceMs()) * MILLISECOND) {
+      engine.reach(RarePath.PACKET_HELD_PAST_THE_GRACE_PERIOD);
+    }
     engine.after(
-        dice.percent(30) ? dice.spread(MILLISECOND, 10 * SECOND) : dice.between(10, 500),
-        () -> hop(journey, link.peer().switchId(), next, left.frame(), hops + 1));
+        heldMicros, () -> hop(journey, link.peer().switchId(), next, left.frame(), hops + 1));
   }
 }

@@ -28,6 +28,15 @@ class SimulateCommandTest {
   }
 
   @Test
+  void aPathThatNoSeedReachedFailsTheRun() {
+    var out = new StringWriter();
+    var command = new CommandLine(new SimulateCommand()).setOut(new PrintWriter(out));
+
+    assertThat(command.execute("--seeds", "1", "--all-paths-from", "1")).isOne();
+    assertThat(out.toString()).contains("passed every check", "no seed reached RarePath.");
+  }
+
+  @Test
   void everyPlantedBugIsCaught() {
     String report = passing("planted", "--sources", "..");
 
