@@ -20,15 +20,25 @@ def long(faults):
     faults.kill_leader(disk="empty")
     faults.zombie(2)
     faults.isolate_leader(5, stranded=["leaf-1"])
+    faults.zombie(10, meanwhile=lambda: faults.cut_control(12))
+    faults.cut_control(4)
+    _pause_switches(faults)
     faults.upgrade_controllers()
     faults.zombie(90, meanwhile=lambda: _trouble_for_switches(faults))
+    faults.isolate_leader(10)
+    faults.kill_leader(disk="kept")
+    faults.kill_all_controllers()
+
+
+def _pause_switches(faults):
+    for _ in range(3):
+        faults.pause_switch(2)
+        time.sleep(2)
 
 
 def _trouble_for_switches(faults):
     faults.cut_control(12)
-    for _ in range(3):
-        faults.pause_switch(2)
-        time.sleep(2)
+    _pause_switches(faults)
     for leaf in policy.LEAVES:
         faults.reboot_switch(leaf)
         time.sleep(3)
