@@ -1,5 +1,7 @@
 package dev.hitless.controller.event;
 
+import dev.hitless.protocol.Trial;
+
 /**
  * The limits and times of a controller's core. No promise rests on any of them, except that a
  * packet that takes longer than the grace period may be dropped.
@@ -11,6 +13,7 @@ package dev.hitless.controller.event;
  * @param refillEntriesPerSecond that it may send, apart from those, to switches that came back
  *     blank
  * @param mostCalls under way at this controller, and {@code mostCallsPerTenant} queued for a tenant
+ * @param fewEdges a tenant with no more than these flips them all before a commit is in force
  */
 public record Tuning(
     int shardCount,
@@ -19,6 +22,16 @@ public record Tuning(
     int repairEntriesPerSecond,
     int refillEntriesPerSecond,
     int mostCalls,
-    int mostCallsPerTenant) {
-  public static final Tuning DEFAULT = new Tuning(60, 400, 500, 50_000, 500_000, 20_000, 1_000);
+    int mostCallsPerTenant,
+    int fewEdges) {
+  public static final Tuning DEFAULT =
+      new Tuning(
+          60,
+          400,
+          500,
+          50_000,
+          500_000,
+          20_000,
+          1_000,
+          Trial.BYSTANDERS.isOn() ? 16 : Integer.MAX_VALUE);
 }

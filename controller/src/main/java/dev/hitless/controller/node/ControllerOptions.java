@@ -128,7 +128,8 @@ final class ControllerOptions {
             repairRate,
             refillRate,
             usual.mostCalls(),
-            usual.mostCallsPerTenant()));
+            usual.mostCallsPerTenant(),
+            usual.fewEdges()));
   }
 
   Duration warmUp() {

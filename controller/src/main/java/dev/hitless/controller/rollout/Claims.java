@@ -54,10 +54,11 @@ final class Claims {
 
   /** Adds what must be recorded before more is claimed, or to spare a successor its doubt. */
   void addTo(TenantRecord.Builder record, Tenant tenant) {
-    Version proven = delivery.inForce();
+    // What is recorded must be stamped too, so a claim that rests on bystanders can't be.
+    Version proven = delivery.stamped();
     promising =
         isStalled(tenant, proven)
-            && !proven.isBefore(inherited)
+            && !proven.isBefore(inherited.max(claimed))
             && around.ledger().ownership().level() >= FormatLevel.EXACT_IN_FORCE;
     if (promising || mostClaimed(tenant).isBefore(proven)) {
       record.getProgressBuilder().setInForce(proven.value()).setInForceExact(promising);

@@ -80,7 +80,7 @@ final class Collector {
     boolean riding =
         record.getStepCase() != TenantRecord.StepCase.STEP_NOT_SET || record.getRefusalsCount() > 0;
     var progress = Progress.newBuilder();
-    movePins(tenant, progress, record.hasCommit());
+    movePins(tenant, progress, record.hasCommit() || record.getBegin().getPrepared());
     if (riding || !preparing) {
       collect(progress);
     }
@@ -167,8 +167,8 @@ final class Collector {
         }
       }
     }
-    if (tenant.inForce().isBefore(delivery.inForce())) {
-      progress.setInForce(delivery.inForce().value());
+    if (tenant.inForce().isBefore(delivery.stamped())) {
+      progress.setInForce(delivery.stamped().value());
     }
     if (tenant.collected().isBefore(delivery.collected())) {
       progress.setCollected(delivery.collected().value());

@@ -19,20 +19,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Makes one tenant's slices what the ledger says. Prepare, flip, undo, collection, takeover and
  * repair all come down to this, and differ only in what the ledger says.
  */
 final class Delivery {
+  /** Long enough for the flips that a commit waits for, and its answer, to be out of the way. */
+  private static final long BYSTANDERS_WAIT_MS = 10;
+
   private final Surroundings around;
   private final Timer timer;
   private final Runnable onNews;
   private final Map<SwitchId, Target> targets = new LinkedHashMap<>();
+  private final Bystanders bystanders;
   private Tenant tenant;
   private Target.Proof current;
+  private Version stamped = Version.NONE;
   private Version inForce = Version.NONE;
   private Version collected = Version.NONE;
+  private long committedMs;
   private int writing;
 
   Delivery(Surroundings around, Timer timer, Tenant tenant, Runnable onNews) {
@@ -41,12 +48,17 @@ final class Delivery {
     this.onNews = onNews;
     this.tenant = tenant;
     this.current = Target.Proof.of(tenant);
+    bystanders = new Bystanders(around);
     follow(tenant);
   }
 
   /** Takes up a state that the ledger has applied; never one that is only proposed (rules 3, 4). */
   void follow(Tenant next) {
+    if (tenant.version().isBefore(next.version())) {
+      committedMs = around.nowMs();
+    }
     tenant = next;
+    bystanders.follow(next);
     current = Target.Proof.of(next);
     next.untidy().forEach(this::target);
     next.pins().keySet().forEach(this::target);
@@ -60,6 +72,13 @@ final class Delivery {
 
   private Target target(SwitchId id) {
     return targets.computeIfAbsent(id, _ -> new Target(id, tenant));
+  }
+
+  /** Has that switch confirm what the ledger says, though the ledger shows nothing owed to it. */
+  void include(SwitchId id) {
+    if (!targets.containsKey(id)) {
+      target(id).follow(tenant, current);
+    }
   }
 
   Collection<Target> targets() {
@@ -80,7 +99,10 @@ final class Delivery {
   /** Rule 11: one write per slice is in flight, and each is computed as it is sent. */
   void send() {
     for (Target target : targets.values()) {
-      if (isOwed(target) && !isPinnedShut(target.id) && timer.reached(target.retryAtMs())) {
+      if (isOwed(target)
+          && !isPinnedShut(target.id)
+          && timer.reached(target.retryAtMs())
+          && !mayWait(target)) {
         send(target);
       }
     }
@@ -88,6 +110,15 @@ final class Delivery {
 
   private boolean isOwed(Target target) {
     return !target.isSatisfied() && !target.isWriting() && around.switches().reaches(target.id);
+  }
+
+  /** A flip that only collection needs. */
+  private boolean mayWait(Target target) {
+    return tenant.open().isEmpty()
+        && target.isEdge()
+        && stampOf(target.id).isBefore(tenant.version())
+        && inForceAt(target).equals(tenant.version())
+        && !timer.reached(committedMs + BYSTANDERS_WAIT_MS);
   }
 
   private boolean isPinnedShut(SwitchId id) {
@@ -123,6 +154,7 @@ final class Delivery {
                 target.onUnknown();
               } else if (answer.get().hasWritten()) {
                 target.onWritten(digest, proof, current);
+                around.switches().doubts().onWritten(target.id, tenant.number());
               } else {
                 Declined declined = answer.get().getDeclined();
                 around
@@ -157,19 +189,33 @@ final class Delivery {
     return target == null ? tenant.inForce() : target.proven().stamp().max(tenant.inForce());
   }
 
+  private Version inForceAt(Target edge) {
+    return bystanders.inForceAt(edge.id, edge.proven().stamp().max(tenant.inForce()));
+  }
+
+  /** No edge stamps anything older. */
+  Version stamped() {
+    stamped = stamped.max(leastOfEdges(edge -> edge.proven().stamp()));
+    return stamped;
+  }
+
   Version inForce() {
-    Version least = tenant.version();
-    for (Target target : targets.values()) {
-      if (target.isEdge()) {
-        least = least.min(target.proven().stamp());
-      }
-    }
-    inForce = inForce.max(least).max(tenant.inForce());
+    inForce = inForce.max(leastOfEdges(this::inForceAt));
     return inForce;
   }
 
+  private Version leastOfEdges(Function<Target, Version> version) {
+    Version least = tenant.version();
+    for (Target target : targets.values()) {
+      if (target.isEdge()) {
+        least = least.min(version.apply(target));
+      }
+    }
+    return least.max(tenant.inForce());
+  }
+
   Version collected() {
-    Version least = current.oldest().min(inForce());
+    Version least = current.oldest().min(stamped());
     if (collected.isBefore(least)) {
       for (SwitchId id : tenant.untidy()) {
         least = least.min(target(id).proven().oldest());
@@ -179,12 +225,12 @@ final class Delivery {
     return collected;
   }
 
-  /** The edges that may still stamp something older than that version. */
+  /** The edges at which that version may not be in force. */
   List<SwitchId> edgesBehind(Version version) {
     return !inForce().isBefore(version)
         ? List.of()
         : targets.values().stream()
-            .filter(target -> target.isEdge() && target.proven().stamp().isBefore(version))
+            .filter(target -> target.isEdge() && inForceAt(target).isBefore(version))
             .map(target -> target.id)
             .sorted()
             .toList();

@@ -5,15 +5,23 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.simulation.reference.Item;
+import dev.hitless.simulation.reference.Paths;
+import dev.hitless.simulation.scenario.Scenario;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Judges what one switch holds for one tenant, each time that it changes. */
 final class SliceWatch {
+  private final Engine engine;
+  private final Scenario scenario;
   private final SwitchId on;
   private final TenantHistory tenant;
   private final Holding holding = new Holding();
@@ -25,7 +33,9 @@ final class SliceWatch {
   private boolean blank;
   private boolean corrupted;
 
-  SliceWatch(SwitchId on, TenantHistory tenant) {
+  SliceWatch(Engine engine, Scenario scenario, SwitchId on, TenantHistory tenant) {
+    this.engine = engine;
+    this.scenario = scenario;
     this.on = on;
     this.tenant = tenant;
   }
@@ -102,7 +112,9 @@ final class SliceWatch {
         shown >= newestShown, () -> this + " has gone back from version " + newestShown);
     newestShown = shown;
     Check.IN_FORCE_IS_TRUE.require(
-        stamp > 0 ? stamp >= inForce : firstWithoutAttachmentsFrom(inForce) <= tenant.latest(),
+        stamp > 0
+            ? stamp >= inForce || isBystander(stamp)
+            : firstWithoutAttachmentsFrom(inForce) <= tenant.latest(),
         () -> "version " + inForce + " was answered to be in force, yet " + this);
     var places = new TreeSet<Integer>();
     for (Entry entry : tenant.at(shown).on(on)) {
@@ -113,6 +125,21 @@ final class SliceWatch {
     Check.ONE_VERSION_PER_PACKET.require(
         places.equals(holding.admittedPlaces()),
         () -> this + " admits at other attachments than version " + shown + " has");
+  }
+
+  /** Rule 12, where the controllers use it: no packet could tell that the stamp is too old. */
+  private boolean isBystander(int stamp) {
+    boolean same =
+        tenant.at(stamp).attachments().stream().map(Item::on).distinct().count()
+                > scenario.tuning().fewEdges()
+            && IntStream.rangeClosed(inForce, tenant.latest())
+                .mapToObj(
+                    version -> new Paths(scenario.cabling(), tenant.at(stamp), tenant.at(version)))
+                .anyMatch(paths -> paths.areSameFrom(on));
+    if (same) {
+      engine.reach(RarePath.IN_FORCE_AT_A_BYSTANDER);
+    }
+    return same;
   }
 
   private int firstWithoutAttachmentsFrom(int version) {

@@ -28,6 +28,8 @@ public enum RarePath {
   /** A commit was sent again while an earlier attempt had no answer yet. */
   COMMIT_HEDGED,
   ANSWERED_WITH_PENDING_EDGES,
+  /** A version was said to be in force before an edge that it doesn't concern had flipped. */
+  IN_FORCE_AT_A_BYSTANDER,
   ANSWERED_COLLECTED,
   GATE_RESTARTED_COLD,
   GATE_REFUSED_A_VOTE,

@@ -73,7 +73,8 @@ public record Scenario(
         repairRate,
         10 * repairRate,
         dice.percent(8) ? 24 : 20_000,
-        dice.percent(8) ? 4 : 1_000);
+        dice.percent(8) ? 4 : 1_000,
+        shardCount == 2 || shardCount == 7 ? 0 : Tuning.DEFAULT.fewEdges());
   }
 
   public boolean isCalm() {

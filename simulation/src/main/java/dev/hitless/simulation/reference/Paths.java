@@ -1,0 +1,71 @@
+package dev.hitless.simulation.reference;
+
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** Compares two versions by sending every kind of packet that their rules tell apart. */
+public record Paths(Fabric cabling, Intent one, Intent other) {
+  private record Hop(SwitchId on, Packet packet) {}
+
+  /** Whether every packet that enters at that switch meets the very same entries under both. */
+  public boolean areSameFrom(SwitchId edge) {
+    List<Attachment> entrances = attachments(one, edge);
+    if (!Set.copyOf(entrances).equals(Set.copyOf(attachments(other, edge)))) {
+      return false;
+    }
+    return kindsOfPacket().stream()
+        .allMatch(
+            packet ->
+                entrances.stream().allMatch(at -> isSame(edge, packet.arrivingAt(at.port(), 0))));
+  }
+
+  private static List<Attachment> attachments(Intent intent, SwitchId on) {
+    return intent.on(on).stream()
+        .filter(Attachment.class::isInstance)
+        .map(Attachment.class::cast)
+        .toList();
+  }
+
+  /** The simulation's rules each name one destination, and all of its ports or one. */
+  private Set<Packet> kindsOfPacket() {
+    var items = new ArrayList<>(one.items());
+    items.addAll(other.items());
+    var packets = new HashSet<Packet>();
+    for (Item item : items) {
+      if (item.entry() instanceof Rule(_, Match match, _)) {
+        packets.add(new Packet(0, 0, match.ipDst().address(), Match.TCP, match.dstPort(), 0));
+      }
+    }
+    return packets;
+  }
+
+  private boolean isSame(SwitchId edge, Packet entering) {
+    var visited = new HashSet<Hop>();
+    for (var hop = new Hop(edge, entering); visited.add(hop); ) {
+      Optional<Rule> rule = one.ruleFor(hop.on(), hop.packet());
+      if (!rule.equals(other.ruleFor(hop.on(), hop.packet()))) {
+        return false;
+      } else if (!(rule.map(Rule::action).orElse(Action.DROP) instanceof Action.Output to)) {
+        return true;
+      } else if (to.delivers()) {
+        return one.attachmentAt(hop.on(), to.port(), to.vlan())
+            .equals(other.attachmentAt(hop.on(), to.port(), to.vlan()));
+      } else {
+        var peer = Objects.requireNonNull(cabling.require(hop.on()).links().get(to.port())).peer();
+        int dscp = to.setDscp() == Action.Output.KEEP_DSCP ? hop.packet().dscp() : to.setDscp();
+        hop = new Hop(peer.switchId(), hop.packet().arrivingAt(peer.number(), dscp));
+      }
+    }
+    return true;
+  }
+}
