@@ -6,27 +6,30 @@ import java.util.LinkedHashMap;
 import java.util.OptionalInt;
 
 /**
- * Lets in as many new commits as this owner decides in half a second, so that what is let in is
- * done promptly on any machine. The rest are told when to come back, one after another, at a pace
- * that leaves room for the tenants that have no part in the flood.
+ * Lets in as much work as this owner does in half a second, so that what is let in is done promptly
+ * on any machine. Beyond that, tenants are given turns. All of a tenant's commits come back at its
+ * turn and share a wave, so a tenant that sends little waits one short round at most.
+ *
+ * <p>Work is counted in commits that share a wave.
  */
 final class Throttle {
   private static final int PROMPT_MS = 500;
   private static final int LONGEST_RETRY_MS = 10_000;
+  private static final int WORK_OF_A_WAVE = 4;
 
   /** Enough for what arrives during an election, which says nothing of the machine's speed. */
-  private static final int USUAL_ROOM = 500;
+  private static final int USUAL_ROOM = 400 * WORK_OF_A_WAVE;
 
-  private static final int LEAST_ROOM = 64;
+  private static final int LEAST_ROOM = 32 * WORK_OF_A_WAVE;
 
-  /** The part of the room, and of the pace, that tenants with commits pending may take. */
-  private static final double BUSY_SHARE = 0.75;
+  /** So that no tenant fills the room by itself. */
+  private static final int MOST_COUNTED_PER_TENANT = 32;
 
-  /** A tenant's commits share waves, so a long queue is hardly more work than a short one. */
-  private static final int MOST_WORK_PER_TENANT = 32;
+  /** The part of the room, and of the pace, for tenants that have been turned away lately. */
+  private static final double RETURNING_SHARE = 0.75;
 
   private final int mostCalls;
-  private final LinkedHashMap<TenantId, Long> expectedBackMs = new LinkedHashMap<>();
+  private final LinkedHashMap<TenantId, Long> turnsMs = new LinkedHashMap<>();
   private int undecided;
   private int work;
   private int room = USUAL_ROOM;
@@ -39,7 +42,9 @@ final class Throttle {
   /** Adds a tenant's undecided commits, or with a sign of -1 takes them away. */
   void count(int commits, int heldBack, int sign) {
     undecided += sign * commits;
-    work += sign * Math.min(commits - heldBack, MOST_WORK_PER_TENANT);
+    if (commits > heldBack) {
+      work += sign * (WORK_OF_A_WAVE - 1 + Math.min(commits - heldBack, MOST_COUNTED_PER_TENANT));
+    }
   }
 
   /**
@@ -48,31 +53,37 @@ final class Throttle {
    */
   void onDecided(long tookMs) {
     int step = 2 * work < room ? Integer.signum(USUAL_ROOM - room) : tookMs <= PROMPT_MS ? 1 : -1;
-    room = Math.max(LEAST_ROOM, room + step);
+    room = Math.max(LEAST_ROOM, room + step * WORK_OF_A_WAVE / 2);
   }
 
   /** How long a new commit of that tenant must stay away, if it can't be let in now. */
   OptionalInt delayFor(TenantId tenant, boolean hasQueue, long nowMs) {
-    long backMs = expectedBackMs.getOrDefault(tenant, 0L);
-    boolean busy = hasQueue || backMs > nowMs;
+    long turnMs = turnsMs.getOrDefault(tenant, Long.MIN_VALUE);
+    boolean returning = turnMs > nowMs - LONGEST_RETRY_MS;
     // Commits that are held back are no work, but they take memory.
-    if (work < room * (busy ? BUSY_SHARE : 1) && undecided <= mostCalls / (busy ? 16 : 8)) {
+    if (work < room * (returning && !hasQueue ? RETURNING_SHARE : 1)
+        && undecided <= mostCalls / (hasQueue ? 16 : 8)) {
       return OptionalInt.empty();
     }
-    int delayMs = busy ? nextTurn(nowMs) : Answers.RETRY_AFTER_MS;
-    expectedBackMs.putLast(tenant, Math.max(backMs, nowMs + delayMs));
-    if (expectedBackMs.size() > mostCalls) {
-      expectedBackMs.pollFirstEntry();
+    if (turnMs > nowMs) {
+      book(1, nowMs);
+    } else {
+      turnMs = returning ? book(WORK_OF_A_WAVE, nowMs) : nowMs + Answers.RETRY_AFTER_MS;
+      turnsMs.putLast(tenant, turnMs);
+      if (turnsMs.size() > mostCalls) {
+        turnsMs.pollFirstEntry();
+      }
     }
-    return OptionalInt.of(delayMs);
+    return OptionalInt.of((int) Math.max(turnMs - nowMs, Answers.RETRY_AFTER_MS));
   }
 
-  private int nextTurn(long nowMs) {
+  /** Returns when that much more work can be done, after all that has been promised a turn. */
+  private long book(int more, long nowMs) {
     lastTurnMs =
         Math.clamp(
-            lastTurnMs + PROMPT_MS / (BUSY_SHARE * room),
+            lastTurnMs + more * PROMPT_MS / (RETURNING_SHARE * room),
             (double) (nowMs + Answers.RETRY_AFTER_MS),
             (double) (nowMs + LONGEST_RETRY_MS));
-    return (int) (lastTurnMs - nowMs);
+    return (long) lastTurnMs;
   }
 }

@@ -26,6 +26,7 @@ import dev.hitless.wire.peer.Stage;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,27 +128,13 @@ class ControllerTest {
   }
 
   @Test
-  void aFloodFromManyTenantsIsToldToComeBackInTurnAndOthersGetIn() {
-    var change = new Change.Builder().put(EAST, rule(2));
-    List<CallId> flood =
-        IntStream.range(0, 6_000)
-            .mapToObj(
-                number ->
-                    call(new Change.Builder(), Stage.COMMITTED).setTenant("flood-" + number % 90))
-            .map(this::submit)
-            .toList();
+  void aFloodFromManyTenantsIsShedUntilItIsOver() {
+    Function<Integer, CallId> send =
+        number -> submit(call(new Change.Builder(), Stage.COMMITTED).setTenant("t" + number));
+    List<CallId> flood = IntStream.range(0, 3_000).boxed().map(send).toList();
 
-    assertThat(commit(change, Stage.IN_FORCE).getCommitted().getVersion()).isEqualTo(2);
-    List<Integer> retryMs =
-        flood.stream()
-            .map(bench::await)
-            .filter(Answer::hasUndecided)
-            .map(answer -> answer.getUndecided().getRetryAfterMs())
-            .toList();
-    assertThat(retryMs).hasSizeGreaterThan(4_500);
-    assertThat(retryMs.stream().filter(ms -> ms < 400)).hasSizeBetween(100, 600);
-    assertThat(bench.await(submit(call(change, Stage.IN_FORCE).setTenant("flood-1"))))
-        .matches(Answer::hasCommitted);
+    assertThat(flood.stream().map(bench::await).filter(Answer::hasUndecided)).hasSize(1_800);
+    assertThat(bench.await(send.apply(2_999)).hasCommitted()).isTrue();
   }
 
   @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.policy.TenantId;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +37,21 @@ class ThrottleTest {
       }
     }
     assertThat(tookMs).isBetween(200L, 1_000L);
+  }
+
+  @Test
+  void tenantsAreGivenTurnsAndAllCommitsOfOneComeBackTogether() {
+    List<TenantId> tenants = IntStream.range(0, 900).mapToObj(n -> new TenantId("t" + n)).toList();
+    tenants.forEach(_ -> throttle.count(1, 0, 1));
+    assertThat(delays(tenants, 0)).containsOnly(200);
+
+    List<Integer> turns = delays(tenants, 200);
+    assertThat(turns).isSorted().doesNotHaveDuplicates();
+    assertThat(delays(tenants, 200)).isEqualTo(turns);
+  }
+
+  private List<Integer> delays(List<TenantId> tenants, long nowMs) {
+    return tenants.stream().map(id -> throttle.delayFor(id, false, nowMs).orElseThrow()).toList();
   }
 
   @Test
