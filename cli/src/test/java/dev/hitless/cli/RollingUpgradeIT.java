@@ -44,7 +44,6 @@ class RollingUpgradeIT {
 
     try (var lab = new TestLab(scratch, "lab")) {
       lab.lab("generate steady --scale 0.001 --seed 1 --seconds 50 --rate 20 --out w").succeeded();
-      lab.allowForASlowMachine("w");
       Files.writeString(scratch.resolve("w/faults.jsonl"), THERE_AND_BACK);
 
       lab.lab(

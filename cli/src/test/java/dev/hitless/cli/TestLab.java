@@ -17,7 +17,9 @@ import java.util.List;
 record TestLab(Path scratch, String dir) implements AutoCloseable {
   private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
   static final Path JARS = Path.of(System.getProperty("hitless.root"), "cli/target/lib");
-  private static final int GENEROUS_TIMEOUT_MS = 120_000;
+
+  /** Three times the slowest that an overloaded machine gave, and half the length of the run. */
+  private static final int GENEROUS_TIMEOUT_MS = 60_000;
 
   /** In the words, DIR stands for the lab's folder. */
   ProcessBuilder command(String words) {
