@@ -211,4 +211,17 @@ class ProbesTest {
     scene.isClean();
     scene.probe(400, new Ending.Dropped("west", Cause.NOT_ADMITTED)).finds(LOSS);
   }
+
+  @Test
+  void aFrameIsDeliveredToTheAddressOfItsOwnVersion() {
+    var addressed = new Attachment("east", 1, 100, 0x0600_0000_0007L);
+    Scene scene = new Scene().commit(2, 100, 200, Scene.put("acme", addressed, ARRIVE_MARKED));
+    scene
+        .wentNorth(150)
+        .probe(250, new Ending.Delivered(addressed, 7), GO_NORTH, NORTH, ARRIVE_MARKED);
+    scene.isClean();
+
+    scene.probe(160, new Ending.Delivered(addressed, 0), GO_NORTH, NORTH, ARRIVE);
+    scene.probe(260, new Ending.Delivered(OUT, 7), GO_NORTH, NORTH, ARRIVE_MARKED).finds(MIX, MIX);
+  }
 }

@@ -27,14 +27,7 @@ import java.util.stream.Stream;
  * north or south, and the tenant acme starts on the northern path.
  */
 public final class Scene {
-  public static final Fabric FABRIC =
-      new Fabric(
-          Map.of("west", 4, "north", 4, "south", 4, "east", 4),
-          List.of(
-              link("west", 10, "north", 1),
-              link("west", 11, "south", 1),
-              link("north", 2, "east", 10),
-              link("south", 2, "east", 11)));
+  public static final Fabric FABRIC = diamond(4);
   public static final Attachment IN = new Attachment("west", 1, 100);
   public static final Attachment OUT = new Attachment("east", 1, 100);
   public static final Packet PACKET = new Packet(0x0A000001, 0x0A000101, 6, 1024, 443);
@@ -51,9 +44,14 @@ public final class Scene {
       new Change("acme", false, List.of(GO_SOUTH, SOUTH, ARRIVE_MARKED), List.of(NORTH));
   public static final Change MOVE_BACK = new Change("acme", true, FIRST, List.of());
 
-  private final MemoryHistory history = new MemoryHistory(FABRIC);
+  private final MemoryHistory history;
 
   public Scene() {
+    this(4);
+  }
+
+  Scene(int capacity) {
+    history = new MemoryHistory(diamond(capacity));
     record(new Event.Loaded(MOVE_BACK));
   }
 
@@ -135,6 +133,16 @@ public final class Scene {
 
   void isClean() {
     finds();
+  }
+
+  private static Fabric diamond(int capacity) {
+    return new Fabric(
+        Map.of("west", capacity, "north", capacity, "south", capacity, "east", capacity),
+        List.of(
+            link("west", 10, "north", 1),
+            link("west", 11, "south", 1),
+            link("north", 2, "east", 10),
+            link("south", 2, "east", 11)));
   }
 
   private static Fabric.Link link(String a, int aPort, String b, int bPort) {

@@ -136,7 +136,7 @@ final class EventReader implements Closeable {
   }
 
   private Attachment attachment() throws IOException {
-    return new Attachment(name(), number(), number());
+    return new Attachment(name(), number(), number(), wide());
   }
 
   private String name() throws IOException {

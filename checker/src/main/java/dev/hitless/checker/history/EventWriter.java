@@ -155,7 +155,8 @@ final class EventWriter implements Closeable {
   }
 
   private EventWriter attachment(Attachment attachment) throws IOException {
-    return name(attachment.switchId()).numbers(attachment.port(), attachment.vlan());
+    return name(attachment.switchId())
+        .numbers(attachment.port(), attachment.vlan(), attachment.mac());
   }
 
   private EventWriter name(String name) throws IOException {

@@ -44,7 +44,8 @@ public final class Json {
   private static List<Entry> entries(JsonNode part, boolean withActions) {
     var entries = new ArrayList<Entry>();
     for (JsonNode node : part.path("attachments")) {
-      entries.add(new Attachment(switchId(node), number(node, "port"), number(node, "vlan")));
+      entries.add(
+          new Attachment(switchId(node), number(node, "port"), number(node, "vlan"), mac(node)));
     }
     for (JsonNode node : part.path("rules")) {
       Action action = withActions ? action(node.path("action")) : Action.DROP;
@@ -52,6 +53,17 @@ public final class Json {
           new Rule(switchId(node), number(node, "priority"), match(node.path("match")), action));
     }
     return entries;
+  }
+
+  private static long mac(JsonNode attachment) {
+    if (!attachment.hasNonNull("mac")) {
+      return Attachment.BROADCAST;
+    }
+    String text = attachment.path("mac").asText();
+    if (!text.matches("\\p{XDigit}{2}(:\\p{XDigit}{2}){5}")) {
+      throw new IllegalArgumentException("mac can't be " + text);
+    }
+    return Long.parseLong(text.replace(":", ""), 16);
   }
 
   private static Match match(JsonNode node) {

@@ -38,9 +38,16 @@ public final class Policy {
     return growth;
   }
 
+  /** An attachment counts whatever its address is, which shows only in what it delivers. */
   public boolean has(Entry entry, int inVersion) {
+    Entry held = at(entry, inVersion);
+    return held instanceof Attachment || entry.equals(held);
+  }
+
+  /** The entry with that one's identity. */
+  @Nullable Entry at(Entry entry, int inVersion) {
     Timeline timeline = timelines.get(entry.identity());
-    return timeline != null && entry.equals(timeline.at(inVersion));
+    return timeline == null ? null : timeline.at(inVersion);
   }
 
   public boolean everHad(Entry entry) {

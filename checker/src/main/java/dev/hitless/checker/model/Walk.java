@@ -3,6 +3,7 @@ package dev.hitless.checker.model;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one version of a policy does with one packet.
@@ -10,8 +11,14 @@ import java.util.List;
  * @param steps for each hop the rules that may win: several only if they have the same action
  * @param lastSwitch where it ends
  * @param dscp what it carries at the end
+ * @param exit where it is delivered, if it is
  */
-public record Walk(List<List<Rule>> steps, Fate fate, String lastSwitch, int dscp) {
+public record Walk(
+    List<List<Rule>> steps, Fate fate, String lastSwitch, int dscp, @Nullable Attachment exit) {
+  Walk(List<List<Rule>> steps, Fate fate, String lastSwitch, int dscp) {
+    this(steps, fate, lastSwitch, dscp, null);
+  }
+
   public enum Fate {
     NOT_ADMITTED,
     /** It reaches a switch where this version has no rules at all. */
@@ -36,16 +43,9 @@ public record Walk(List<List<Rule>> steps, Fate fate, String lastSwitch, int dsc
         || steps.stream().anyMatch(step -> step.getFirst().switchId().equals(switchId));
   }
 
-  public boolean deliversTo(Attachment attachment) {
-    return fate == Fate.DELIVERED
-        && lastSwitch.equals(attachment.switchId())
-        && steps.getLast().getFirst().action().output() == attachment.port()
-        && steps.getLast().getFirst().action().vlan() == attachment.vlan();
-  }
-
   /** A line for each of its first hops, and one for its end. */
   public String describe(String indent) {
     return steps.stream().limit(8).map(step -> indent + step.getFirst() + "\n").collect(joining())
-        + "%s%s at %s with DSCP %d".formatted(indent, fate, lastSwitch, dscp);
+        + "%s%s at %s with DSCP %d".formatted(indent, fate, exit == null ? lastSwitch : exit, dscp);
   }
 }

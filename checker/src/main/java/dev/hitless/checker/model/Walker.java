@@ -57,7 +57,9 @@ public final class Walker {
       Action action = winners.getFirst().action();
       dscp = action.setDscp() == Action.NONE ? dscp : action.setDscp();
       if (action.delivers()) {
-        return new Walk(steps, Fate.DELIVERED, here, dscp);
+        var named = new Attachment(here, action.output(), action.vlan());
+        Attachment exit = policy.at(named, version) instanceof Attachment held ? held : named;
+        return new Walk(steps, Fate.DELIVERED, here, dscp, exit);
       }
       Fabric.Port next = fabric.peer(here, action.output());
       if (next == null) {

@@ -21,6 +21,7 @@ public final class Audit {
   private final Verdict verdict = new Verdict();
   private final Decisions decisions = new Decisions(verdict);
   private final TableBounds bounds = new TableBounds();
+  private final FairRefusals refusals = new FairRefusals();
   private final List<Dossier> entangled = Collections.synchronizedList(new ArrayList<>());
   private final Survey survey;
   private final Excuses excuses;
@@ -29,7 +30,7 @@ public final class Audit {
   public Audit(Fabric fabric) {
     survey = new Survey(fabric);
     excuses = new Excuses(survey);
-    replay = new Replay(fabric, decisions, bounds, verdict);
+    replay = new Replay(fabric, decisions, bounds, refusals, verdict);
   }
 
   public void survey(List<Event> part) {
@@ -62,6 +63,7 @@ public final class Audit {
             });
     judge(tenants.values(), holders);
     bounds.check(survey.fabric(), decisions);
+    refusals.check(survey.fabric(), verdict);
     return verdict;
   }
 

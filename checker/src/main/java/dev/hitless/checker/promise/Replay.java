@@ -13,12 +13,19 @@ import dev.hitless.checker.verdict.Verdict;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 
 /** Runs a tenant's commits through the reference model, and judges each acceptance on the way. */
-record Replay(Fabric fabric, Decisions decisions, TableBounds bounds, Verdict verdict) {
+record Replay(
+    Fabric fabric,
+    Decisions decisions,
+    TableBounds bounds,
+    FairRefusals refusals,
+    Verdict verdict) {
   Tenant of(Dossier dossier) {
     Collection<Request> requests = Request.allIn(dossier);
     requests.forEach(decisions::checkExpectation);
+    requests.forEach(refusals::add);
     Lineage lineage = new CommitOrder(dossier, requests, verdict).check();
     var policy = new Policy();
     dossier.all(Event.Loaded.class).stream().limit(1).forEach(loaded -> load(loaded, policy));
@@ -41,6 +48,7 @@ record Replay(Fabric fabric, Decisions decisions, TableBounds bounds, Verdict ve
   }
 
   private void load(Event.Loaded loaded, Policy policy) {
+    refusals.addLoaded(loaded.change());
     bounds.addLoaded(policy.apply(loaded.change()));
     new Validity(fabric, policy)
         .flawIn(loaded.change())
@@ -59,7 +67,9 @@ record Replay(Fabric fabric, Decisions decisions, TableBounds bounds, Verdict ve
       decisions.acceptedWrongly(
           request, "base versions", "its base was " + submitted.baseVersion());
     }
-    bounds.add(request, committedByNanos, policy.apply(submitted.change()));
+    Map<String, Integer> growth = policy.apply(submitted.change());
+    bounds.add(request, committedByNanos, growth);
+    refusals.addGrowth(request, growth);
     new Validity(fabric, policy)
         .flawIn(submitted.change())
         .ifPresent(flaw -> decisions.acceptedWrongly(request, "valid policies", flaw));

@@ -3,6 +3,7 @@ package dev.hitless.checker.promise;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.hitless.checker.history.Event.FinalTable;
+import dev.hitless.checker.model.Attachment;
 import dev.hitless.checker.model.Entry;
 import dev.hitless.checker.verdict.Breach;
 import dev.hitless.checker.verdict.Verdict;
@@ -19,7 +20,12 @@ final class SettledTables {
 
   static void check(Tenant tenant, Survey survey, Verdict verdict) {
     String policy = "version " + tenant.policy().version() + " of " + tenant.name();
-    Set<Entry> missing = tenant.policy().latest().collect(toCollection(LinkedHashSet::new));
+    Set<Entry> missing =
+        tenant
+            .policy()
+            .latest()
+            .map(entry -> entry instanceof Attachment at ? at.identity() : entry)
+            .collect(toCollection(LinkedHashSet::new));
     for (FinalTable table : tenant.dossier().all(FinalTable.class)) {
       for (Entry entry : table.entries()) {
         if (!missing.remove(entry)) {

@@ -70,7 +70,7 @@ final class Survey {
   private void addUses(Change change) {
     for (Entry entry : change.put()) {
       if (entry instanceof Attachment attachment) {
-        addUse(attachment, change.tenant());
+        addUse(attachment.identity(), change.tenant());
       }
     }
   }

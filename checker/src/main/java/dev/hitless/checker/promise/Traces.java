@@ -18,7 +18,7 @@ final class Traces {
     boolean wholeWay = probe.hops().size() == walk.steps().size();
     return switch (probe.ending()) {
       case Ending.Delivered(Attachment at, int dscp) ->
-          walk.deliversTo(at)
+          at.equals(walk.exit())
               && dscp == walk.dscp()
               && (!probe.traced() || (wholeWay && follows(probe, tenant, walk)));
       case Ending.Lost _ -> !probe.traced() && walk.fate() != Fate.DELIVERED;

@@ -37,6 +37,7 @@ public final class InPlaceUpdater implements AutoCloseable {
 
   private final Map<String, SwitchClient> switches = new HashMap<>();
   private final Map<String, Integer> numbers = new HashMap<>();
+  private final Map<Attachment, Long> macs = new HashMap<>();
 
   /** Takes over empty switches, at the OpenFlow endpoints that the function gives. */
   public InPlaceUpdater(Fabric fabric, UnaryOperator<String> endpoints) {
@@ -60,6 +61,11 @@ public final class InPlaceUpdater implements AutoCloseable {
   /** Writes switch after switch, and runs {@code afterEach} once each has confirmed. */
   public void apply(Change change, Runnable afterEach) {
     long tenant = TENANT_ADDRESSES | number(change.tenant());
+    for (Entry entry : change.put()) {
+      if (entry instanceof Attachment attachment) {
+        macs.put(attachment.identity(), attachment.mac());
+      }
+    }
     var bundles = new TreeMap<String, List<FlowMod>>();
     for (Entry entry : change.delete()) {
       bundles
@@ -91,10 +97,10 @@ public final class InPlaceUpdater implements AutoCloseable {
     return new Flow(PORTS, priority, 0, match, List.of(new Action.GotoTable(table)));
   }
 
-  private static Flow flow(long tenant, Entry entry) {
+  private Flow flow(long tenant, Entry entry) {
     Match ip = Match.ANY.with(Field.ETH_TYPE, IPV4);
     return switch (entry) {
-      case Attachment(String _, int port, int vlan) ->
+      case Attachment(String _, int port, int vlan, long _) ->
           new Flow(
               ATTACHMENTS,
               1,
@@ -135,12 +141,14 @@ public final class InPlaceUpdater implements AutoCloseable {
         : match.with(field, Integer.toUnsignedLong(prefix.address()), mask);
   }
 
-  private static List<Action> actions(Rule rule) {
+  private List<Action> actions(Rule rule) {
     var actions = new ArrayList<Action>();
     if (rule.action().setDscp() >= 0) {
       actions.add(new Action.SetField(Field.IP_DSCP, rule.action().setDscp()));
     }
     if (rule.action().delivers()) {
+      var exit = new Attachment(rule.switchId(), rule.action().output(), rule.action().vlan());
+      actions.add(new Action.SetField(Field.ETH_DST, macs.getOrDefault(exit, exit.mac())));
       actions.add(new Action.PushVlan());
       actions.add(new Action.SetField(Field.VLAN_VID, Field.VLAN_PRESENT | rule.action().vlan()));
     }

@@ -96,6 +96,9 @@ final class LineWriter implements Closeable {
       if (entry instanceof Attachment attachment) {
         json.writeStartObject();
         fields(attachment);
+        if (attachment.mac() != Attachment.BROADCAST) {
+          json.writeStringField("mac", attachment.macText());
+        }
         json.writeEndObject();
       }
     }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 
 /** Draws the tenants: their sizes, their sites and their lanes. No two share an attachment. */
 final class Population {
+  private static final long FIRST_MAC = 0x0600_0000_0000L;
   private static final int TENANTS = 180_000;
   private static final int RULES = 40_000_000;
   private static final int WIDE_TENANTS = 40;
@@ -91,8 +92,9 @@ final class Population {
     var sites = new ArrayList<Site>();
     for (Node leaf : leaves) {
       int used = attachmentsUsed.merge(leaf, 1, Integer::sum) - 1;
+      long mac = used % 2 == 0 ? Attachment.BROADCAST : FIRST_MAC + used;
       var attachment =
-          new Attachment(leaf.id(), 1 + used % Clos.EDGE_PORTS, 100 + used / Clos.EDGE_PORTS);
+          new Attachment(leaf.id(), 1 + used % Clos.EDGE_PORTS, 100 + used / Clos.EDGE_PORTS, mac);
       sites.add(new Site(leaf, attachment, Site.subnetOf(sites.size())));
     }
     return sites;

@@ -75,6 +75,7 @@ final class Traces {
     Bits headers = Headers.of(trace.frame());
     int vlan = (int) headers.get(Field.VLAN_VID) & ~Field.VLAN_PRESENT;
     return new Ending.Delivered(
-        new Attachment(trace.switchId(), trace.port(), vlan), (int) headers.get(Field.IP_DSCP));
+        new Attachment(trace.switchId(), trace.port(), vlan, headers.get(Field.ETH_DST)),
+        (int) headers.get(Field.IP_DSCP));
   }
 }
