@@ -71,8 +71,8 @@ public final class CertsCommand implements Callable<Integer> {
     }
     var out = spec.commandLine().getOut();
     out.printf(
-        "Issued certificates to %d controllers and %d agents in %s.%n",
-        controllers.size(), agents.size(), folder);
+        "Issued certificates in %s: %d for controllers, %d for agents.%n",
+        folder, controllers.size(), agents.size());
     if (founded || newAdminToken) {
       out.println("The admin token is in " + AdminToken.secretFile(folder) + ".");
       out.println(

@@ -60,7 +60,13 @@ final class Reloading<T> {
   private static String stamp(Path file) {
     try {
       var attributes = Files.readAttributes(file, BasicFileAttributes.class);
-      return attributes.fileKey() + " " + attributes.lastModifiedTime() + " " + attributes.size();
+      // Giving a file to the right owner changes nothing else about it.
+      return "%s %s %d %b"
+          .formatted(
+              attributes.fileKey(),
+              attributes.lastModifiedTime(),
+              attributes.size(),
+              Files.isReadable(file));
     } catch (IOException _) {
       return "absent";
     }
