@@ -8,6 +8,7 @@ import dev.hitless.cli.packet.PacketOptions.Sending;
 import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
+import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.network.trace.Packet;
 import dev.hitless.openflow.connection.Endpoint;
@@ -42,7 +43,7 @@ import picocli.CommandLine.Mixin;
     name = "probe",
     description = {
       "Send a real frame through a lab's switches, and show the entries that it hit.",
-      "Needs a lab of built-in switches. Exits with 5 if the frame is dropped or lost."
+      "Open vSwitch shows only where it arrives. Exits with 5 if the frame is dropped or lost."
     },
     footer = "  hitless probe --lab lab shop --from web-1 --to db --port 5432")
 public final class ProbeCommand extends ClusterCommand implements Callable<Integer> {
@@ -55,13 +56,24 @@ public final class ProbeCommand extends ClusterCommand implements Callable<Integ
   public Integer call() {
     LabFile lab =
         lab()
-            .filter(found -> found.dataplane().equalsIgnoreCase("builtin"))
             .orElseThrow(
-                () ->
-                    CommandFailure.notSent(
-                        "probe needs --lab, with built-in switches. Elsewhere, use hitless trace"));
+                () -> CommandFailure.notSent("probe needs --lab. Elsewhere, use hitless trace"));
     TenantPolicy tenant = session().summary(options.tenant(), null);
     Sending sending = options.resolve(tenant.getSource());
+    if (!Dataplane.named(lab.dataplane()).isTransparent()) {
+      Optional<Trace> arrival = new EdgeProbe(probe(sending)).send(lab, sending.entry());
+      String ending =
+          arrival
+              .map(ProbeCommand::ending)
+              .orElse("Nothing arrived within " + EdgeProbe.PATIENCE_SECONDS + " s.");
+      return new Route(
+              options.tenant(),
+              Route.describe(sending.packet()),
+              List.of(),
+              arrival.isPresent(),
+              ending)
+          .print(this);
+    }
     EventLoopGroup loops = Endpoint.newLoops(1, "probe");
     try {
       return route(send(loops, lab, sending), sending, tenant.getTenantNumber()).print(this);
@@ -70,18 +82,21 @@ public final class ProbeCommand extends ClusterCommand implements Callable<Integ
     }
   }
 
-  private static Trace send(EventLoopGroup loops, LabFile lab, Sending sending) {
+  private static Probe probe(Sending sending) {
     Packet packet = sending.packet();
-    var probe =
-        new Probe(
-            ThreadLocalRandom.current().nextLong(),
-            TRACED_TABLES,
-            sending.vlan(),
-            packet.ipSrc(),
-            packet.ipDst(),
-            packet.ipProto(),
-            packet.srcPort(),
-            packet.dstPort());
+    return new Probe(
+        ThreadLocalRandom.current().nextLong(),
+        TRACED_TABLES,
+        sending.vlan(),
+        packet.ipSrc(),
+        packet.ipDst(),
+        packet.ipProto(),
+        packet.srcPort(),
+        packet.dstPort());
+  }
+
+  private static Trace send(EventLoopGroup loops, LabFile lab, Sending sending) {
+    Probe probe = probe(sending);
     var ended = new CompletableFuture<Trace>();
     var listener =
         new PlaneListener() {

@@ -49,7 +49,9 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
       command.out().println(JsonFiles.MAPPER.valueToTree(this).toPrettyString());
     } else {
       Table table = Table.of("SWITCH IN VERSION PRIORITY ACTION MATCH", hops, Route::cells);
-      command.out().printf("%s: %s%n%n%s%n%s%n", tenant, packet, table, ending);
+      command
+          .out()
+          .printf("%s: %s%n%n%s%s%n", tenant, packet, hops.isEmpty() ? "" : table + "\n", ending);
     }
     return (delivered ? Exit.OK : Exit.DROPPED).code();
   }

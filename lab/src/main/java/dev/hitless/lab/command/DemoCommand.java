@@ -4,8 +4,6 @@ import dev.hitless.lab.LabException;
 import dev.hitless.lab.generate.Generator;
 import dev.hitless.lab.generate.Recipe;
 import dev.hitless.lab.generate.Scenario;
-import dev.hitless.lab.layout.LabDir;
-import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.process.Scratch;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +42,7 @@ public final class DemoCommand extends LabStep {
   @Option(names = "--dir", paramLabel = "DIR", description = "Default: a folder under /tmp.")
   private @Nullable Path root;
 
-  @Option(names = "--stay-up", description = "Then start the network afresh, and leave it running.")
+  @Option(names = "--stay-up", description = "Leave the network running, and print its address.")
   private boolean stayUp;
 
   @Override
@@ -66,22 +64,10 @@ public final class DemoCommand extends LabStep {
                 "--report=" + dir.resolve("report.json"),
                 "--switches-per-process=1",
                 "--probe-rate=5000",
-                "--warm-up-s=3");
+                "--warm-up-s=3",
+                "--stay-up=" + stayUp);
     if (exitCode != CommandLine.ExitCode.USAGE) {
       System.out.println("The plots are in " + dir.resolve("report.html"));
-    }
-    return exitCode == CommandLine.ExitCode.OK
-        && (!stayUp || bringUp(dir.resolve("lab"), workload));
-  }
-
-  private static boolean bringUp(Path lab, Path workload) {
-    int exitCode =
-        new CommandLine(new UpCommand()).execute("--dir=" + lab, "--workload=" + workload);
-    if (exitCode == CommandLine.ExitCode.OK) {
-      LabFile file = LabFile.read(new LabDir(lab).labFile());
-      System.out.println("Look at it with: hitless status --lab " + lab);
-      System.out.println(
-          "Or open " + file.controllers().getFirst().url() + " with the token " + file.token());
     }
     return exitCode == CommandLine.ExitCode.OK;
   }

@@ -103,6 +103,9 @@ final class RunCommand extends LabStep {
       description = "With --attach: the faults that are injected from outside.")
   private @Nullable Path declaredFaults;
 
+  @Option(names = "--stay-up", description = "Leave the lab running afterwards, as lab up does.")
+  private boolean stayUp;
+
   @Mixin private JvmOptions jvm;
 
   private record Driven(LabFile lab, Measurements measurements) {}
@@ -116,8 +119,11 @@ final class RunCommand extends LabStep {
     }
     var dir = new LabDir(root == null ? besideReport(".lab") : root);
     boolean passed = judge(dir, driveOwn(dir, traffic));
-    if (root == null) {
+    if (root == null && !stayUp) {
       Scratch.delete(passed ? dir.root() : dir.state());
+    }
+    if (stayUp) {
+      UpCommand.welcome(dir);
     }
     return passed;
   }
@@ -128,16 +134,26 @@ final class RunCommand extends LabStep {
 
     Layout layout = shape.shape(workload).onThisMachine(dir, workload.fabric());
     Preparation.prepare(dir, layout, workload);
-    Site site = jvm.site(dir, layout, workload.fabric(), Lifetime.BOUND);
+    Site site =
+        jvm.site(dir, layout, workload.fabric(), stayUp ? Lifetime.DETACHED : Lifetime.BOUND);
     List<Build> builds = upgrades.stream().map(path -> JvmOptions.build(path, site)).toList();
     try (var network = new Network(site, schedule.stream().map(one -> one.fault()).toList());
-        var _ = new Teardown(site)) {
+        var teardown = new Teardown(site)) {
+      if (stayUp && network.carriesTraffic()) {
+        throw new LabException(
+            "this lab can't stay up: its faults need relays, which end with this command");
+      }
       Lab lab = Lab.at(site, network);
       LabFile file = lab.start();
       file.write(dir.labFile());
       var faults =
           new Injector(lab, network, schedule, traffic.lastCommitMs(), builds, new FaultLog());
-      return drive(file, dir, site.supervisor(), traffic, faults);
+      Driven driven = drive(file, dir, site.supervisor(), traffic, faults);
+      if (stayUp) {
+        lab.describe().write(dir.labFile());
+        teardown.cancel();
+      }
+      return driven;
     }
   }
 

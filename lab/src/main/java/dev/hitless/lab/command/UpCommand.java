@@ -47,8 +47,20 @@ final class UpCommand extends LabStep {
       file.write(dir.labFile());
       teardown.cancel();
     }
-    System.out.println("The lab is up: " + dir.labFile());
-    System.out.println("Stop it with: hitless lab down --dir " + root);
+    welcome(dir);
     return true;
+  }
+
+  static void welcome(LabDir dir) {
+    LabFile file = LabFile.read(dir.labFile());
+    System.out.printf(
+        """
+
+        The lab is up: %s
+          Its page:    %s/#token=%s
+          Look at it:  hitless status --lab %s
+          Stop it:     hitless lab down --dir %4$s
+        """,
+        dir.labFile(), file.controllers().getFirst().url(), file.token(), dir.root());
   }
 }

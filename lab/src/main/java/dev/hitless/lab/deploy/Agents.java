@@ -65,8 +65,8 @@ public final class Agents {
     }
   }
 
-  Optional<Pid> pid(SwitchGroup group) {
-    return site.supervisor().find(Role.AGENT.processName(group.number()));
+  synchronized Optional<Pid> pid(String switchId) {
+    return Optional.ofNullable(current.get(switchId)).map(AgentProcess::pid);
   }
 
   /** The agents die without warning, both old and new if they are being upgraded. */

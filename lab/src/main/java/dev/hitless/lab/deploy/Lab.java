@@ -63,13 +63,12 @@ public record Lab(Site site, Controllers controllers, Switches switches, Agents 
     }
     List<LabFile.Switch> switchEntries = new ArrayList<>();
     for (SwitchGroup group : layout.groups()) {
-      Long agentPid = number(agents.pid(group));
       for (String id : group.switches()) {
         switchEntries.add(
             new LabFile.Switch(
                 id,
                 number(switches.pid(id)),
-                agentPid,
+                number(agents.pid(id)),
                 switches.openflow(id),
                 switches.frames(id),
                 layout.edgePortsOf(id)));

@@ -77,6 +77,10 @@ public final class Network implements Routes, AutoCloseable {
     return cables;
   }
 
+  public boolean carriesTraffic() {
+    return cables.isPresent() || !relays.isEmpty();
+  }
+
   @Override
   public void close() {
     cables.ifPresent(Cables::close);

@@ -101,12 +101,19 @@ public record Workload(Path dir, String fabricText, Fabric fabric) {
     for (JsonLines file : Stream.concat(tenantFiles().stream(), Stream.of(commitFile())).toList()) {
       file.parseAll(Workload::attachmentsPut).forEach(attachments::addAll);
     }
-    return attachments.stream()
-        .map(at -> new Fabric.Port(at.switchId(), at.port()))
+    Stream<Fabric.Port> used =
+        attachments.stream().map(at -> new Fabric.Port(at.switchId(), at.port()));
+    return (attachments.isEmpty() ? firstPorts() : used)
         .distinct()
         .filter(port -> port.number() >= 1 && port.number() <= LAST_PORT)
         .filter(port -> fabric.peer(port.switchId(), port.number()) == null)
         .collect(groupingBy(Fabric.Port::switchId, mapping(Fabric.Port::number, toList())));
+  }
+
+  /** A lab without tenants is for playing with, and needs somewhere to attach them. */
+  private Stream<Fabric.Port> firstPorts() {
+    return fabric.capacities().keySet().stream()
+        .flatMap(id -> Stream.of(1, 2, 3, 4).map(port -> new Fabric.Port(id, port)));
   }
 
   /** Returns the fault, unless it names what the fabric lacks or would lose every disk. */
