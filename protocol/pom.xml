@@ -41,6 +41,9 @@
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
           <cleanOutputDirectories>true</cleanOutputDirectories>
+          <!-- For the comments, which the OpenAPI description repeats. -->
+          <outputDescriptorFile>${project.build.outputDirectory}/dev/hitless/protocol/descriptors.binpb</outputDescriptorFile>
+          <outputDescriptorIncludeSourceInfo>true</outputDescriptorIncludeSourceInfo>
           <binaryMavenPlugins>
             <binaryMavenPlugin>
               <groupId>io.grpc</groupId>
@@ -56,6 +59,16 @@
             </goals>
           </execution>
         </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
       </plugin>
     </plugins>
   </build>

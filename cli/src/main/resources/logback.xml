@@ -1,11 +1,6 @@
 <!-- Logs go to the standard error, so that the standard output stays fit for scripts. -->
 <configuration>
-  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
-    <target>System.err</target>
-    <encoder>
-      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0} %msg %kvp%n</pattern>
-    </encoder>
-  </appender>
+  <include resource="log-${HITLESS_LOG_FORMAT:-text}.xml"/>
   <logger name="dev.hitless" level="${HITLESS_LOG:-INFO}"/>
   <logger name="controller" level="${HITLESS_LOG:-INFO}"/>
   <logger name="ledger" level="${HITLESS_LOG:-INFO}"/>

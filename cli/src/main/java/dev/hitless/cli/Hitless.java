@@ -29,13 +29,18 @@ import dev.hitless.lab.command.DemoCommand;
 import dev.hitless.lab.command.LabCommand;
 import dev.hitless.simulation.run.SimulateCommand;
 import dev.hitless.trust.CertsCommand;
+import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.UsageMessageSpec;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.RunLast;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point of every hitless process. */
 @Command(
@@ -43,7 +48,7 @@ import picocli.CommandLine.RunLast;
     description =
         "A network controller whose updates, failovers and upgrades tenants don't notice.",
     mixinStandardHelpOptions = true,
-    versionProvider = Release.class,
+    versionProvider = ReleaseName.class,
     usageHelpWidth = 100,
     exitCodeListHeading = "%nExit codes of the operator commands:%n",
     footer = "%nEach command has its own help, with examples: hitless apply --help")
@@ -92,6 +97,7 @@ public final class Hitless {
         COMMANDS.stream().filter(each -> args.length > 0 && each.getKey().equals(args[0])).toList();
     var root = new CommandLine(new Hitless());
     (named.isEmpty() ? COMMANDS : named).forEach(each -> root.addSubcommand(each.getValue()));
+    root.getSubcommands().values().forEach(Hitless::shareHelp);
     var exitCodes = new LinkedHashMap<String, String>();
     for (Exit exit : Exit.values()) {
       exitCodes.put(String.valueOf(exit.code()), exit.meaning());
@@ -99,7 +105,41 @@ public final class Hitless {
     root.getCommandSpec().usageMessage().exitCodeList(exitCodes);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionStrategy(Hitless::execute)
+        .setParameterExceptionHandler(Hitless::explain)
         .setExecutionExceptionHandler(new FailureHandler());
+  }
+
+  /** A subcommand without examples of its own shows those of its group's that use it. */
+  private static void shareHelp(CommandLine group) {
+    UsageMessageSpec shared = group.getCommandSpec().usageMessage();
+    for (CommandLine each : group.getSubcommands().values()) {
+      String words = each.getCommandSpec().qualifiedName();
+      UsageMessageSpec own = each.getCommandSpec().usageMessage();
+      String[] examples =
+          Stream.of(shared.footer()).filter(line -> line.contains(words)).toArray(String[]::new);
+      if (own.footer().length == 0 && examples.length > 0) {
+        own.footerHeading("%nExamples:%n")
+            .footer(examples)
+            .abbreviateSynopsis(true)
+            .width(shared.width());
+      }
+    }
+  }
+
+  /**
+   * The whole help would push the mistake off the screen, unless the mistake is to name no command.
+   */
+  private static int explain(ParameterException mistake, String[] args) {
+    CommandLine command = mistake.getCommandLine();
+    PrintWriter err = command.getErr();
+    err.println("error: " + mistake.getMessage());
+    if (!UnmatchedArgumentException.printSuggestions(mistake, err)
+        && !command.getSubcommands().isEmpty()) {
+      command.usage(err);
+    } else {
+      err.println("See: " + command.getCommandSpec().qualifiedName() + " --help");
+    }
+    return Exit.USAGE.code();
   }
 
   private static int execute(ParseResult parsed) {

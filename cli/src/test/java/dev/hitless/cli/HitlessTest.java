@@ -3,11 +3,14 @@ package dev.hitless.cli;
 import static dev.hitless.cli.Finished.inProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.cli.session.ClusterCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 class HitlessTest {
   @TempDir private Path scratch;
@@ -25,6 +28,20 @@ class HitlessTest {
     for (var command : Hitless.COMMANDS) {
       assertThat(inProcess(command.getKey(), "--help").succeeded())
           .contains("hitless " + command.getKey());
+    }
+  }
+
+  @Test
+  void everyOperatorCommandHasAnExample() {
+    for (CommandLine command : Hitless.commandLine().getSubcommands().values()) {
+      if (command.getCommand() instanceof ClusterCommand) {
+        assertThat(Stream.concat(Stream.of(command), command.getSubcommands().values().stream()))
+            .allSatisfy(
+                each ->
+                    assertThat(each.getUsageMessage())
+                        .containsPattern(
+                            "(?s)Examples?:.*" + each.getCommandSpec().qualifiedName()));
+      }
     }
   }
 
@@ -50,6 +67,7 @@ class HitlessTest {
   @Test
   void timeNeedsAUnit() {
     assertThat(inProcess("rollback", "shop", "--confirm-within", "10").exitedWith(2))
-        .contains("10m");
+        .contains("10m", "See: hitless rollback --help")
+        .hasLineCount(2);
   }
 }

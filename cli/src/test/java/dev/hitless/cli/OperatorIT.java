@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hitless.lab.layout.LabFile;
+import dev.hitless.protocol.Release;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 class OperatorIT {
   private static final Duration LONG = Duration.ofMinutes(2);
   private static final int REFUSED = 3;
+  private static final int UNKNOWN = 4;
   private static final int DROPPED = 5;
   private static final String PATIENTLY = " --timeout 2m";
 
@@ -53,7 +55,8 @@ class OperatorIT {
     assertThat(lab.run("get").succeeded()).containsPattern("bank +1 ");
     assertThat(lab.run("get raw").succeeded()).contains("setDscp=12 output=49");
     assertThat(lab.run("switch show leaf-1").succeeded()).contains("shop", "spine-1:1");
-    assertThat(lab.run("status").succeeded()).contains("Controllers", "Fullest table");
+    assertThat(lab.run("status").succeeded())
+        .contains("Fullest table", "agents on " + Release.NAME);
     assertThat(lab.run("fabric remove leaf-3").exitedWith(REFUSED)).contains("bank");
 
     LabFile file = lab.file();
@@ -179,8 +182,11 @@ class OperatorIT {
   void controllerHandsOverAndTheLedgerIsBackedUp() {
     lab.run("cluster handover c1").succeeded();
     await().atMost(LONG).until(() -> shardsOf("c1") == 0);
+    assertThat(lab.run("cluster wait --timeout 1ms").exitedWith(UNKNOWN))
+        .containsPattern("waiting for .*c1");
     lab.run("cluster handover c1 --resume").succeeded();
-    await().atMost(LONG).until(() -> shardsOf("c1") > 0);
+    assertThat(lab.run("cluster wait").succeeded())
+        .containsPattern("c1 +\\w+ +ready +[1-9]\\d* +" + Release.NAME);
     lab.run("cluster remove c9").exitedWith(REFUSED);
     assertThat(Path.of(lab.json("backup").get("directory").asText())).isNotEmptyDirectory();
   }

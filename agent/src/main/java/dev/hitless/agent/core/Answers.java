@@ -5,6 +5,7 @@ import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.protocol.Release;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Fenced;
@@ -24,7 +25,9 @@ final class Answers {
 
   static Report hello(SwitchId id, Epoch epoch) {
     var hello = Hello.newBuilder().setSwitch(id.value()).setEpoch(epoch.value());
-    return Report.newBuilder().setHello(hello.setLevel(FormatLevel.SUPPORTED)).build();
+    return Report.newBuilder()
+        .setHello(hello.setLevel(FormatLevel.SUPPORTED).setRelease(Release.NAME))
+        .build();
   }
 
   static Report.Builder fenced(Epoch epoch) {

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Link implements Call.Listener {
   private static final Logger log = LoggerFactory.getLogger(Link.class);
+  private static final Duration STARTING = Duration.ofSeconds(30);
   private static final Duration SILENCE = Duration.ofSeconds(3);
   private static final Duration HANDSHAKE_LIMIT = Duration.ofSeconds(15);
   private static final AtomicLong STREAM_NUMBERS = new AtomicLong();
@@ -36,6 +37,8 @@ final class Link implements Call.Listener {
   private boolean tried;
   private boolean queued;
   private boolean closed;
+  private final long madeNanos = System.nanoTime();
+  private boolean hasWorked;
   private String complaint = "";
 
   Link(ControllerAddress address, Dialer dialer, Links owner) {
@@ -112,6 +115,7 @@ final class Link implements Call.Listener {
     if (!heard) {
       heard = true;
       complaint = "";
+      hasWorked = true;
       dialer.redialer().reached(address);
     }
     if (orders.getControllersCount() > 0) {
@@ -140,14 +144,18 @@ final class Link implements Call.Listener {
     markTried();
   }
 
-  /** A controller that is away is routine, and says so itself. One that objects is not. */
+  /**
+   * A controller that is away is routine, and says so itself. One that objects is not, and one that
+   * has never answered may have the wrong address.
+   */
   private void complain(Status status) {
     Throwable cause = status.getCause();
     String why = status.getDescription() + (cause == null ? "" : ": " + cause.getMessage());
+    boolean mayBeAway = hasWorked || System.nanoTime() - madeNanos < STARTING.toNanos();
     boolean routine =
         status.isOk()
             || status.getCode() == Status.Code.CANCELLED
-            || (status.getCode() == Status.Code.UNAVAILABLE && !why.contains("ssl"));
+            || (status.getCode() == Status.Code.UNAVAILABLE && mayBeAway && !why.contains("ssl"));
     if (!routine && !why.equals(complaint)) {
       complaint = why;
       log.warn("{} has no stream to controller {}: {}", dialer.id(), address, why);

@@ -99,6 +99,7 @@ final class Station {
               if (fresh.isServing()) {
                 hasServed = true;
                 state = State.SERVING;
+                log.info("Serving switch {}", assignment.id());
               }
             });
   }
@@ -126,7 +127,10 @@ final class Station {
         agent = agent.afterReconnect();
         reconnectSoon();
       }
-      case Session.End.Replaced _ -> finish(State.DEMOTED);
+      case Session.End.Replaced _ -> {
+        log.info("A newer agent has taken over switch {}", assignment.id());
+        finish(State.DEMOTED);
+      }
       case Session.End.Failed(String whatToFix) -> fail(whatToFix);
     }
   }

@@ -1,7 +1,12 @@
 package dev.hitless.cli.admin;
 
 import dev.hitless.cli.output.Table;
+import dev.hitless.cli.output.Words;
 import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.cli.session.Milliseconds;
+import dev.hitless.lab.Waiting;
 import dev.hitless.wire.api.AddControllerRequest;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.ControllerStatus;
@@ -27,16 +32,62 @@ import picocli.CommandLine.Parameters;
     },
     footer = {
       "  hitless cluster status",
-      "  hitless cluster add c4 --ledger-address c4:7103 --peer-address c4:7102",
-      "  hitless cluster handover c1"
+      "  hitless cluster add c4 --ledger-address c4:7103 --peer-address c4:7102"
+          + " --agent-address c4:7101",
+      "  hitless cluster remove c3",
+      "  hitless cluster handover c1",
+      "  hitless cluster force-start --controller c1:7100",
+      "  hitless cluster raise-level",
+      "  ssh c1 systemctl restart hitless-controller && hitless cluster wait"
     })
 public final class ControllersCommand extends ClusterCommand {
   private static final Duration TIME_TO_CATCH_UP = Duration.ofMinutes(10);
+  private static final Duration ASKING_PERIOD = Duration.ofMillis(500);
 
   @Command(description = "Show the epoch, the leader and the controllers.")
   void status() {
-    report(
-        session().call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance()));
+    report(ask());
+  }
+
+  @Command(
+      name = "wait",
+      description = {
+        "Wait until every controller is ready and has shards, so that one may be stopped.",
+        "Exits with 4 if the time runs out."
+      })
+  void awaitAll(
+      @Option(
+              names = "--timeout",
+              paramLabel = "TIME",
+              converter = Milliseconds.class,
+              defaultValue = "5m",
+              description = "Give up after this long (default: ${DEFAULT-VALUE}).")
+          int timeoutMs) {
+    long deadline = System.nanoTime() + Duration.ofMillis(timeoutMs).toNanos();
+    ClusterStatus cluster = ask();
+    while (!notAtWork(cluster).isEmpty()) {
+      if (System.nanoTime() - deadline > 0) {
+        report(cluster);
+        throw new CommandFailure(
+            Exit.UNKNOWN,
+            "still waiting for " + Words.some(notAtWork(cluster)) + ". Stop no other controller.");
+      }
+      Waiting.pause(ASKING_PERIOD);
+      cluster = ask();
+    }
+    report(cluster);
+  }
+
+  private ClusterStatus ask() {
+    return session()
+        .call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance());
+  }
+
+  private static List<String> notAtWork(ClusterStatus cluster) {
+    return cluster.getControllersList().stream()
+        .filter(each -> !each.getCaughtUp() || each.getShardCount() == 0)
+        .map(ControllerStatus::getName)
+        .toList();
   }
 
   @Command(description = "Add a controller that was started with --join.")
@@ -101,21 +152,22 @@ public final class ControllersCommand extends ClusterCommand {
   }
 
   private void report(ClusterStatus cluster) {
-    print(
-        cluster,
-        () ->
-            "Epoch %d, format level %d, as %s sees it%n%s%n%s"
-                .formatted(
-                    cluster.getEpoch(),
-                    cluster.getLevel(),
-                    cluster.getAnsweredBy(),
-                    cluster.getAlarmsList().stream()
-                        .map(alarm -> "ALARM: " + alarm + "\n")
-                        .collect(Collectors.joining()),
-                    Table.of(
-                        "NAME ROLE STATE SHARDS LEVEL LEDGER PEER",
-                        cluster.getControllersList(),
-                        each -> cells(each, cluster.getLeader()))));
+    print(cluster, () -> describe(cluster));
+  }
+
+  private static String describe(ClusterStatus cluster) {
+    return "Epoch %d, format level %d, as %s sees it%n%s%n%s"
+        .formatted(
+            cluster.getEpoch(),
+            cluster.getLevel(),
+            cluster.getAnsweredBy(),
+            cluster.getAlarmsList().stream()
+                .map(alarm -> "ALARM: " + alarm + "\n")
+                .collect(Collectors.joining()),
+            Table.of(
+                "NAME ROLE STATE SHARDS RELEASE LEVEL LEDGER PEER",
+                cluster.getControllersList(),
+                each -> cells(each, cluster.getLeader())));
   }
 
   private static List<?> cells(ControllerStatus each, String leader) {
@@ -126,6 +178,7 @@ public final class ControllersCommand extends ClusterCommand {
         each.getName().equals(leader) ? "leader" : role,
         each.getReachable() ? state : "unreachable",
         each.getShardCount(),
+        each.getRelease(),
         each.getLevel(),
         each.getLedgerAddress(),
         each.getPeerAddress());

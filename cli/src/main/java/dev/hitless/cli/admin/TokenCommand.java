@@ -23,6 +23,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  hitless token create wallboard --role viewer",
       "  hitless token create ana --role operator --tenant 'shop,test-*' > ana.token",
+      "  hitless token list",
       "  hitless token revoke ana"
     })
 public final class TokenCommand extends ClusterCommand {

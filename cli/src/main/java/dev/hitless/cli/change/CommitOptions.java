@@ -1,5 +1,6 @@
 package dev.hitless.cli.change;
 
+import dev.hitless.cli.session.Milliseconds;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import java.util.Locale;

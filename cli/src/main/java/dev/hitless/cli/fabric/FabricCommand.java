@@ -29,9 +29,13 @@ import picocli.CommandLine.Parameters;
       "A link is named by either of its ends, as SWITCH:PORT."
     },
     footer = {
+      "  hitless fabric get -o json > fabric.json",
       "  hitless fabric apply -f fabric.json",
       "  hitless fabric add spine-3 leaf-1:51=spine-3:1 --capacity 20000",
-      "  hitless fabric drain spine-1 leaf-2:50"
+      "  hitless fabric drain spine-1 leaf-2:50",
+      "  hitless fabric undrain leaf-2:50",
+      "  hitless fabric remove spine-1",
+      "  hitless fabric capacity leaf-1 30000"
     })
 public final class FabricCommand extends ClusterCommand {
   private static final String ITEM = "SWITCH[:PORT]";

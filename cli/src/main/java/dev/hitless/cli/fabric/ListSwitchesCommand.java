@@ -37,7 +37,7 @@ final class ListSwitchesCommand extends ClusterCommand implements Runnable {
 
   static Table table(List<SwitchStatus> switches) {
     return Table.of(
-        "SWITCH STATE EPOCH USED CAPACITY USE",
+        "SWITCH STATE EPOCH USED CAPACITY USE RELEASE",
         switches,
         each ->
             List.of(
@@ -48,6 +48,7 @@ final class ListSwitchesCommand extends ClusterCommand implements Runnable {
                 each.getEpoch(),
                 each.getUsed(),
                 each.getCapacity(),
-                Words.percent(each.getUsed(), each.getCapacity())));
+                Words.percent(each.getUsed(), each.getCapacity()),
+                each.getRelease()));
   }
 }

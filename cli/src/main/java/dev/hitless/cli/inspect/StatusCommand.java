@@ -1,5 +1,8 @@
 package dev.hitless.cli.inspect;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.hitless.cli.output.Json;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
@@ -20,8 +23,12 @@ import dev.hitless.wire.api.TenantPolicy;
 import dev.hitless.wire.api.VersionInfo;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -110,7 +117,19 @@ public final class StatusCommand extends ClusterCommand implements Runnable {
     table.row("Leader", cluster.getLeader());
     table.row("Epoch", cluster.getEpoch());
     table.row("Switches", reachable(switches, SwitchStatus::getReachable, SwitchStatus::getId));
+    table.row(
+        "Releases",
+        releases(
+                cluster.getControllersList().stream()
+                    .filter(ControllerStatus::getReachable)
+                    .map(ControllerStatus::getRelease),
+                "controller")
+            + "; "
+            + releases(
+                switches.stream().filter(SwitchStatus::getReachable).map(SwitchStatus::getRelease),
+                "agent"));
     switches.stream()
+        .filter(each -> each.getUsed() > 0)
         .max(Comparator.comparingDouble(each -> 1.0 * each.getUsed() / each.getCapacity()))
         .map(each -> each.getId() + ", " + Words.percent(each.getUsed(), each.getCapacity()))
         .ifPresent(fullest -> table.row("Fullest table", fullest));
@@ -123,6 +142,17 @@ public final class StatusCommand extends ClusterCommand implements Runnable {
           Words.some(activity.getPinsList().stream().map(PinInfo::getSwitch).distinct().toList()));
     }
     return table.toString();
+  }
+
+  /** As in "2 agents on 1.4, 6 agents on 1.5". Early releases didn't report theirs. */
+  private static String releases(Stream<String> names, String noun) {
+    Map<String, Long> counts =
+        names.collect(
+            groupingBy(
+                name -> name.isEmpty() ? "an early release" : name, TreeMap::new, counting()));
+    var text = new StringJoiner(", ").setEmptyValue("no " + noun);
+    counts.forEach((name, count) -> text.add(Words.count(count, noun) + " on " + name));
+    return text.toString();
   }
 
   private static <T> String reachable(List<T> all, Predicate<T> isUp, Function<T, String> name) {

@@ -15,7 +15,6 @@ import com.linecorp.armeria.server.grpc.GrpcService;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.trust.Credentials;
 import dev.hitless.wire.api.OperatorGrpc;
-import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
@@ -94,8 +93,7 @@ public final class ApiServer implements AutoCloseable {
     builder.serviceUnder(
         "/" + OperatorGrpc.SERVICE_NAME + "/",
         (context, _) -> GrpcFront.noSuchCall(context.path()));
-    builder.service(
-        GrpcService.builder().addService(ProtoReflectionServiceV1.newInstance()).build());
+    GrpcFront.reflection().forEach(builder::service);
   }
 
   private static void route(ServerBuilder builder, HttpMethod method, String path, HttpService to) {

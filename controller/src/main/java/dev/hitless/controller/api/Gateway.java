@@ -12,6 +12,7 @@ import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.Problem.Reason;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -128,8 +129,10 @@ public final class Gateway {
   }
 
   private Message counted(Endpoint<?, ?> endpoint, Message answer) {
-    meters
-        .counter("hitless.api.calls", "call", endpoint.name(), "outcome", outcome(answer))
+    Counter.builder("hitless.api.calls")
+        .description("Calls that were answered")
+        .tags("call", endpoint.name(), "outcome", outcome(answer))
+        .register(meters)
         .increment();
     return answer;
   }

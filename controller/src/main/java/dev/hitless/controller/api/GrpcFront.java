@@ -17,6 +17,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -27,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The endpoints as gRPC. Messages cross the network's threads as bytes, so that parsing a huge
@@ -71,6 +73,17 @@ final class GrpcFront {
         .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
         .maxRequestMessageLength(Limits.MOST_BYTES)
         .build();
+  }
+
+  /** Many clients know only the deprecated v1alpha. */
+  @SuppressWarnings("deprecation")
+  static List<GrpcService> reflection() {
+    // On a network thread "ready" is signalled during a send, and the answer goes out twice.
+    return Stream.of(
+            ProtoReflectionServiceV1.newInstance(),
+            io.grpc.protobuf.services.ProtoReflectionService.newInstance())
+        .map(one -> GrpcService.builder().addService(one).useBlockingTaskExecutor(true).build())
+        .toList();
   }
 
   private static void call(

@@ -14,11 +14,13 @@ import java.util.Locale;
 
 /** Describes the HTTP/JSON API from the endpoints that are served, so the two can't differ. */
 final class OpenApi {
-  private final ObjectNode root = JsonNodeFactory.instance.objectNode().put("openapi", "3.0.3");
+  private final ObjectNode root = JsonNodeFactory.instance.objectNode().put("openapi", "3.1.0");
+  private final ProtoComments comments = new ProtoComments();
   private final ObjectNode schemas;
 
   private OpenApi() {
     root.putObject("info").put("title", "hitless").put("version", "1");
+    root.putArray("servers").addObject().put("url", "/");
     root.putArray("security").addObject().putArray("token");
     root.putObject("paths");
     ObjectNode components = root.putObject("components");
@@ -42,6 +44,7 @@ final class OpenApi {
             .withObjectProperty(endpoint.httpPath())
             .putObject(endpoint.httpMethod().name().toLowerCase(Locale.ROOT))
             .put("operationId", endpoint.name())
+            .put("summary", comments.on(endpoint.descriptor()).orElse(""))
             .put("description", endpoint.permission().description());
     if (endpoint.permission() == Permission.NONE) {
       operation.putArray("security");
@@ -86,13 +89,15 @@ final class OpenApi {
     }
     schema.put("$ref", "#/components/schemas/" + type.getName());
     if (!schemas.has(type.getName())) {
-      ObjectNode properties =
-          schemas.putObject(type.getName()).put("type", "object").putObject("properties");
+      ObjectNode own = schemas.putObject(type.getName()).put("type", "object");
+      comments.on(type).ifPresent(comment -> own.put("description", comment));
+      ObjectNode properties = own.putObject("properties");
       type.getFields().forEach(field -> describe(field, properties.putObject(field.getJsonName())));
     }
   }
 
   private void describe(FieldDescriptor field, ObjectNode into) {
+    comments.on(field).ifPresent(comment -> into.put("description", comment));
     ObjectNode schema = field.isRepeated() ? into.put("type", "array").putObject("items") : into;
     switch (field.getType()) {
       case MESSAGE -> refer(field.getMessageType(), schema);

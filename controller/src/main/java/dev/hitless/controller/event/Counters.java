@@ -7,32 +7,42 @@ import java.util.Map;
 public final class Counters {
   /** What is counted. */
   public enum Name {
-    CALLS_FORWARDED_AGAIN,
-    CALLS_SHED,
-    COMMITS_BEGUN,
-    COMMITS_HELD_BACK,
-    COMMITS_OVERTAKING,
-    COMMITS_REFUSED,
-    WAVES_SHARED,
-    WAVES_ABORTED,
-    WAVES_INHERITED,
-    WAVES_OUTRUN,
-    AUTOMATIC_ROLLBACKS,
-    RECORDS_PROPOSED_AGAIN,
-    RECORDS_STALE,
-    WRITES_SENT,
-    WRITES_DECLINED,
-    WRITES_MISMATCHED,
-    ORDERS_FENCED,
-    EDGES_PINNED,
-    PINS_WIDENED,
-    VERSIONS_COLLECTED,
-    SHARDS_GAINED,
-    SHARDS_LOST,
-    SWITCHES_SURVEYED,
-    SHARDS_LISTED,
-    SLICES_SUSPECTED,
-    ENTRIES_SENT_WHOLE
+    CALLS_FORWARDED_AGAIN("Requests sent to their owner again, after a handover or a silence"),
+    CALLS_SHED("Requests turned away with 503 because of overload"),
+    COMMITS_BEGUN("Commits proposed to the ledger"),
+    COMMITS_HELD_BACK("Commits that had to wait for room or for a switch"),
+    COMMITS_OVERTAKING("Commits that passed a waiting one of their tenant"),
+    COMMITS_REFUSED("Commits refused before they began"),
+    WAVES_SHARED("Waves of more than one commit"),
+    WAVES_ABORTED("Waves that began and were undone"),
+    WAVES_INHERITED("Open waves taken over from another controller"),
+    WAVES_OUTRUN("Waves that the ledger turned away at their begin"),
+    AUTOMATIC_ROLLBACKS("Attempts to undo a commit that was not confirmed in time"),
+    RECORDS_PROPOSED_AGAIN("Ledger records that were overdue and sent again"),
+    RECORDS_STALE("Own ledger records that the fence ignored"),
+    WRITES_SENT("Writes of a slice sent to agents"),
+    WRITES_DECLINED("Writes that an agent could not make"),
+    WRITES_MISMATCHED("Writes that found another slice than they expected"),
+    ORDERS_FENCED("Orders that an agent rejected for their old epoch"),
+    EDGES_PINNED("Times that a silent edge began to keep old versions live"),
+    PINS_WIDENED("Times that a pin was made to cover a later version"),
+    VERSIONS_COLLECTED("Old versions given up"),
+    SHARDS_GAINED("Shards that came to this controller"),
+    SHARDS_LOST("Shards that left this controller"),
+    SWITCHES_SURVEYED("Times that a switch's digests were compared with the ledger"),
+    SHARDS_LISTED("Shards of a switch whose digests were read tenant by tenant"),
+    SLICES_SUSPECTED("Slices taken up for repair"),
+    ENTRIES_SENT_WHOLE("Rules and attachments sent in whole slices, and not as differences");
+
+    private final String meaning;
+
+    Name(String meaning) {
+      this.meaning = meaning;
+    }
+
+    public String meaning() {
+      return meaning;
+    }
   }
 
   private final long[] counts = new long[Name.values().length];

@@ -39,6 +39,7 @@ public final class AgentLink implements StreamObserver<Reports> {
   private final Map<Long, CompletableFuture<Optional<Report>>> questions =
       new ConcurrentHashMap<>();
   private volatile int level;
+  private volatile String release = "";
   private boolean greeted;
   private boolean ended;
 
@@ -60,6 +61,10 @@ public final class AgentLink implements StreamObserver<Reports> {
   /** The highest format level that the agent understands. */
   public int level() {
     return level;
+  }
+
+  public String release() {
+    return release;
   }
 
   StreamId id() {
@@ -117,6 +122,7 @@ public final class AgentLink implements StreamObserver<Reports> {
     } else if (!greeted) {
       greeted = true;
       level = report.getHello().getLevel();
+      release = "%.40s".formatted(report.getHello().getRelease());
       port.greeted(this);
     }
     return !ended;

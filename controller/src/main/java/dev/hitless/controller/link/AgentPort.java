@@ -13,6 +13,7 @@ import dev.hitless.wire.agent.Reports;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -181,7 +182,11 @@ public final class AgentPort implements AutoCloseable {
   void ended(AgentLink link, Status why) {
     streams.remove(link.id());
     bySwitch.remove(link.switchId(), link);
-    meters.counter("hitless.agent.streams.ended", "status", why.getCode().name()).increment();
+    Counter.builder("hitless.agent.streams.ended")
+        .description("Streams from agents that have ended, by why")
+        .tag("status", why.getCode().name())
+        .register(meters)
+        .increment();
     if (why.getCode() == Status.Code.PERMISSION_DENIED) {
       LOG.warn("refused an agent: {}", why.getDescription());
     }

@@ -38,15 +38,23 @@ public final class CommitTimes {
 
   public CommitTimes(MeterRegistry meters) {
     for (Stage wait : List.of(Stage.COMMITTED, Stage.IN_FORCE, Stage.COLLECTED)) {
-      byWait.put(wait, histogram("hitless.commit").tag("wait", label(wait)).register(meters));
+      byWait.put(
+          wait,
+          histogram("hitless.commit", "From a request to its answer")
+              .tag("wait", label(wait))
+              .register(meters));
     }
     for (Effect.Phase step : Effect.Phase.values()) {
-      byStep.put(step, histogram("hitless.commit.step").tag("step", label(step)).register(meters));
+      byStep.put(
+          step,
+          histogram("hitless.commit.step", "Each step of a wave")
+              .tag("step", label(step))
+              .register(meters));
     }
   }
 
-  public static Timer.Builder histogram(String name) {
-    return Timer.builder(name).serviceLevelObjectives(BUCKETS);
+  public static Timer.Builder histogram(String name, String meaning) {
+    return Timer.builder(name).description(meaning).serviceLevelObjectives(BUCKETS);
   }
 
   static String label(Enum<?> constant) {

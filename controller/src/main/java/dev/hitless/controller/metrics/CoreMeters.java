@@ -43,6 +43,7 @@ public final class CoreMeters {
               "hitless." + CommitTimes.label(name),
               this,
               _ -> value(sample -> sample.counts.getOrDefault(name, 0L)))
+          .description(name.meaning())
           .register(meters);
     }
     addLedger();

@@ -47,8 +47,7 @@ final class ConfigFile implements IParameterConsumer {
     }
     if (NOT_SETTINGS.contains(parts[0]) || !command.optionsMap().containsKey("--" + parts[0])) {
       throw new ParameterException(
-          command.commandLine(),
-          place + ": there is no setting '" + parts[0] + "'. See: hitless controller --help");
+          command.commandLine(), place + ": there is no setting '" + parts[0] + "'");
     }
     return "--" + parts[0] + "=" + parts[1];
   }

@@ -29,10 +29,10 @@ final class Dispatch implements Decider.Outside {
     this.decider = decider;
     this.parts = parts;
     this.logger = logger;
-    alarms = meters.counter("hitless.alarms");
+    alarms = Counter.builder("hitless.alarms").description("Alarms raised").register(meters);
     batches =
-        CommitTimes.histogram("hitless.decider.batch")
-            .description("How long the deciding thread was busy at a stretch")
+        CommitTimes.histogram(
+                "hitless.decider.batch", "How long the deciding thread was busy at a stretch")
             .register(meters);
   }
 

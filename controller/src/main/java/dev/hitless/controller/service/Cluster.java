@@ -75,6 +75,7 @@ final class Cluster {
         .setLevel(map.supportedBy(id))
         .setLedgerAddress(addresses.ledger())
         .setPeerAddress(addresses.peer())
+        .setRelease(member.release())
         .build();
   }
 

@@ -101,12 +101,16 @@ final class Switches {
         .toList();
   }
 
-  private static SwitchStatus.Builder observed(
-      SwitchStatus.Builder status, Map<SwitchId, Echoed> echoes) {
-    Echoed echoed = echoes.get(new SwitchId(status.getId()));
+  private SwitchStatus.Builder observed(SwitchStatus.Builder status, Map<SwitchId, Echoed> echoes) {
+    var id = new SwitchId(status.getId());
+    Echoed echoed = echoes.get(id);
     return echoed == null
         ? status
-        : status.setReachable(true).setEpoch((int) echoed.getEpoch()).setUsed(echoed.getUsed());
+        : status
+            .setReachable(true)
+            .setEpoch((int) echoed.getEpoch())
+            .setUsed(echoed.getUsed())
+            .setRelease(agents.find(id).map(AgentLink::release).orElse(""));
   }
 
   /** A round trip to each switch, all at once. Those that don't answer are left out. */

@@ -200,6 +200,7 @@ class CommitApiTest {
     assertThat(metrics)
         .containsPattern("hitless_commit_step_seconds_count\\{step=\"prepare\"} [1-9]")
         .containsPattern("hitless_commit_seconds_count\\{wait=\"in_force\"} [1-9]")
+        .doesNotContainPattern("# HELP hitless_\\w+ *\n")
         .doesNotContain("unnamed");
   }
 

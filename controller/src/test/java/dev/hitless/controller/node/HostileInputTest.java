@@ -149,17 +149,36 @@ class HostileInputTest {
   }
 
   @Test
-  void reflectionDescribesTheApi() throws Exception {
+  void reflectionAnswersEachQuestionOnce() throws Exception {
     Channel channel = cluster.dial(ports.api(), SPARE);
     var stream = ServerReflectionGrpc.newBlockingV2Stub(channel).serverReflectionInfo();
     stream.write(ServerReflectionRequest.newBuilder().setListServices("").build());
     assertThat(stream.read().toString()).contains("hitless.v1.Operator");
-    stream.write(
-        ServerReflectionRequest.newBuilder()
-            .setFileContainingSymbol("hitless.v1.Operator")
-            .build());
-    assertThat(stream.read().hasFileDescriptorResponse()).isTrue();
+    for (String symbol : List.of("Operator", "Problem", "Operator.Commit", "Items")) {
+      var request =
+          ServerReflectionRequest.newBuilder()
+              .setFileContainingSymbol("hitless.v1." + symbol)
+              .build();
+      stream.write(request);
+      var answer = stream.read();
+      assertThat(answer.getOriginalRequest()).isEqualTo(request);
+      assertThat(answer.hasFileDescriptorResponse()).isTrue();
+    }
     stream.halfClose();
+  }
+
+  @Test
+  void openApiExplainsEveryCallAndItsFields() {
+    var description = cluster.api(0).get("/openapi.json").ok();
+    description
+        .get("paths")
+        .forEach(
+            path -> path.forEach(call -> assertThat(call.path("summary").asText()).isNotEmpty()));
+    assertThat(
+            description
+                .at("/components/schemas/CommitRequest/properties/replace/description")
+                .asText())
+        .isEqualTo("Put is the whole new policy.");
   }
 
   @Test

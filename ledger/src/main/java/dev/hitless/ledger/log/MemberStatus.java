@@ -9,6 +9,7 @@ import java.util.Optional;
  * @param caughtUp it is through the start gate and has loaded its state
  * @param lastIndex where its log ends; -1 if it is empty or unreachable
  * @param sinceContact the time since it last answered the asking member, if it ever has
+ * @param release empty if it is unreachable
  */
 public record MemberStatus(
     Member member,
@@ -16,4 +17,5 @@ public record MemberStatus(
     boolean reachable,
     boolean caughtUp,
     long lastIndex,
-    Optional<Duration> sinceContact) {}
+    Optional<Duration> sinceContact,
+    String release) {}

@@ -8,6 +8,7 @@ import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.gate.Voters;
 import dev.hitless.ledger.log.transport.Transport;
+import dev.hitless.protocol.Release;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
 import dev.hitless.wire.replication.RollCallAnswer.GatePhase;
@@ -48,6 +49,7 @@ final class RollCall {
                 new Voters(names(voters), names(outgoing)));
     return RollCallAnswer.newBuilder()
         .setName(answer.member())
+        .setRelease(Release.NAME)
         .setPhase(GatePhase.valueOf(answer.phase().name()))
         .setTerm(answer.term())
         .setLeads(answer.leads())
@@ -108,7 +110,8 @@ final class RollCall {
         answer.isPresent(),
         answer.map(RollCallAnswer::getServing).orElse(false),
         answer.map(RollCallAnswer::getLastIndex).orElse(-1L),
-        answer.map(_ -> Duration.ZERO).or(() -> transport.sinceReply(member.name())));
+        answer.map(_ -> Duration.ZERO).or(() -> transport.sinceReply(member.name())),
+        answer.map(RollCallAnswer::getRelease).orElse(""));
   }
 
   private static Set<String> names(List<MemberAddress> members) {

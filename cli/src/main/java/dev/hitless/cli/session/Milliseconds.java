@@ -1,4 +1,4 @@
-package dev.hitless.cli.change;
+package dev.hitless.cli.session;
 
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -7,7 +7,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads a time such as 500ms, 30s, 10m or 2h. */
-final class Milliseconds implements ITypeConverter<Integer> {
+public final class Milliseconds implements ITypeConverter<Integer> {
   private static final Pattern TIME = Pattern.compile("([1-9][0-9]{0,8})(ms|s|m|h)");
   private static final Map<String, Long> UNITS =
       Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
