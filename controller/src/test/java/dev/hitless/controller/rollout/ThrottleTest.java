@@ -43,11 +43,14 @@ class ThrottleTest {
   void tenantsAreGivenTurnsAndAllCommitsOfOneComeBackTogether() {
     List<TenantId> tenants = IntStream.range(0, 900).mapToObj(n -> new TenantId("t" + n)).toList();
     tenants.forEach(_ -> throttle.count(1, 0, 1));
-    assertThat(delays(tenants, 0)).containsOnly(200);
+    for (int again = 0; again < 50; again++) {
+      assertThat(delays(tenants, 0)).containsOnly(200);
+    }
 
-    List<Integer> turns = delays(tenants, 200);
+    List<Integer> turns = delays(tenants, 10_000);
     assertThat(turns).isSorted().doesNotHaveDuplicates();
-    assertThat(delays(tenants, 200)).isEqualTo(turns);
+    assertThat(delays(tenants, 10_000)).isEqualTo(turns);
+    assertThat(delays(List.of(QUIET), 10_000)).containsOnly(200);
   }
 
   private List<Integer> delays(List<TenantId> tenants, long nowMs) {
