@@ -33,6 +33,7 @@ private `/tmp`. They ran unchanged. The faults were elsewhere.
 | An agent logged nothing, neither when it served nor when its controller's address was wrong | A line for each |
 | The OpenAPI description explained nothing, and 32 metrics had no help | It now repeats the comments of the `.proto` files, and every metric has help |
 | A mistyped flag was pushed off the screen by the whole help, and nested commands had no examples | Two lines; examples for each |
+| The page counted 0 commits flipping, above a list of six marked "flip" | The list is the ledger's, which hears of a flip late. It now says "flip or collect" |
 
 **Waiting for a restarted controller.** `Type=notify` would make `systemctl restart` wait by itself. It was not built: a new
 cluster's first `systemctl start` would hang until all three were up, Java has no unix datagrams to notify with, and it

@@ -61,7 +61,7 @@ class WebPageIT {
     assertThat(page)
         .contains("epoch 12 · leader c2", "title=\"shard 31: c2\"", "ledger is behind")
         .contains("class=\"heat-5\" title=\"leaf-7: 19900 of 20000, 99%\"", "4 unreachable")
-        .contains("<b>7</b>preparing", "<b>31</b>old versions", "<td>flip</td>", "3 to 5")
+        .contains("<b>7</b>preparing", "<b>31</b>old versions", "<td>collect</td>", "3 to 5")
         .contains("<line class=\"handover\"", "<path class=\"slowest\" d=\"M")
         .contains("~ leaf-1 rule 100 any → output=50 (was output=49)")
         .as("a comment is text, never markup")
@@ -153,7 +153,7 @@ class WebPageIT {
             .setEpoch(10 + second / 300);
       }
     }
-    activity.addCommitsBuilder().setTenant("shop").setVersion(6).setStep("flip");
+    activity.addCommitsBuilder().setTenant("shop").setVersion(6).setStep("collect");
     activity
         .addPinsBuilder()
         .setTenant("shop")

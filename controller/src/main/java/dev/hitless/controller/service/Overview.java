@@ -81,7 +81,7 @@ final class Overview {
     } else if (tenant.collected().isBefore(tenant.version())) {
       commit
           .setVersion(tenant.version().value())
-          .setStep(tenant.inForce().isBefore(tenant.version()) ? "flip" : "collect");
+          .setStep(tenant.inForce().isBefore(tenant.version()) ? "flip or collect" : "collect");
     } else {
       return Stream.empty();
     }
