@@ -6,6 +6,7 @@ import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.FlowSink;
 import dev.hitless.openflow.flow.ForeignFlow;
 import dev.hitless.openflow.flow.OpenFlowError;
@@ -116,9 +117,14 @@ public final class Device implements AutoCloseable {
   public CompletableFuture<Event.Reply> apply(Effect.Apply apply) {
     return orRefused(
         all(apply.foreign(), client::deleteForeign)
-            .thenCompose(_ -> client.commit(apply.bundle()))
+            .thenCompose(_ -> commit(apply.bundle()))
             .thenCompose(_ -> vendor.settle())
             .thenApply(_ -> new Event.Applied()));
+  }
+
+  /** A flip is one change, which is atomic by itself, and a bundle takes two round trips. */
+  private CompletableFuture<Void> commit(List<FlowMod> bundle) {
+    return bundle.size() == 1 ? client.send(bundle.getFirst()) : client.commit(bundle);
   }
 
   /**

@@ -20,7 +20,10 @@ final class Call {
   interface Listener {
     void onReady(Call call);
 
-    /** Nothing more is read from the stream until the future is done. */
+    /**
+     * Until the future is done, only one more message is read. That one spares the usual order a
+     * wake-up of this thread.
+     */
     CompletableFuture<Void> onOrders(Orders orders);
 
     void onEnded(Call call, Status status);
@@ -31,7 +34,8 @@ final class Call {
   private final ClientCall<Reports, Orders> grpc;
   private long heardNanos = System.nanoTime();
   private long unreadBytes;
-  private CompletableFuture<Void> taken = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> latest = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> listening = latest;
   private boolean ready;
   private boolean ended;
 
@@ -50,7 +54,7 @@ final class Call {
 
   /** Counts only the time spent listening. */
   Duration silence() {
-    return taken.isDone() ? Duration.ofNanos(System.nanoTime() - heardNanos) : Duration.ZERO;
+    return listening.isDone() ? Duration.ofNanos(System.nanoTime() - heardNanos) : Duration.ZERO;
   }
 
   private void readNext() {
@@ -103,7 +107,13 @@ final class Call {
     public void onMessage(Orders orders) {
       onReady();
       if (!ended) {
-        taken = listener.onOrders(orders).thenRunAsync(Call.this::readNext, loop);
+        CompletableFuture<Void> earlier = latest;
+        latest = listener.onOrders(orders);
+        if (earlier.isDone()) {
+          readNext();
+        } else {
+          listening = earlier.thenRunAsync(Call.this::readNext, loop);
+        }
       }
     }
 

@@ -39,7 +39,11 @@ public final class AgentPort implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(AgentPort.class);
   private static final long PARTS = CHECK_PERIOD.dividedBy(PART_PERIOD);
-  private static final int THREADS = 4;
+
+  /** A wide commit sends and receives hundreds of messages at once, at about 50 µs each. */
+  private static final int THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 12);
+
   private static final int BATCH_BYTES = 1 << 20;
 
   private final Decider decider;
