@@ -62,6 +62,10 @@ public record Jvm(
       // Mapped at a random address, the cache is patched, and so no longer shared between
       // processes.
       command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
+      if (role == Role.AGENT && load.switches() > FEW_AGENTS) {
+        // Trained under the quick compiler, the cache would keep the hottest code from the other.
+        command.add("-XX:-AOTReplayTraining");
+      }
     }
     command.addAll(extraFlags.getOrDefault(role, List.of()));
     command.addAll(List.of("-cp", build.classPath(), MAIN_CLASS));
