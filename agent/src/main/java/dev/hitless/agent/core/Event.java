@@ -1,9 +1,8 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.openflow.flow.Flow;
-import dev.hitless.openflow.flow.ForeignFlow;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
@@ -26,7 +25,7 @@ public sealed interface Event {
   /** The outcome of the one {@link Effect.Request} that is under way. */
   sealed interface Reply extends Event {}
 
-  record FlowsRead(List<Flow> flows, List<ForeignFlow> foreign) implements Reply {}
+  record FlowsRead(FlowDump dump) implements Reply {}
 
   record RoleKnown(RoleState state) implements Reply {}
 

@@ -1,9 +1,11 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.tables.Part;
+import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.wire.FlowDump;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -59,8 +61,12 @@ final class Outbox {
         });
   }
 
-  void read(Part part, Consumer<Event.FlowsRead> then) {
-    ask(new Effect.ReadFlows(List.of(part.filter())), Event.FlowsRead.class, then);
+  void read(Part part, Consumer<FlowDump> then) {
+    read(List.of(part.filter()), then);
+  }
+
+  void read(List<FlowFilter> filters, Consumer<FlowDump> then) {
+    ask(new Effect.ReadFlows(filters), Event.FlowsRead.class, read -> then.accept(read.dump()));
   }
 
   void resume(Event.Reply reply) {

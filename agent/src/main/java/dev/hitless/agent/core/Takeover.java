@@ -2,13 +2,12 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.pipeline.Fixtures;
 import dev.hitless.agent.pipeline.Layout;
-import dev.hitless.agent.pipeline.SliceReader;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Reading;
 import dev.hitless.agent.tables.Tables;
-import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.wire.FlowDump;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -69,30 +68,33 @@ final class Takeover {
     unread.clear(part.index());
     outbox.read(
         part,
-        read -> {
-          take(part, read);
+        dump -> {
+          take(part, dump);
           readUnread(then);
         });
   }
 
-  private void take(Part part, Event.FlowsRead read) {
-    Reading reading = Reading.of(part, read.flows(), read.foreign());
+  private void take(Part part, FlowDump dump) {
+    Reading reading = Reading.of(part, dump, tables);
     tables.adopt(tables.driftIn(reading));
+    tables.recognise(reading);
     rulesRead += reading.ruleCount();
-    fingerprints[part.index()] = fingerprintsOf(read.flows())[part.index()];
+    fingerprints[part.index()] = fingerprintsOf(dump)[part.index()];
     damaged.set(part.index(), reading.hasDamage());
     signed |= reading.unowned().stream().anyMatch(Fixtures::isSignature);
     boolean fixtures = signed && part.equals(Part.FIXTURES);
     strays += reading.foreign().size() + (fixtures ? 0 : reading.unowned().size());
   }
 
-  private static long[] fingerprintsOf(List<Flow> flows) {
+  /** Every write changes a row or a stamp, because a row's cookie carries its slice's digest. */
+  private static long[] fingerprintsOf(FlowDump dump) {
     long[] sums = new long[Part.COUNT];
-    for (Flow flow : flows) {
-      if (flow.table() == Layout.VERSIONS || flow.table() == Layout.STAMPS) {
-        sums[Part.of(flow.cookie()).index()] += SliceReader.fingerprint(flow);
-      }
-    }
+    dump.skim(
+        (table, cookie, fingerprint) -> {
+          if (table == Layout.VERSIONS || table == Layout.STAMPS) {
+            sums[Part.of(cookie).index()] += fingerprint;
+          }
+        });
     return sums;
   }
 
@@ -131,11 +133,10 @@ final class Takeover {
         new Effect.ReadDisk(),
         Event.DiskRead.class,
         disk ->
-            outbox.ask(
-                new Effect.ReadFlows(ROWS_AND_STAMPS),
-                Event.FlowsRead.class,
-                read -> {
-                  markChanged(fingerprintsOf(read.flows()));
+            outbox.read(
+                ROWS_AND_STAMPS,
+                dump -> {
+                  markChanged(fingerprintsOf(dump));
                   readUnread(
                       () -> done.accept(new Effect.Serving(generation, disk.epoch(), rulesRead)));
                 }));

@@ -111,8 +111,9 @@ final class Upkeep {
   private void reread(Part part, IntConsumer afterRepair, Consumer<OpenFlowError> refused) {
     outbox.read(
         part,
-        read -> {
-          Reading reading = Reading.of(part, read.flows(), read.foreign());
+        dump -> {
+          Reading reading = Reading.of(part, dump, tables);
+          tables.recognise(reading);
           if (!cyclic.get(part.index()) && reading.ruleCount() > 0) {
             outbox.emit(new Effect.ReadBack(reading.ruleCount()));
           }

@@ -4,17 +4,14 @@ import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.openflow.connection.SwitchClient;
-import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
-import dev.hitless.openflow.flow.FlowSink;
-import dev.hitless.openflow.flow.ForeignFlow;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.wire.FlowDump;
 import io.netty.channel.EventLoopGroup;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -90,20 +87,9 @@ public final class Device implements AutoCloseable {
   }
 
   public CompletableFuture<Event.Reply> read(List<FlowFilter> filters) {
-    var read = new Event.FlowsRead(new ArrayList<>(), new ArrayList<>());
-    FlowSink sink =
-        new FlowSink() {
-          @Override
-          public void accept(Flow flow, long packets) {
-            read.flows().add(flow);
-          }
-
-          @Override
-          public void foreign(ForeignFlow flow) {
-            read.foreign().add(flow);
-          }
-        };
-    return all(filters, filter -> client.dump(filter, sink)).thenApply(_ -> read);
+    var dump = new FlowDump();
+    return all(filters, filter -> client.dump(filter, dump))
+        .thenApply(_ -> new Event.FlowsRead(dump));
   }
 
   /** A new master settles too: its predecessor may have died between a bundle and its purge. */

@@ -10,7 +10,6 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -45,21 +44,6 @@ public final class SliceReader {
     } catch (InvalidPolicyException noSuchPlace) {
       return false;
     }
-  }
-
-  /**
-   * Stands for an entry of {@link Layout#VERSIONS} or {@link Layout#STAMPS}. Every write changes
-   * one of those, because a row's cookie carries its slice's digest.
-   */
-  public static long fingerprint(Flow flow) {
-    long hash = mix(flow.cookie());
-    hash = mix(hash + flow.match().value(Field.ETH_SRC));
-    hash = mix(hash + Assigned.metadata(flow));
-    return mix(hash + Assigned.field(flow, Field.ETH_SRC, 0));
-  }
-
-  private static long mix(long word) {
-    return HashCommon.murmurHash3(word);
   }
 
   /** Empty unless the entries are exactly, no more and no fewer, those of some placement. */

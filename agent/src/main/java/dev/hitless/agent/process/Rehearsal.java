@@ -6,6 +6,7 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.agent.disk.Witness;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.openflow.wire.FlowModCodec;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
@@ -93,7 +94,7 @@ final class Rehearsal {
 
   private static Event.Reply replyTo(Effect.Request request) {
     return switch (request) {
-      case Effect.ReadFlows _ -> new Event.FlowsRead(List.of(), List.of());
+      case Effect.ReadFlows _ -> new Event.FlowsRead(new FlowDump());
       case Effect.RequestRole _ -> new Event.RoleKnown(new RoleState(Role.MASTER, 0));
       case Effect.ReadDisk _ -> new Event.DiskRead(Epoch.NONE, 0);
       case Effect.StoreEpoch _, Effect.StoreGeneration _ -> new Event.Stored();

@@ -16,8 +16,15 @@ public record Part(int index) {
   public static final Part FIXTURES = new Part(TENANT_PARTS);
 
   public static Part of(long cookie) {
-    int tenant = Layout.tenantOf(cookie);
-    return tenant == 0 ? FIXTURES : new Part(tenant & (TENANT_PARTS - 1));
+    return new Part(indexOf(Layout.tenantOf(cookie)));
+  }
+
+  private static int indexOf(int tenant) {
+    return tenant == 0 ? TENANT_PARTS : tenant & (TENANT_PARTS - 1);
+  }
+
+  boolean has(int tenant) {
+    return indexOf(tenant) == index;
   }
 
   /** Selects all of this part. That of part 0 also selects the fixtures. */
@@ -28,6 +35,6 @@ public record Part(int index) {
   }
 
   public boolean holds(int table, long cookie) {
-    return table < Layout.TABLE_COUNT && of(cookie).index == index;
+    return table < Layout.TABLE_COUNT && has(Layout.tenantOf(cookie));
   }
 }

@@ -3,46 +3,85 @@ package dev.hitless.agent.tables;
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.pipeline.SliceReader;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowSink;
 import dev.hitless.openflow.flow.ForeignFlow;
+import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.TenantNumber;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Map;
 
 /**
  * What a dump of one part showed in the agent's own tables.
  *
+ * @param fingerprints of the entries of each tenant that had to be decoded and has no strays
  * @param unowned the entries of no tenant: fixtures, and strays
  * @param foreign entries that use what the pipeline never does
  */
 public record Reading(
     Part part,
-    SortedMap<Integer, Holding> holdings,
+    Map<Integer, Holding> holdings,
+    Int2LongMap fingerprints,
     List<Flow> unowned,
     List<ForeignFlow> foreign) {
 
-  public static Reading of(Part part, List<Flow> flows, List<ForeignFlow> foreign) {
-    var byTenant = new HashMap<Integer, List<Flow>>();
-    var unowned = new ArrayList<Flow>();
-    for (Flow flow : flows) {
-      if (part.holds(flow.table(), flow.cookie())) {
-        List<Flow> owner =
-            SliceReader.belongsToTenant(flow)
-                ? byTenant.computeIfAbsent(Layout.tenantOf(flow.cookie()), _ -> new ArrayList<>())
-                : unowned;
-        owner.add(flow);
-      }
+  /** Decodes only the tenants whose entries are not byte for byte as the tables last saw them. */
+  public static Reading of(Part part, FlowDump dump, Tables tables) {
+    var fingerprints = new Int2LongOpenHashMap();
+    dump.skim(
+        (table, cookie, fingerprint) -> {
+          if (part.holds(table, cookie)) {
+            fingerprints.addTo(Layout.tenantOf(cookie), fingerprint);
+          }
+        });
+    var reading =
+        new Reading(part, new HashMap<>(), fingerprints, new ArrayList<>(), new ArrayList<>());
+    for (int tenant : fingerprints.keySet().toIntArray()) {
+      tables
+          .recognised(tenant, fingerprints.get(tenant))
+          .ifPresent(
+              holding -> {
+                reading.holdings.put(tenant, holding);
+                fingerprints.remove(tenant);
+              });
     }
-    var holdings = new TreeMap<Integer, Holding>();
+    if (!fingerprints.isEmpty()) {
+      reading.decode(dump);
+    }
+    return reading;
+  }
+
+  private void decode(FlowDump dump) {
+    var byTenant = new HashMap<Integer, List<Flow>>();
+    dump.decode(
+        cookie -> fingerprints.containsKey(Layout.tenantOf(cookie)),
+        new FlowSink() {
+          @Override
+          public void accept(Flow flow, long packets) {
+            if (part.holds(flow.table(), flow.cookie())) {
+              int tenant = Layout.tenantOf(flow.cookie());
+              List<Flow> owner =
+                  SliceReader.belongsToTenant(flow)
+                      ? byTenant.computeIfAbsent(tenant, _ -> new ArrayList<>())
+                      : unowned;
+              owner.add(flow);
+            }
+          }
+
+          @Override
+          public void foreign(ForeignFlow flow) {
+            if (part.holds(flow.table(), flow.cookie())) {
+              foreign.add(flow);
+            }
+          }
+        });
     byTenant.forEach(
         (tenant, own) -> holdings.put(tenant, Holding.read(new TenantNumber(tenant), own)));
-    return new Reading(
-        part,
-        holdings,
-        unowned,
-        foreign.stream().filter(flow -> part.holds(flow.table(), flow.cookie())).toList());
+    unowned.forEach(stray -> fingerprints.remove(Layout.tenantOf(stray.cookie())));
+    foreign.forEach(stray -> fingerprints.remove(Layout.tenantOf(stray.cookie())));
   }
 
   public int ruleCount() {

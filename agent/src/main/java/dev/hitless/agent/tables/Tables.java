@@ -4,12 +4,15 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.TenantNumber;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -19,6 +22,10 @@ import java.util.function.Predicate;
 /** The tenants' entries on one switch, with the sums over them kept up to date. */
 public final class Tables {
   private final Int2ObjectMap<Holding> holdings = new Int2ObjectOpenHashMap<>();
+
+  /** How each holding looked in a dump, if it has been seen in one since it last changed. */
+  private final Int2LongMap fingerprints = new Int2LongOpenHashMap();
+
   private final Int2IntMap tenantByPlace = new Int2IntOpenHashMap();
   private final SortedMap<Integer, Integer> placesByPort = new TreeMap<>();
   private Usage usage = Usage.NONE;
@@ -56,6 +63,7 @@ public final class Tables {
 
   public void put(TenantNumber tenant, Holding next) {
     Holding old = of(tenant);
+    fingerprints.remove(tenant.value());
     usage = usage.replace(old.usage(), next.usage());
     shardDigests[tenant.shard(shardDigests.length)] += next.digest(tenant) - old.digest(tenant);
     for (Attachment claim : old.claims()) {
@@ -75,16 +83,42 @@ public final class Tables {
     }
   }
 
+  /** Notes how the holdings look that a reading found as they are remembered. */
+  public void recognise(Reading reading) {
+    for (Int2LongMap.Entry seen : reading.fingerprints().int2LongEntrySet()) {
+      int tenant = seen.getIntKey();
+      if (Objects.equals(holdings.get(tenant), reading.holdings().get(tenant))) {
+        fingerprints.put(tenant, seen.getLongValue());
+      }
+    }
+  }
+
+  /** The tenant's holding, if entries with that fingerprint are known to be it. */
+  Optional<Holding> recognised(int tenant, long fingerprint) {
+    return fingerprints.getOrDefault(tenant, ~fingerprint) == fingerprint
+        ? Optional.of(holdings.get(tenant))
+        : Optional.empty();
+  }
+
   /** The tenants for whom the switch holds something else than is remembered, and what. */
   public SortedMap<TenantNumber, Holding> driftIn(Reading reading) {
     var found = new TreeMap<TenantNumber, Holding>();
-    reading.holdings().forEach((tenant, holding) -> found.put(new TenantNumber(tenant), holding));
-    for (int tenant : holdings.keySet()) {
-      if (Part.of(tenant).equals(reading.part())) {
-        found.putIfAbsent(new TenantNumber(tenant), Holding.NOTHING);
-      }
-    }
-    found.entrySet().removeIf(entry -> of(entry.getKey()).equals(entry.getValue()));
+    reading
+        .holdings()
+        .forEach(
+            (tenant, holding) -> {
+              if (!holding.equals(holdings.get((int) tenant))) {
+                found.put(new TenantNumber(tenant), holding);
+              }
+            });
+    holdings
+        .keySet()
+        .forEach(
+            tenant -> {
+              if (reading.part().has(tenant) && !reading.holdings().containsKey(tenant)) {
+                found.put(new TenantNumber(tenant), Holding.NOTHING);
+              }
+            });
     return found;
   }
 

@@ -7,6 +7,7 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.softswitch.control.Roles;
@@ -139,7 +140,7 @@ final class Rig {
         case Effect.ReadFlows(List<FlowFilter> filters) -> {
           List<Flow> flows = filters.stream().flatMap(one -> tables.flows(one).stream()).toList();
           flowsRead += flows.size();
-          yield new Event.FlowsRead(flows, List.of());
+          yield new Event.FlowsRead(FlowDump.of(flows));
         }
         case Effect.RequestRole(Role role, long generation) -> {
           roles.request(this, role, generation);

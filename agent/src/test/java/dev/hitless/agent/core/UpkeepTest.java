@@ -46,6 +46,9 @@ class UpkeepTest {
     }
     intended.forEach((tenant, live) -> first.ask(write(1, tenant, live)));
     Set<Flow> right = rig.flows();
+    if (seed % 2 == 0) {
+      first.rereadAll();
+    }
     IntStream.rangeClosed(0, random.nextInt(3)).forEach(_ -> corrupt(random));
 
     Rig.Running agent = restart ? rig.serving() : first;
@@ -84,6 +87,22 @@ class UpkeepTest {
           default -> FlowMod.add(new Flow(table, 9, random.nextLong(), Match.ANY, List.of()));
         };
     rig.tables.apply(List.of(change));
+  }
+
+  @Test
+  void entriesThatGoBackToHowTheyWereLastReadAreDrift() {
+    Rig.Running agent = rig.serving();
+    agent.ask(write(1, 7, settled(1, forwarding(0, 20))));
+    agent.rereadAll();
+    Set<Flow> old = rig.flows();
+    agent.ask(write(1, 7, settled(2, forwarding(0, 21))));
+    Set<Flow> right = rig.flows();
+    rig.tables.apply(right.stream().map(FlowMod::deleteStrict).toList());
+    rig.tables.apply(old.stream().map(FlowMod::add).toList());
+
+    agent.rereadAll();
+
+    assertThat(rig.flows()).isEqualTo(right);
   }
 
   @Test

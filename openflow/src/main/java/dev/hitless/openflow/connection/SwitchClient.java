@@ -9,6 +9,7 @@ import dev.hitless.openflow.flow.FlowTotals;
 import dev.hitless.openflow.flow.ForeignFlow;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.openflow.wire.FlowModCodec;
 import dev.hitless.openflow.wire.FlowStatsCodec;
 import dev.hitless.openflow.wire.Messages;
@@ -115,9 +116,18 @@ public final class SwitchClient implements AutoCloseable {
 
   /** Hands the entries to the sink as they arrive, on the connection's thread. */
   public CompletableFuture<Void> dump(FlowFilter filter, FlowSink sink) {
+    return entries(filter, part -> FlowStatsCodec.readEntries(part, sink));
+  }
+
+  /** Adds the entries to the dump as they arrive, on the connection's thread. */
+  public CompletableFuture<Void> dump(FlowFilter filter, FlowDump into) {
+    return entries(filter, into::add);
+  }
+
+  private CompletableFuture<Void> entries(FlowFilter filter, Consumer<ByteBuf> parts) {
     return stream(
         (out, xid) -> FlowStatsCodec.writeRequest(out, xid, Multipart.FLOWS, filter),
-        part -> FlowStatsCodec.readEntries(Multipart.body(part), sink));
+        part -> parts.accept(Multipart.body(part)));
   }
 
   public CompletableFuture<FlowTotals> aggregate(FlowFilter filter) {

@@ -9,6 +9,7 @@ import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.OpenFlowException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.function.LongPredicate;
 
 /** The request for a dump, and the entries that answer it. */
 public final class FlowStatsCodec {
@@ -55,17 +56,54 @@ public final class FlowStatsCodec {
 
   /** Reads entries to the end of the buffer. */
   public static void readEntries(ByteBuf in, FlowSink sink) {
+    readEntries(in, _ -> true, sink);
+  }
+
+  /** Returns where the entry began. */
+  static int skipEntry(ByteBuf in) {
+    int start = in.readerIndex();
+    int length = in.getUnsignedShort(start);
+    int matchLength = in.getUnsignedShort(start + MATCH_AT + Short.BYTES);
+    OpenFlowError.BAD_LENGTH.unless(
+        length % Long.BYTES == 0 && matchLength >= 4 && MATCH_AT + matchLength <= length);
+    in.skipBytes(length);
+    return start;
+  }
+
+  static void skimEntries(ByteBuf in, FlowDump.Skimmer skimmer) {
     while (in.isReadable()) {
-      ByteBuf entry = in.readSlice(in.getUnsignedShort(in.readerIndex()));
+      int start = skipEntry(in);
+      int table = in.getUnsignedByte(start + TABLE_AT);
+      long cookie = in.getLong(start + COOKIE_AT);
+      long hash = mix(mix(mix(table) ^ cookie) ^ in.getLong(start + PRIORITY_AT));
+      for (int at = start + MATCH_AT; at < in.readerIndex(); at += Long.BYTES) {
+        hash = mix(hash ^ in.getLong(at));
+      }
+      skimmer.accept(table, cookie, mix(hash));
+    }
+  }
+
+  private static long mix(long word) {
+    long product = (word ^ word >>> 29) * 0x9e3779b97f4a7c15L + 1;
+    return product ^ product >>> 32;
+  }
+
+  static void readEntries(ByteBuf in, LongPredicate wantedCookie, FlowSink sink) {
+    while (in.isReadable()) {
+      int start = skipEntry(in);
+      long cookie = in.getLong(start + COOKIE_AT);
+      if (!wantedCookie.test(cookie)) {
+        continue;
+      }
+      ByteBuf entry = in.slice(start, in.readerIndex() - start);
       int table = entry.getUnsignedByte(TABLE_AT);
       int priority = entry.getUnsignedShort(PRIORITY_AT);
-      long cookie = entry.getLong(COOKIE_AT);
       Flow flow;
       try {
         OpenFlowError.BAD_TIMEOUT.unless(entry.getInt(TIMEOUTS_AT) == 0);
         Match match = MatchCodec.read(entry.readerIndex(MATCH_AT));
         flow = new Flow(table, priority, cookie, match, ActionCodec.read(entry));
-      } catch (OpenFlowException outsideTheSubset) {
+      } catch (OpenFlowException | IndexOutOfBoundsException | IllegalArgumentException notOurs) {
         byte[] match = ByteBufUtil.getBytes(MatchCodec.slice(entry.readerIndex(MATCH_AT)));
         sink.foreign(new ForeignFlow(table, priority, cookie, match));
         continue;

@@ -5,13 +5,13 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.Epoch;
 import dev.hitless.simulation.cluster.Tripwire.Moment;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Pipe;
 import dev.hitless.simulation.engine.Trouble;
 import dev.hitless.softswitch.control.Roles;
-import java.util.List;
 
 /**
  * One agent's way to its switch and its disk. A request that has left takes effect even if the
@@ -85,8 +85,10 @@ final class SwitchConnection {
       return switch (request) {
         case Effect.ReadFlows(var filters) ->
             new Event.FlowsRead(
-                filters.stream().flatMap(filter -> site.tables().flows(filter).stream()).toList(),
-                List.of());
+                FlowDump.of(
+                    filters.stream()
+                        .flatMap(filter -> site.tables().flows(filter).stream())
+                        .toList()));
         case Effect.RequestRole(var role, long generation) -> {
           roles.request(this, role, generation).ifPresent(SwitchConnection::tellDemoted);
           yield new Event.RoleKnown(roles.state(this));

@@ -1,0 +1,55 @@
+package dev.hitless.openflow.wire;
+
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowSink;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/**
+ * Flow entries as a switch sent them. Taking an entry's fingerprint costs a small fraction of
+ * decoding it, so a reader can pass over what it has seen before.
+ */
+public final class FlowDump {
+  /** A fingerprint covers all of an entry but its age and counters, in this switch's encoding. */
+  public interface Skimmer {
+    void accept(int table, long cookie, long fingerprint);
+  }
+
+  private final List<ByteBuf> parts = new ArrayList<>();
+
+  public static FlowDump of(List<Flow> flows) {
+    ByteBuf entries = Unpooled.buffer();
+    flows.forEach(flow -> FlowStatsCodec.writeEntry(entries, flow, 0));
+    var dump = new FlowDump();
+    dump.add(entries);
+    return dump;
+  }
+
+  /**
+   * Copies entries to the end of the buffer. Throws unless their lengths add up, so that reading
+   * them later can't fail.
+   */
+  public void add(ByteBuf entries) {
+    ByteBuf part = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(entries));
+    for (ByteBuf rest = part.duplicate(); rest.isReadable(); ) {
+      FlowStatsCodec.skipEntry(rest);
+    }
+    parts.add(part);
+  }
+
+  public void skim(Skimmer skimmer) {
+    for (ByteBuf part : parts) {
+      FlowStatsCodec.skimEntries(part.duplicate(), skimmer);
+    }
+  }
+
+  public void decode(LongPredicate wantedCookie, FlowSink sink) {
+    for (ByteBuf part : parts) {
+      FlowStatsCodec.readEntries(part.duplicate(), wantedCookie, sink);
+    }
+  }
+}
