@@ -22,18 +22,17 @@ public final class Slice implements Iterable<Entry> {
 
   private final long[] words;
   private final int attachmentCount;
-  private final long digest;
+
+  /** 0 until it is asked for, which for the many slices made along the way it never is. */
+  private volatile long digest;
 
   private Slice(long[] words) {
     this.words = words;
-    int attachments = 0;
-    long sum = 0;
-    for (int at = 0; at < words.length; at += WORDS) {
-      attachments += Packing.isAttachment(words[at]) ? 1 : 0;
-      sum += Packing.hash(words, at);
+    int at = 0;
+    while (at < words.length && Packing.isAttachment(words[at])) {
+      at += WORDS;
     }
-    this.attachmentCount = attachments;
-    this.digest = sum;
+    attachmentCount = at / WORDS;
   }
 
   public static Slice of(Entry... entries) {
@@ -110,7 +109,14 @@ public final class Slice implements Iterable<Entry> {
 
   /** The sum of the entries' hashes; 0 when empty. */
   public long digest() {
-    return digest;
+    long sum = digest;
+    if (sum == 0 && words.length > 0) {
+      for (int at = 0; at < words.length; at += WORDS) {
+        sum += Packing.hash(words, at);
+      }
+      digest = sum;
+    }
+    return sum;
   }
 
   public Entry get(int index) {
@@ -267,14 +273,12 @@ public final class Slice implements Iterable<Entry> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Slice slice
-        && digest == slice.digest
-        && Arrays.equals(words, slice.words);
+    return other instanceof Slice slice && Arrays.equals(words, slice.words);
   }
 
   @Override
   public int hashCode() {
-    return Long.hashCode(digest);
+    return Long.hashCode(digest());
   }
 
   @Override
@@ -284,6 +288,8 @@ public final class Slice implements Iterable<Entry> {
 
   /** Collects packed entries that arrive in order. */
   private static final class Appender {
+    private static final int LEAST_WORDS = 16 * WORDS;
+
     private long[] words;
     private int length;
 
@@ -293,7 +299,7 @@ public final class Slice implements Iterable<Entry> {
 
     void add(long[] source, int at, int count) {
       if (length + count > words.length) {
-        words = Arrays.copyOf(words, 2 * length + count);
+        words = Arrays.copyOf(words, Math.max(2 * length + count, LEAST_WORDS));
       }
       System.arraycopy(source, at, words, length, count);
       length += count;

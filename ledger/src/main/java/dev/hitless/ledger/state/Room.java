@@ -6,7 +6,6 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.Refusal;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -75,7 +74,7 @@ public final class Room {
   /** The entries in the fullest table, with the row that is kept spare. */
   int fullest() {
     int rows = held[Table.VERSIONS.ordinal()] + spareRows(held, Slice.EMPTY);
-    return Math.max(rows, Arrays.stream(held).max().orElseThrow());
+    return Math.max(rows, Math.max(held[Table.RULES.ordinal()], held[Table.ATTACHMENTS.ordinal()]));
   }
 
   /**
@@ -90,9 +89,13 @@ public final class Room {
   /** Whether a tenant's slice can become as in {@code result} while its old one is still live. */
   Optional<Obstacle> admit(Fabric.Switch on, Tenant tenant, Policy result) {
     SwitchId id = on.id();
+    Slice next = result.sliceOn(id);
+    // At worst every entry is new, and every live version gets a row.
+    if (fullest() + next.size() + LiveSlice.MOST_ROWS < on.capacity()) {
+      return Optional.empty();
+    }
     int[] now = Table.in(LiveSlice.of(id, tenant.live(), tenant.committed()));
     int[] then = Table.in(tenant.sliceOn(id, result));
-    Slice next = result.sliceOn(id);
     Obstacle found = null;
     for (Table table : TABLES) {
       int index = table.ordinal();
