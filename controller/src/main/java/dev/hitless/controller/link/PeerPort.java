@@ -7,6 +7,8 @@ import dev.hitless.controller.event.Event;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.wire.peer.Heartbeat;
+import dev.hitless.wire.peer.PeerMessage;
 import dev.hitless.wire.peer.PeerMessages;
 import dev.hitless.wire.peer.PeerStreamGrpc;
 import io.grpc.BindableService;
@@ -170,7 +172,7 @@ public final class PeerPort implements AutoCloseable {
     private final Outflow<PeerMessages> back;
 
     Incoming(ServerCallStreamObserver<PeerMessages> stream) {
-      stream.setOnCancelHandler(() -> incoming.remove(this));
+      stream.setOnCancelHandler(this::ended);
       inflow = new Inflow(stream, decider);
       back = new Outflow<>(stream, 0);
       back.send(PeerMessages.getDefaultInstance());
@@ -193,13 +195,21 @@ public final class PeerPort implements AutoCloseable {
 
     @Override
     public void onError(Throwable failure) {
-      incoming.remove(this);
+      ended();
     }
 
     @Override
     public void onCompleted() {
-      incoming.remove(this);
+      ended();
       back.end(Status.CANCELLED.asRuntimeException());
+    }
+
+    /** A process that dies closes all its streams, long before its silence would tell. */
+    private void ended() {
+      if (incoming.remove(this) && incoming.stream().noneMatch(other -> other.from.equals(from))) {
+        var unwilling = PeerMessage.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance());
+        decider.post(new Event.PeerSaid(from, unwilling.build()));
+      }
     }
   }
 }

@@ -54,6 +54,7 @@ final class Doorkeeper {
           .setTerm(gate.termFloor())
           .build();
     }
+    standing.heardFromLeader();
     AppendEntriesReplyProto reply;
     if (request.getEntriesCount() == 0) {
       reply = onDisk(() -> raft.server().appendEntries(withSafeCommit(request)));

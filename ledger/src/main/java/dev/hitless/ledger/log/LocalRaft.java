@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -25,6 +27,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ProtoUtils;
 
 /** This member's Ratis server, in the log's own terms. Any thread, once the server has started. */
 final class LocalRaft {
@@ -118,6 +121,21 @@ final class LocalRaft {
             RaftPeerId.valueOf(successor),
             limit.toMillis());
     return succeed(() -> server.transferLeadershipAsync(request));
+  }
+
+  /** Starts an election at once, as if that leader had asked. Does nothing if another leads. */
+  void standInPlaceOf(String leader) throws IOException {
+    LogPosition last = lastPosition();
+    var header =
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
+            .setReplyId(server.getId().toByteString())
+            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisSettings.GROUP));
+    server.startLeaderElection(
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(header)
+            .setLeaderLastEntry(TermIndex.valueOf(last.term(), last.index()).toProto())
+            .build());
   }
 
   /** Fails if the members are no longer those that the change was worked out from. */

@@ -49,7 +49,7 @@ final class Replication {
     String name = settings.name();
     alarm = new Alarm(settings.directory(), onFatal);
     outbox = new Outbox(name, ThreadLocalRandom.current().nextLong());
-    standing = new Standing(name, replica::canLead);
+    standing = new Standing(name, settings.tuning().heartbeat(), replica::canLead);
     shelf = new Shelf(settings.directory());
     snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
     decider = new Decider(decidingThread, replica, outbox, standing, snapshotter, alarm);
@@ -96,6 +96,7 @@ final class Replication {
     spawn("proposer", proposer);
     spawn("gate", new Gatekeeper(settings, rollCall, standing, raft, transport));
     spawn("watchdog", new Watchdog(settings, standing, raft, decider, snapshotter, alarm));
+    spawn("succession", new Succession(raft, rollCall, standing, settings.tuning()));
     spawn("handover", handover::yieldWhileUnfit);
   }
 

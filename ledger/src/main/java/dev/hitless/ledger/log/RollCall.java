@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /** Asks members how they stand, and answers when they ask. It works while the gate is shut. */
 final class RollCall {
@@ -59,6 +60,7 @@ final class RollCall {
         .addAllOutgoingVoters(outgoing)
         .setOverridden(answer.overridden())
         .setFitToLead(standing.isFitToLead())
+        .setMissesLeader(!raft.leads() && standing.missesLeader())
         .setServing(standing.isServing())
         .build();
   }
@@ -82,6 +84,16 @@ final class RollCall {
     return transport
         .call(member, Calls.ROLL_CALL, Empty.getDefaultInstance(), DEADLINE)
         .handle((answer, _) -> Optional.ofNullable(answer).filter(a -> a.getName().equals(member)));
+  }
+
+  /** Whether a call fails at once, as when nothing listens, and not by taking too long. */
+  CompletableFuture<Boolean> isRefusedBy(String member) {
+    return transport
+        .call(member, Calls.ROLL_CALL, Empty.getDefaultInstance(), DEADLINE)
+        .handle(
+            (_, failure) ->
+                failure != null
+                    && Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE);
   }
 
   /** The answers by name. */

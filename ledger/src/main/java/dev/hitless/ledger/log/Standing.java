@@ -13,16 +13,19 @@ import org.slf4j.LoggerFactory;
 final class Standing {
   private final Logger logger;
   private final CompletableFuture<Phase> admission = new CompletableFuture<>();
+  private final Duration heartbeat;
   private final BooleanSupplier replicaCanLead;
   private volatile StartGate gate;
   private volatile boolean restored;
   private volatile boolean serving;
   private volatile boolean diskHangs;
   private volatile long asideUntilNanos = System.nanoTime();
+  private volatile long heardNanos = System.nanoTime();
   private long committedSequence;
   private long changes;
 
-  Standing(String self, BooleanSupplier replicaCanLead) {
+  Standing(String self, Duration heartbeat, BooleanSupplier replicaCanLead) {
+    this.heartbeat = heartbeat;
     this.replicaCanLead = replicaCanLead;
     logger = LoggerFactory.getLogger("ledger." + self);
     gate = StartGate.shut(self);
@@ -64,6 +67,14 @@ final class Standing {
 
   void setDiskHangs(boolean hangs) {
     diskHangs = hangs;
+  }
+
+  void heardFromLeader() {
+    heardNanos = System.nanoTime();
+  }
+
+  boolean missesLeader() {
+    return gate.phase() == Phase.OPEN && System.nanoTime() - heardNanos > 2 * heartbeat.toNanos();
   }
 
   /** Keeps a member that is about to stop from becoming the leader. */

@@ -42,6 +42,25 @@ class MembershipTest {
   }
 
   @Test
+  void aDeadLeaderIsSucceededWithNoTimeOutButASilentOneIsNot() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Node first = cluster.leader();
+      for (Node follower : cluster.others(first)) {
+        follower.holdElectionTimer();
+      }
+      Node survivor = cluster.others(first).getFirst();
+      long term = survivor.log.parts.raft.term();
+
+      cluster.isolate(first.name);
+      Cluster.staysTrue("nobody stands", () -> survivor.log.parts.raft.term() == term);
+      cluster.crash(first.name);
+      cluster.heal();
+
+      survivor.commit("after");
+    }
+  }
+
+  @Test
   void aHandoverWithNobodyToTakeOverIsRefused() throws Exception {
     try (var cluster = new Cluster(root, "a").startAll()) {
       assertThatThrownBy(() -> cluster.node("a").log.handOverLeadership().join())

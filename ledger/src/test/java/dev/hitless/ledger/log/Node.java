@@ -3,11 +3,15 @@ package dev.hitless.ledger.log;
 import static dev.hitless.ledger.log.Cluster.eventually;
 
 import dev.hitless.ledger.gate.Phase;
+import java.lang.reflect.Field;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** One run of one member, in this process. */
 final class Node {
@@ -55,6 +59,19 @@ final class Node {
   String awaitFailure() {
     eventually(name + " fails", failure::isDone);
     return String.valueOf(failure.join().getMessage());
+  }
+
+  /** A Ratis follower counts no silence while it believes that it is writing an append. */
+  void holdElectionTimer() throws ReflectiveOperationException {
+    var timer =
+        (AtomicReference<?>) field(field(log.parts.raft.division(), "role"), "followerState");
+    ((AtomicInteger) field(Objects.requireNonNull(timer.get()), "outstandingOp")).incrementAndGet();
+  }
+
+  private static Object field(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
   }
 
   /** Stops without a last snapshot. */
