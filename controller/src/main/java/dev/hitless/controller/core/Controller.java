@@ -158,6 +158,11 @@ public final class Controller {
     return replica.hasJoined() && replica.isInTouch();
   }
 
+  /** Whether it has been fit to take shards since it started. */
+  public boolean hasArrived() {
+    return steward.hasArrived();
+  }
+
   /** As far as this replica has got; linearizable only after a read. */
   public Ledger ledger() {
     return replica.ledger();

@@ -65,6 +65,7 @@ final class Dispatch implements Decider.Outside {
   }
 
   private void observe(Controller core) {
+    parts.health().setArrived(core.hasArrived());
     parts.health().setInTouch(core.isReady());
     Ownership map = core.ledger().ownership();
     if (!map.epoch().equals(epoch)) {

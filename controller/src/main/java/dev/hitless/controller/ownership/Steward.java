@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -34,6 +35,9 @@ public final class Steward {
   private static final long LOOK_EVERY_MS = 10;
   private static final long HANDOVER_TIMEOUT_MS = 2_000;
 
+  /** A controller that some agents can't reach must still come to count as there. */
+  private static final long LONGEST_ARRIVAL_MS = 15_000;
+
   private record Handover(CallId id, long deadlineMs) {}
 
   private final Surroundings around;
@@ -43,7 +47,8 @@ public final class Steward {
   private SortedSet<ControllerId> members = new TreeSet<>();
   private Optional<ControllerId> leader = Optional.empty();
   private boolean proposing;
-  private boolean everJoined;
+  private OptionalLong joinedMs = OptionalLong.empty();
+  private boolean arrived;
   private long unwillingUntilMs;
   private long nextHeartbeatMs;
   private long nextLookMs;
@@ -76,7 +81,9 @@ public final class Steward {
 
   public void flush() {
     long nowMs = around.nowMs();
-    everJoined |= around.replica().hasJoined();
+    if (joinedMs.isEmpty() && around.replica().hasJoined()) {
+      joinedMs = OptionalLong.of(nowMs);
+    }
     if (nowMs < nextLookMs) {
       return;
     }
@@ -90,6 +97,19 @@ public final class Steward {
       decide(around.ledger().ownership());
     }
     handovers.removeIf(this::answerIfOver);
+    arrived = arrived || isArriving(nowMs);
+  }
+
+  /** Whether, since it started, the agents have found this controller, so that another may stop. */
+  public boolean hasArrived() {
+    return arrived;
+  }
+
+  private boolean isArriving(long nowMs) {
+    return joinedMs.isPresent()
+        && (liveness.isSteady(self, nowMs)
+            || !around.replica().ownedShards().isEmpty()
+            || nowMs - joinedMs.getAsLong() > LONGEST_ARRIVAL_MS);
   }
 
   private void beat() {
@@ -122,7 +142,7 @@ public final class Steward {
                 : Collections.nCopies(around.tuning().shardCount(), self));
     if (!around.replica().hasJoined()) {
       // If a later start under this name has joined, this process is the one that should be gone.
-      if (everJoined && (joined.containsKey(self) || !members.contains(self))) {
+      if (joinedMs.isPresent() && (joined.containsKey(self) || !members.contains(self))) {
         return;
       }
       joined.put(

@@ -17,6 +17,8 @@ public final class Health {
   /** Longer than most elections, during which no other controller would do better. */
   private static final long LEADERLESS_NANOS = Duration.ofMillis(500).toNanos();
 
+  private static final String AWAITING_AGENTS =
+      "this controller is starting: it is warming up while the agents connect";
   private static final int KEPT_ALARMS = 10;
   private static final Optional<String> STOPPING = Optional.of("this controller is stopping");
 
@@ -24,6 +26,7 @@ public final class Health {
       () -> Optional.of("it has only just begun");
   private volatile boolean started;
   private volatile boolean inTouch;
+  private volatile boolean arrived;
   private volatile boolean hasLeader;
   private volatile long leaderChangedNanos = System.nanoTime();
   private volatile boolean leaving;
@@ -42,6 +45,10 @@ public final class Health {
 
   public void setInTouch(boolean joinedAndInTouch) {
     inTouch = joinedAndInTouch;
+  }
+
+  public void setArrived(boolean foundByAgents) {
+    arrived = foundByAgents;
   }
 
   public void setHasLeader(boolean known) {
@@ -104,6 +111,7 @@ public final class Health {
       return STOPPING;
     }
     return whyNotServing()
+        .or(() -> arrived ? Optional.empty() : Optional.of(AWAITING_AGENTS))
         .or(
             () ->
                 hasLeader || System.nanoTime() - leaderChangedNanos < LEADERLESS_NANOS
