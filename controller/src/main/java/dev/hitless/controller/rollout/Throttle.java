@@ -8,7 +8,7 @@ import java.util.OptionalInt;
 /**
  * Lets in as much work as this owner does in half a second, so that what is let in is done promptly
  * on any machine. Beyond that, tenants are given turns. All of a tenant's commits come back at its
- * turn and share a wave, and the less it has asked for, the sooner that is.
+ * turn and share a wave, so a tenant that sends little waits one short round at most.
  *
  * <p>Work is counted in commits that share a wave.
  */
@@ -25,16 +25,11 @@ final class Throttle {
   /** So that no tenant fills the room by itself. */
   private static final int MOST_COUNTED_PER_TENANT = 32;
 
-  /** A tenant that has been turned away this often without a long break is part of the flood. */
-  private static final int FLOODING_CALLS = 8;
-
-  /** The part of the room, and of the pace, that the flood may take. */
-  private static final double FLOOD_SHARE = 0.75;
-
-  private record Turn(long atMs, int callsShed) {}
+  /** The part of the room, and of the pace, for tenants that have been turned away lately. */
+  private static final double RETURNING_SHARE = 0.75;
 
   private final int mostCalls;
-  private final LinkedHashMap<TenantId, Turn> turns = new LinkedHashMap<>();
+  private final LinkedHashMap<TenantId, Long> turnsMs = new LinkedHashMap<>();
   private int undecided;
   private int work;
   private int room = USUAL_ROOM;
@@ -63,38 +58,30 @@ final class Throttle {
 
   /** How long a new commit of that tenant must stay away, if it can't be let in now. */
   OptionalInt delayFor(TenantId tenant, boolean hasQueue, long nowMs) {
-    Turn last = turns.get(tenant);
-    if (last == null || last.atMs() < nowMs - LONGEST_RETRY_MS) {
-      last = new Turn(nowMs, 0);
-    }
-    double share = last.callsShed() >= FLOODING_CALLS && !hasQueue ? FLOOD_SHARE : 1;
+    long turnMs = turnsMs.getOrDefault(tenant, Long.MIN_VALUE);
+    boolean returning = turnMs > nowMs - LONGEST_RETRY_MS;
     // Commits that are held back are no work, but they take memory.
-    if (work < room * share && undecided <= mostCalls / (hasQueue ? 16 : 8)) {
+    if (work < room * (returning && !hasQueue ? RETURNING_SHARE : 1)
+        && undecided <= mostCalls / (hasQueue ? 16 : 8)) {
       return OptionalInt.empty();
     }
-    Turn next = after(last, nowMs);
-    turns.putLast(tenant, next);
-    if (turns.size() > mostCalls) {
-      turns.pollFirstEntry();
-    }
-    return OptionalInt.of((int) Math.max(next.atMs() - nowMs, Answers.RETRY_AFTER_MS));
-  }
-
-  private Turn after(Turn last, long nowMs) {
-    int shed = Math.min(last.callsShed() + 1, LONGEST_RETRY_MS / Answers.RETRY_AFTER_MS);
-    if (last.atMs() > nowMs) {
+    if (turnMs > nowMs) {
       book(1, nowMs);
-      return new Turn(last.atMs(), shed);
+    } else {
+      turnMs = returning ? book(WORK_OF_A_WAVE, nowMs) : nowMs + Answers.RETRY_AFTER_MS;
+      turnsMs.putLast(tenant, turnMs);
+      if (turnsMs.size() > mostCalls) {
+        turnsMs.pollFirstEntry();
+      }
     }
-    long latestMs = nowMs + (long) shed * Answers.RETRY_AFTER_MS;
-    return new Turn(Math.min(book(WORK_OF_A_WAVE, nowMs), latestMs), shed);
+    return OptionalInt.of((int) Math.max(turnMs - nowMs, Answers.RETRY_AFTER_MS));
   }
 
   /** Returns when that much more work can be done, after all that has been promised a turn. */
   private long book(int more, long nowMs) {
     lastTurnMs =
         Math.clamp(
-            lastTurnMs + more * PROMPT_MS / (FLOOD_SHARE * room),
+            lastTurnMs + more * PROMPT_MS / (RETURNING_SHARE * room),
             (double) (nowMs + Answers.RETRY_AFTER_MS),
             (double) (nowMs + LONGEST_RETRY_MS));
     return (long) lastTurnMs;
