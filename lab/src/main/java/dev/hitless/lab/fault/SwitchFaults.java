@@ -54,7 +54,8 @@ final class SwitchFaults {
 
   Occurrence upgradeAgents(Fault.UpgradeAgents fault, Jvm next) {
     long from = WallClock.nanos();
-    List<String> ids = List.copyOf(lab.site().fabric().capacities().keySet());
+    // Host by host: each old process can go early, and each new one has switches of every tier.
+    List<String> ids = lab.site().layout().switchIds();
     ids.stream()
         .gather(Gatherers.windowFixed(fault.batch()))
         .forEach(batch -> agents.upgrade(batch, next));
