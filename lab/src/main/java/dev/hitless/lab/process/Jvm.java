@@ -93,20 +93,24 @@ public record Jvm(
   // The optimising compiler pays only in a process that has many agents' work to do.
   private static List<String> agentFlags(Load load) {
     // Reached only while one write or re-read covers a whole table, whose flows are then unpacked.
-    return small(load, 256 + 700 * load.capacity() / MEBIBYTE, load.switches() <= FEW_AGENTS);
+    long mostMiB = 256 + 700 * load.capacity() / MEBIBYTE;
+    // Growing takes a full collection, which stops the agents that have already taken over.
+    long tablesMiB = 64 * load.capacity() / MEBIBYTE;
+    return small(load, tablesMiB, mostMiB, load.switches() <= FEW_AGENTS);
   }
 
   private static List<String> switchFlags(Load load) {
-    return small(load, 256 + 250 * load.capacity() / MEBIBYTE, load.switches() == 1);
+    return small(load, 0, 256 + 250 * load.capacity() / MEBIBYTE, load.switches() == 1);
   }
 
   /** A lab has up to hundreds of these, so they are tuned for memory and for start-up. */
-  private static List<String> small(Load load, long heapMiB, boolean quickCompilerOnly) {
+  private static List<String> small(
+      Load load, long tablesMiB, long heapMiB, boolean quickCompilerOnly) {
     boolean alone = load.switches() == 1;
     int youngMiB = alone ? 12 : Math.clamp(load.switches() / 2, 32, 120);
     return List.of(
         "-Xmx" + heapMiB + "m",
-        "-Xms" + 2 * youngMiB + "m",
+        "-Xms" + (2 * youngMiB + tablesMiB) + "m",
         "-Xmn" + youngMiB + "m",
         "-XX:SurvivorRatio=2",
         "-XX:MetaspaceSize=64m",
