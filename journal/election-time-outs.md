@@ -29,6 +29,17 @@ What keeps an election short: followers keep connections to each other; a pre-vo
 time-out, because Ratis holds a rival's requests until its own have ended; and a proposal goes to the new leader the moment that
 one is known, without waiting for the old one's deadline.
 
+## A dead leader needs no time-out
+
+In a full-size `release` run, 14 of the 60 slowest commits waited 180 to 700 ms for a leader that had been killed. The time-out is
+there to tell slowness from death, but a host that refuses the connection has already said which. So a follower that has missed two
+heartbeats calls the leader. If that fails at once, and a majority miss the leader too, the one with the best log stands
+(`Succession`). The majority takes the place of the pre-vote: one follower behind a rejecting firewall can't depose anybody.
+Likewise a controller whose streams have all closed loses its shards at once. A pause, a partition or a power loss still takes the
+time-outs.
+
+## Ratis's defaults
+
 Ratis's defaults close the server after a pause of a minute, and keep a leader that lost its majority from standing for 10 s.
 Both are changed. A leader that was stopped for 90 s rejoined by itself, and its first append took 700 ms; the slowest at the
 other member, across the failover, took 626 ms.
