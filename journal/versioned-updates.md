@@ -25,7 +25,7 @@ ten down, 90% of 500-switch commits would meet one.
 
 The last. Edges stamp packets with a version. A commit is recorded (begin), installed beside the old
 rules (prepare), decided in the ledger (commit), stamped (flip), and the old rules go (collect). The
-rules that make this safe are listed in [ARCHITECTURE.md](../ARCHITECTURE.md#the-eleven-rules).
+rules that make this safe are listed in [ARCHITECTURE.md](../ARCHITECTURE.md#the-twelve-rules).
 
 ## What changed on the way from plan to code
 

@@ -12,7 +12,6 @@ import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.SliceWrites;
-import dev.hitless.protocol.Trial;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -31,7 +30,7 @@ final class Batch {
   /** Bounds how long a commit that arrives next can wait. One write alone may be larger. */
   private static final int FULL_FLOW_MODS = 2_000;
 
-  private static final int FULL_ORDERS = Trial.BUNDLE_EACH.isOn() ? 1 : 1_000;
+  private static final int FULL_ORDERS = 1_000;
 
   /** An order, and the answer that it gets if the bundle is applied. */
   record Taken(Inbox inbox, Order order, Report.Builder answer) {}

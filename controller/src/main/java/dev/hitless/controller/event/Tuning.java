@@ -1,7 +1,5 @@
 package dev.hitless.controller.event;
 
-import dev.hitless.protocol.Trial;
-
 /**
  * The limits and times of a controller's core. No promise rests on any of them, except that a
  * packet that takes longer than the grace period may be dropped.
@@ -24,14 +22,5 @@ public record Tuning(
     int mostCalls,
     int mostCallsPerTenant,
     int fewEdges) {
-  public static final Tuning DEFAULT =
-      new Tuning(
-          60,
-          400,
-          500,
-          50_000,
-          500_000,
-          20_000,
-          1_000,
-          Trial.BYSTANDERS.isOn() ? 16 : Integer.MAX_VALUE);
+  public static final Tuning DEFAULT = new Tuning(60, 400, 500, 50_000, 500_000, 20_000, 1_000, 16);
 }

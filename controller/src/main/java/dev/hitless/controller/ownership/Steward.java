@@ -9,7 +9,6 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
 import dev.hitless.protocol.FormatLevel;
-import dev.hitless.protocol.Trial;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Member;
 import dev.hitless.wire.ledger.OwnershipRecord;
@@ -170,10 +169,6 @@ public final class Steward {
 
   private void lead(Placement placement, List<ControllerId> fit) {
     long nowMs = around.nowMs();
-    if (Trial.GATHERED_SHARDS.isOn() && liveness.isSteady(self, nowMs)) {
-      placement.evacuate(_ -> true, List.of(self));
-      return;
-    }
     placement.evacuate(id -> !members.contains(id) || liveness.isFailing(id, nowMs), fit);
     placement.spread(fit.stream().filter(id -> liveness.isSteady(id, nowMs)).toList());
   }

@@ -57,7 +57,6 @@ public final class Switchboard {
 
   private final Replica replica;
   private final Outbox out;
-  private final Doubts doubts;
   private final Consumer<Findings> onFindings;
   private final Map<SwitchId, Line> lines = new LinkedHashMap<>();
   private final Map<StreamId, Line> byStream = new HashMap<>();
@@ -74,11 +73,6 @@ public final class Switchboard {
     this.replica = replica;
     this.out = out;
     this.onFindings = onFindings;
-    doubts = new Doubts(replica);
-  }
-
-  public Doubts doubts() {
-    return doubts;
   }
 
   public boolean reaches(SwitchId switchId) {

@@ -7,7 +7,6 @@ import dev.hitless.controller.reconcile.RepairQueue.Repair;
 import dev.hitless.controller.rollout.Rollouts;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
-import dev.hitless.policy.Epoch;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
@@ -63,9 +62,6 @@ public final class Reconciler {
         around.replica().ownedShards().stream()
             .filter(shard -> findings.digests().get(shard) != around.ledger().digest(id, shard))
             .toList();
-    around.replica().ownedShards().stream()
-        .filter(shard -> !differing.contains(shard))
-        .forEach(shard -> around.switches().doubts().onCompared(id, shard, findings.epoch()));
     if (differing.isEmpty()) {
       toList.remove(id);
     } else {
@@ -100,7 +96,6 @@ public final class Reconciler {
       return;
     }
     listing.add(id);
-    Epoch epoch = around.ledger().ownership().epoch();
     around.out().count(Counters.Name.SHARDS_LISTED, shards.size());
     var order =
         Order.newBuilder()
@@ -118,11 +113,7 @@ public final class Reconciler {
               answer
                   .filter(Report::hasSliceList)
                   .ifPresentOrElse(
-                      report -> {
-                        compare(id, shards, report.getSliceList());
-                        shards.forEach(
-                            shard -> around.switches().doubts().onCompared(id, shard, epoch));
-                      },
+                      report -> compare(id, shards, report.getSliceList()),
                       () -> around.switches().surveyAgain(id));
             });
   }
@@ -137,7 +128,6 @@ public final class Reconciler {
         long expected =
             ledger.tenant(number).map(tenant -> tenant.sliceOn(id).digest(number)).orElse(0L);
         if (expected != list.getDigests(i)) {
-          around.switches().doubts().onDiffering(id, number);
           repairs.add(id, new Repair(number, false));
         }
       }
@@ -152,7 +142,6 @@ public final class Reconciler {
             .toList();
     // Commits may have put a few slices on a blank switch before it was listed.
     RepairQueue queue = 2 * missing.size() > owned.size() ? refills : repairs;
-    missing.forEach(number -> around.switches().doubts().onDiffering(id, number));
     missing.forEach(number -> queue.add(id, new Repair(number, true)));
   }
 

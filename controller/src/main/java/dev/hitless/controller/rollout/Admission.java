@@ -92,8 +92,7 @@ final class Admission {
 
   private List<SwitchId> unreachable(Tenant tenant, Change difference, Policy result) {
     Fabric fabric = around.ledger().fabric();
-    SortedSet<SwitchId> needed =
-        around.switches().doubts().neededFor(tenant, result, difference.edits().keySet());
+    SortedSet<SwitchId> needed = tenant.neededFor(result, difference.edits().keySet(), fabric);
     needed.removeIf(around.switches()::reaches);
     for (SwitchId unready : around.ledger().unready()) {
       Edit edit = difference.edits().get(unready);

@@ -10,7 +10,6 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.PackedChanges;
-import dev.hitless.protocol.Trial;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Step;
@@ -25,7 +24,7 @@ import java.util.Optional;
 
 /** One tenant's undecided requests in order of arrival, and the making of waves from them. */
 final class Backlog {
-  private static final int MOST_STEPS = Trial.WAVE_EACH.isOn() ? 1 : 256;
+  private static final int MOST_STEPS = 256;
   private static final int MOST_SHARED_BYTES = 4 << 20;
   private static final long LEAST_ROOM_POLL_MS = 10;
   private static final long MOST_ROOM_POLL_MS = 100;

@@ -80,7 +80,7 @@ final class Collector {
     boolean riding =
         record.getStepCase() != TenantRecord.StepCase.STEP_NOT_SET || record.getRefusalsCount() > 0;
     var progress = Progress.newBuilder();
-    movePins(tenant, progress, record.hasCommit() || record.getBegin().getPrepared());
+    movePins(tenant, progress, record.hasCommit());
     if (riding || !preparing) {
       collect(progress);
     }

@@ -74,13 +74,6 @@ final class Delivery {
     return targets.computeIfAbsent(id, _ -> new Target(id, tenant));
   }
 
-  /** Has that switch confirm what the ledger says, though the ledger shows nothing owed to it. */
-  void include(SwitchId id) {
-    if (!targets.containsKey(id)) {
-      target(id).follow(tenant, current);
-    }
-  }
-
   Collection<Target> targets() {
     return targets.values();
   }
@@ -154,7 +147,6 @@ final class Delivery {
                 target.onUnknown();
               } else if (answer.get().hasWritten()) {
                 target.onWritten(digest, proof, current);
-                around.switches().doubts().onWritten(target.id, tenant.number());
               } else {
                 Declined declined = answer.get().getDeclined();
                 around

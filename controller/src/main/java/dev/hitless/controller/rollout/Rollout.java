@@ -53,14 +53,11 @@ final class Rollout {
   private final Collector collector;
   private final Backlog backlog;
   private final Claims claims;
-  private final HeadStart headStart;
   private final Waiters waiters;
   private final Runnable onNews;
   private Tenant tenant;
   private SortedSet<SwitchId> needed = Collections.emptySortedSet();
   private Replica.@Nullable Proposal proposal;
-  // The open wave is only supposed: the ledger has not heard of it.
-  private boolean ahead;
   private long phaseBeganMs;
   private long lastBeginMs;
   private OptionalLong flipBeganMs = OptionalLong.empty();
@@ -74,14 +71,12 @@ final class Rollout {
     timer = new Timer(around.out());
     delivery = new Delivery(around, timer, tenant, onNews);
     collector = new Collector(around, timer, delivery);
-    headStart = new HeadStart(around);
     backlog = new Backlog(around, timer, onNews);
     claims = new Claims(around, timer, delivery, tenant);
     waiters = new Waiters(around, timer, delivery, claims);
     phaseBeganMs = around.nowMs();
     findNeeded();
     around.out().count(Counters.Name.WAVES_INHERITED, tenant.open().isPresent() ? 1 : 0);
-    goAhead();
   }
 
   /** Rule 10: the first outcome for a request id stands, so it is looked up before all else. */
@@ -181,10 +176,8 @@ final class Rollout {
     Tenant latest = around.ledger().tenantOrUnborn(tenant.id());
     if (latest.revision() != tenant.revision()) {
       tenant = latest;
-      ahead = false;
       delivery.follow(latest);
       findNeeded();
-      goAhead();
     }
   }
 
@@ -192,28 +185,19 @@ final class Rollout {
     needed =
         tenant
             .open()
-            .map(
-                wave -> around.switches().doubts().neededFor(tenant, wave.result(), wave.touched()))
+            .map(wave -> tenant.neededFor(wave.result(), wave.touched(), around.ledger().fabric()))
             .orElse(Collections.emptySortedSet());
-    needed.forEach(delivery::include);
   }
 
   private void decide() {
     var record = TenantRecord.newBuilder();
     tenant.rollback().ifPresent(this::rollBackIfDue);
-    Optional<Wave> open = tenant.open();
-    if (ahead && !catchUp(open.orElseThrow(), record)) {
-      return;
-    }
     backlog.expire(tenant, record);
-    if (open.isPresent() && !ahead) {
+    Optional<Wave> open = tenant.open();
+    if (open.isPresent()) {
       conclude(open.get(), record);
-    } else if (open.isEmpty() && backlog.size() > 0 && mayBegin()) {
+    } else if (backlog.size() > 0 && mayBegin()) {
       backlog.plan(tenant, record);
-      if (headStart.takes(tenant, record)) {
-        goAhead();
-        return;
-      }
     }
     collector
         .report(tenant, record, open.isPresent() && !timer.reached(phaseBeganMs + STUCK_MS))
@@ -224,34 +208,6 @@ final class Rollout {
         || record.getStepCase() != TenantRecord.StepCase.STEP_NOT_SET) {
       propose(record);
     }
-  }
-
-  private void goAhead() {
-    headStart
-        .of(tenant)
-        .ifPresent(
-            supposed -> {
-              tenant = supposed;
-              ahead = true;
-              phaseBeganMs = around.nowMs();
-              delivery.follow(supposed);
-              findNeeded();
-              onNews.run();
-            });
-  }
-
-  /**
-   * Records the wave once it is prepared; or once it is stuck, and it then goes on as any other.
-   */
-  private boolean catchUp(Wave wave, TenantRecord.Builder record) {
-    boolean late = timer.reached(wave.deadlineMs());
-    if (!late && unprepared(wave).isEmpty()) {
-      endPhase(Effect.Phase.PREPARE);
-      record.setBegin(wave.begin().toBuilder().setPrepared(true));
-    } else if (late || timer.reached(phaseBeganMs + STUCK_MS)) {
-      record.setBegin(wave.begin());
-    }
-    return record.hasBegin();
   }
 
   /** Live versions are bounded by holding commits back, which then share a wave. */
@@ -337,9 +293,8 @@ final class Rollout {
   }
 
   private void propose(TenantRecord.Builder record) {
-    TenantRecord.StepCase step =
-        record.getBegin().getPrepared() ? TenantRecord.StepCase.COMMIT : record.getStepCase();
-    if (record.hasBegin()) {
+    TenantRecord.StepCase step = record.getStepCase();
+    if (step == TenantRecord.StepCase.BEGIN) {
       lastBeginMs = around.nowMs();
       phaseBeganMs = around.nowMs();
       around.out().count(Counters.Name.COMMITS_BEGUN, record.getBegin().getStepsCount());

@@ -7,7 +7,6 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
-import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.PinRange;
 import dev.hitless.wire.ledger.Progress;
 import dev.hitless.wire.ledger.Refusal;
@@ -174,11 +173,6 @@ public final class Tenant {
     needed.removeIf(
         each -> result.sliceOn(each).isEmpty() && !result.sendsTo(fabric.require(each)));
     return needed;
-  }
-
-  /** This tenant as it will be if its next record is that begin, but for its revision. */
-  public Tenant supposing(Begin begin, Fabric fabric) {
-    return beginning(Wave.of(revision + 1, begin, committed(), fabric));
   }
 
   Tenant revised() {

@@ -69,22 +69,12 @@ final class Transition {
   private Tenant begin(Tenant tenant, Begin begin) {
     if (begin.getReadFabricRevision() != ledger.fabricRevision()
         || begin.getStepsList().stream().anyMatch(step -> isDecided(tenant, step.getRequestId()))) {
-      return notBegun(tenant, begin);
-    }
-    var wave = Wave.of(tenant.revision(), begin, tenant.committed(), ledger.fabric());
-    if (ledger.obstacleTo(tenant, wave.result(), wave.touched()).isPresent()) {
-      return notBegun(tenant, begin);
-    }
-    Tenant begun = tenants.recount(tenant, tenant.beginning(wave), wave.touched());
-    return begin.getPrepared() ? commit(begun, wave) : begun;
-  }
-
-  private Tenant notBegun(Tenant tenant, Begin begin) {
-    if (!begin.getSentAhead()) {
       return tenant;
     }
     var wave = Wave.of(tenant.revision(), begin, tenant.committed(), ledger.fabric());
-    return tenant.beginning(wave).aborting();
+    return ledger.obstacleTo(tenant, wave.result(), wave.touched()).isPresent()
+        ? tenant
+        : tenants.recount(tenant, tenant.beginning(wave), wave.touched());
   }
 
   private Tenant commit(Tenant tenant, Wave wave) {

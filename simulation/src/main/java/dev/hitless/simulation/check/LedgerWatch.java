@@ -65,9 +65,6 @@ final class LedgerWatch {
     checksums.add(disk.checksum());
     switch (applied) {
       case Applied.Advanced(TenantId id, var outcomes) -> {
-        if (record.getTenant().hasBegin()) {
-          begun.put(id, new Begun(record.getIncarnation(), ledger.fabric()));
-        }
         outcomes.forEach((requestId, outcome) -> decide(histories.apply(id), requestId, outcome));
         histories.apply(id).endWave();
         requireAsSubmitted(ledger.tenantOrUnborn(id), histories.apply(id));
@@ -146,7 +143,10 @@ final class LedgerWatch {
 
   private void countPaths(LedgerRecord envelope, Tenant tenant, int decided) {
     TenantRecord record = envelope.getTenant();
-    reachIf(record.hasBegin() && tenant.open().isEmpty() && decided == 0, RarePath.BEGIN_LOST_RACE);
+    if (record.hasBegin()) {
+      begun.put(tenant.id(), new Begun(envelope.getIncarnation(), ledger.fabric()));
+    }
+    reachIf(record.hasBegin() && tenant.open().isEmpty(), RarePath.BEGIN_LOST_RACE);
     reachIf(record.hasAbort(), RarePath.WAVE_ABORTED);
     reachIf(record.getProgress().getWidenCount() > 0, RarePath.PIN_WIDENED);
     if (record.hasCommit()) {

@@ -74,6 +74,7 @@ public record Scenario(
         10 * repairRate,
         dice.percent(8) ? 24 : 20_000,
         dice.percent(8) ? 4 : 1_000,
+        // No tenant here has many edges, so rule 12 is reached by lowering its threshold.
         shardCount == 2 || shardCount == 7 ? 0 : Tuning.DEFAULT.fewEdges());
   }
 
