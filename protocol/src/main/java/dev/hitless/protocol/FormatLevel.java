@@ -9,6 +9,9 @@ public final class FormatLevel {
   /** The ledger can record that answers say no more is in force than it does. */
   public static final int EXACT_IN_FORCE = 2;
 
+  /** The last row of a versions table is kept spare. Replicas must all admit the same begins. */
+  public static final int SPARE_ROW = 2;
+
   /** The highest level that this build understands. */
   public static final int SUPPORTED = EXACT_IN_FORCE;
 

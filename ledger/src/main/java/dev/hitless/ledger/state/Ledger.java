@@ -59,7 +59,7 @@ public final class Ledger {
     return switch (record.getKindCase()) {
       case OWNERSHIP -> reassign(record.getOwnership());
       case TENANT -> advance(record);
-      case ADMIN -> administration.apply(record.getAdmin(), tenants);
+      case ADMIN -> administration.apply(record.getAdmin(), tenants, ownership.level());
       case KIND_NOT_SET -> new Applied.Stale();
     };
   }
@@ -123,7 +123,10 @@ public final class Ledger {
             .flatMap(tenants::find)
             .ifPresent(other -> obstacles.add(claimed(each, attachment, other)));
       }
-      holdings.room.admit(fabric().require(each), tenant, result).ifPresent(obstacles::add);
+      holdings
+          .room
+          .admit(fabric().require(each), tenant, result, ownership.level())
+          .ifPresent(obstacles::add);
     }
     return obstacles.stream().min(Comparator.comparing(Obstacle::passing));
   }

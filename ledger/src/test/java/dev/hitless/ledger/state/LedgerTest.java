@@ -196,6 +196,8 @@ class LedgerTest {
   void theLastRowOfTheVersionsTableIsKeptForDeletes() {
     commit(ACME, "r1", rules(1, 2).with(Slice.of(HOST)));
     IntStream.range(0, 8).forEach(each -> commit(new TenantId("t" + each), "r1", rules(1, 2)));
+    assertThat(obstacleTo(BOLT, rules(1, 2))).as("while older releases may be replicas").isEmpty();
+    raiseLevel();
 
     assertThat(obstacleTo(BOLT, rules(1, 2))).map(Obstacle::passing).hasValue(false);
     assertThat(putFabric(new Fabric.Builder().add(LEAF, 9, false))).isPresent();
@@ -204,6 +206,7 @@ class LedgerTest {
 
   @Test
   void tenantsOfOneRuleEachMayTakeEveryRow() {
+    raiseLevel();
     IntStream.range(0, 9).forEach(each -> commit(new TenantId("t" + each), "r1", rules(1, 2)));
     assertThat(obstacleTo(ACME, rules(1, 2).with(Slice.of(HOST)))).isPresent();
     commit(ACME, "r1", rules(1, 2));
@@ -273,11 +276,15 @@ class LedgerTest {
         .containsExactlyElementsOf(rules(50, 51));
   }
 
-  @Test
-  void aRaisedLevelShutsOlderReleasesOut() {
+  private void raiseLevel() {
     OwnershipRecord.Builder raised = ledger.ownership().again(2);
     raised.getMembersBuilder(0).setLevel(2);
     ledger.apply(LedgerRecord.newBuilder().setOwnership(raised).build());
+  }
+
+  @Test
+  void aRaisedLevelShutsOlderReleasesOut() {
+    raiseLevel();
 
     giveAllTo("older");
 
