@@ -61,8 +61,6 @@ final class ControllerFaults {
               synchronized (this) {
                 diskLost.release(lost);
               }
-              turns.end(fault);
-              names.forEach(controllers::awaitReady);
             });
     Fault.Disk disk = lost.isEmpty() ? Fault.Disk.KEPT : fault.disk();
     return new Occurrence(
@@ -106,7 +104,7 @@ final class ControllerFaults {
               controllers.names().stream().allMatch(controllers::isReady)
                   && claimAlone(fault, name),
           () -> "the controllers are not all ready, so " + name + " can't be upgraded");
-      absence(fault, List.of(name), _ -> replace(fault, name, next));
+      absence(fault, List.of(name), _ -> replace(name, next));
       synchronized (this) {
         absent.release(List.of(name));
       }
@@ -127,7 +125,7 @@ final class ControllerFaults {
     return true;
   }
 
-  private void replace(Fault fault, String name, Jvm next) {
+  private void replace(String name, Jvm next) {
     Pid old;
     synchronized (this) {
       dead.take(List.of(name));
@@ -137,10 +135,9 @@ final class ControllerFaults {
     Waiting.require(UPGRADE_PATIENCE, () -> !old.isAlive(), () -> name + " ignores SIGTERM");
     bringUp(List.of(name));
     controllers.awaitVoting(name);
-    turns.end(fault);
-    controllers.awaitReady(name);
   }
 
+  /** The effect lasts until they vote again. Those that it restarted then still have to warm up. */
   private Occurrence absence(Fault fault, List<String> names, Consumer<List<String>> effect) {
     long from = WallClock.nanos();
     turns.barge(fault);
@@ -148,9 +145,13 @@ final class ControllerFaults {
       absent.take(names);
     }
     effect.accept(names);
+    long votesFrom = WallClock.nanos();
     turns.end(fault);
+    if (!(fault instanceof Fault.PauseController || fault instanceof Fault.IsolateController)) {
+      names.forEach(controllers::awaitReady);
+    }
     Span span = Span.since(from);
-    names.forEach(name -> log.absences.add(new Absence(name, span)));
+    names.forEach(name -> log.absences.add(new Absence(name, span, votesFrom)));
     synchronized (this) {
       absent.release(names);
     }

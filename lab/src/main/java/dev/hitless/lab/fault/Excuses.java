@@ -90,7 +90,7 @@ public record Excuses(FaultLog log, int controllers, Duration rereadPeriod) {
 
   /** When the switch couldn't reach a working cluster. */
   private Stream<Span> separations(String switchId) {
-    return Stream.concat(withoutMajority().stream(), spansOf(switchId, Excuses::separates));
+    return Stream.concat(standstills().stream(), spansOf(switchId, Excuses::separates));
   }
 
   private Stream<Span> spansOf(String switchId, Predicate<Fault> kind) {
@@ -117,21 +117,30 @@ public record Excuses(FaultLog log, int controllers, Duration rereadPeriod) {
         || fault instanceof Fault.RebootSwitches;
   }
 
-  private List<Span> withoutMajority() {
+  private List<Span> standstills() {
     long[] edges =
         log.absences.stream()
-            .flatMapToLong(one -> LongStream.of(one.span().fromNanos(), one.span().untilNanos()))
+            .flatMapToLong(
+                one ->
+                    LongStream.of(
+                        one.span().fromNanos(), one.votesFromNanos(), one.span().untilNanos()))
             .sorted()
             .toArray();
     return IntStream.range(1, edges.length)
         .mapToObj(index -> new Span(edges[index - 1], edges[index]))
-        .filter(span -> 2 * absentAt(span.fromNanos()) >= controllers)
+        .filter(span -> !worksAt(span.fromNanos()))
         .toList();
   }
 
-  private long absentAt(long nanos) {
+  /** A majority votes, and some controller serves. */
+  private boolean worksAt(long nanos) {
+    return 2 * absentAt(nanos, absence -> nanos < absence.votesFromNanos()) < controllers
+        && absentAt(nanos, _ -> true) < controllers;
+  }
+
+  private long absentAt(long nanos, Predicate<Absence> counted) {
     return log.absences.stream()
-        .filter(absence -> absence.span().contains(nanos))
+        .filter(absence -> absence.span().contains(nanos) && counted.test(absence))
         .map(Absence::controller)
         .distinct()
         .count();

@@ -21,8 +21,12 @@ public final class FaultLog {
    */
   public record Occurrence(Fault fault, List<String> hit, Span span) {}
 
-  /** A controller was of no use to the cluster. */
-  record Absence(String controller, Span span) {}
+  /** A controller took no requests. While it warms up after a restart, it votes all the same. */
+  record Absence(String controller, Span span, long votesFromNanos) {
+    Absence(String controller, Span span) {
+      this(controller, span, span.untilNanos());
+    }
+  }
 
   /** These tenants' rules were corrupted, at some time in the span. */
   record Damage(String switchId, Set<Integer> tenants, Span span) {}

@@ -49,6 +49,17 @@ class ExcusesTest {
   }
 
   @Test
+  void controllersThatWarmUpMakeAMajorityButServeNoSwitch() {
+    reboot(1, 3);
+    log.absences.add(new Absence("c1", new Span(0, 60 * SECOND), SECOND));
+    log.absences.add(new Absence("c2", new Span(0, 20 * SECOND), 10 * SECOND));
+    assertThat(events()).containsExactly(rebooted(1, 8));
+
+    absent("c3", 0, 60);
+    assertThat(events()).containsExactly(rebooted(1, 25));
+  }
+
+  @Test
   void laterOrForeignTroubleDoesNotProlongAReboot() {
     reboot(1, 3);
     happen(new Fault.CutControl(List.of("spine"), Duration.ZERO), 2, 10);
