@@ -29,5 +29,7 @@ The simulation now checks that no read says less than any earlier answer, and `i
 seeds with the 30 s limit too, so the limit is guarded by `ControllerTest`.
 
 **What remains.** If an owner and an edge fail within a second of the same flip, `inForceVersion` is a 503 until the edge returns or
-leaves the fabric. A repeated *commit* answers at its deadline with what can be proved, and `COLLECTED` may likewise be followed by
-`IN_FORCE` while a switch is silent.
+leaves the fabric. A repeated *commit* then answers at its deadline with what can be proved, which may be less than the first answer:
+it can't be told from a retry of one that was never answered, which must not fail. So the simulation holds only reads to this.
+
+`COLLECTED` used to go back in the same way. Nothing that is timed closely waits for it, so it is now recorded before it is said.

@@ -86,6 +86,7 @@ final class Collector {
     }
     boolean urgent =
         riding
+            || (!preparing && tenant.collected().isBefore(delivery.collected()))
             || progress.getCollectCount() + progress.getWidenCount() + progress.getPinCount() > 0;
     if (!urgent && (preparing || delivery.isWriting() || !unstampedSinceMs.isEmpty())) {
       return Optional.empty();

@@ -102,10 +102,11 @@ final class Waiters {
           ? Optional.of(doubt(tenant))
           : Optional.empty();
     }
+    // No commit's latency depends on COLLECTED, so it is recorded first, and a successor knows it.
     Stage stage =
         inForce.isBefore(version)
             ? Stage.COMMITTED
-            : delivery.collected().isBefore(version) ? Stage.IN_FORCE : Stage.COLLECTED;
+            : tenant.collected().isBefore(version) ? Stage.IN_FORCE : Stage.COLLECTED;
     boolean settling = inDoubt && !timer.reached(takenOverMs + SETTLING_MS);
     boolean enough = stage.getNumber() >= waiter.wanted.getNumber() && !settling;
     return enough || timer.reached(waiter.deadlineMs) || waitsOnlyForEvicted(version)

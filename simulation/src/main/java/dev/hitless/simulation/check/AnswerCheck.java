@@ -21,6 +21,7 @@ public final class AnswerCheck {
   private final boolean calm;
   private final int latestWhenAsked;
   private final int inForceWhenAsked;
+  private final int collectedWhenAsked;
   private final boolean decidedWhenAsked;
 
   AnswerCheck(Engine engine, TenantWatch tenant, Call call, boolean calm) {
@@ -31,6 +32,7 @@ public final class AnswerCheck {
     this.calm = calm;
     latestWhenAsked = history.latest();
     inForceWhenAsked = history.saidInForce();
+    collectedWhenAsked = history.saidCollected();
     decidedWhenAsked =
         history.versionOf(call.getRequestId()) > 0 || history.wasRefused(call.getRequestId());
   }
@@ -76,6 +78,11 @@ public final class AnswerCheck {
     if (standing.getStage() == Stage.COLLECTED) {
       engine.reach(RarePath.ANSWERED_COLLECTED);
       tenant.slices().forEach(slice -> slice.requireCollectedBefore(version));
+      history.sayCollected(version);
+    } else if (call.getKind() == Call.Kind.LOOKUP) {
+      Check.READS_ARE_LINEARIZABLE.require(
+          version > collectedWhenAsked,
+          () -> "a read of %s took back that %d was collected".formatted(history, version));
     } else if (standing.getPendingSwitchesCount() > 0) {
       engine.reach(RarePath.ANSWERED_WITH_PENDING_EDGES);
     }

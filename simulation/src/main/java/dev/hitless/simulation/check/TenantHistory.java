@@ -33,6 +33,7 @@ public final class TenantHistory {
   private final BitSet waveEnds = new BitSet();
   private int unconfirmedSince = -1;
   private int saidInForce;
+  private int saidCollected;
 
   TenantHistory(TenantId id, Fabric cabling) {
     this.id = id;
@@ -63,6 +64,14 @@ public final class TenantHistory {
 
   void sayInForce(int version) {
     saidInForce = Math.max(saidInForce, version);
+  }
+
+  int saidCollected() {
+    return saidCollected;
+  }
+
+  void sayCollected(int version) {
+    saidCollected = Math.max(saidCollected, version);
   }
 
   /** The versions so far are all that their record committed. */
