@@ -20,7 +20,9 @@ import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Version;
 import dev.hitless.wire.agent.Surveyed;
 import io.netty.channel.EventLoopGroup;
 import java.io.DataInputStream;
@@ -99,14 +101,14 @@ class OpenVswitchTest {
 
     for (int version = 1; version <= 3; version++) {
       peer.ask(write(1, 7, settled(version, slice), slice)).join();
-      for (int first = 0; first < CACHED_FLOWS; first += WINDOW) {
-        for (int host = first; host < first + WINDOW; host++) {
-          send(edge, frame(20, host));
-        }
-        for (int count = 0; count < WINDOW; count++) {
-          assertThat(nextVersion(link)).isEqualTo(version);
-        }
-      }
+      assertAllStamped(version, edge, link);
+    }
+
+    // A flip by itself changes one entry, which is sent outside any bundle.
+    for (int version = 4; version <= 5; version++) {
+      var flipped = new LiveSlice(settled(3, slice).rows(), true, new Version(version));
+      peer.ask(write(1, 7, flipped, slice)).join();
+      assertAllStamped(version, edge, link);
     }
   }
 
@@ -155,6 +157,26 @@ class OpenVswitchTest {
   }
 
   @Test
+  void aRuleThatIsAlteredAfterItWasReadBackIsPutRight() throws Exception {
+    Host old = site.startAgent(ovs.openflow());
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    site.startAgent(ovs.openflow());
+    assertThat(old.awaitFinished()).isTrue();
+    site.surveyed(1, CAPACITY);
+    String rule = "table=5,ip,nw_dst=10.0.0.3";
+
+    for (String action : List.of("drop", "output:1", "NORMAL")) {
+      assertThat(ofctl("mod-flows", rule + ",actions=" + action)).isEmpty();
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> ofctl("dump-flows", rule).contains("output:" + LINK));
+    }
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> site.witnessed().stream().anyMatch(line -> line.startsWith("repaired")));
+  }
+
+  @Test
   void startUpSaysWhatToFix() throws Exception {
     EventLoopGroup loop = Endpoint.newLoops(1, "test");
     site.own(() -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
@@ -183,6 +205,18 @@ class OpenVswitchTest {
     assertThatThrownBy(Device.connect(loop, address)::join)
         .hasMessageContaining("protocols OpenFlow14");
     assertThat(site.startAgent(ovs.openflow()).awaitFinished()).isFalse();
+  }
+
+  private static void assertAllStamped(int version, SocketChannel edge, SocketChannel link)
+      throws IOException {
+    for (int first = 0; first < CACHED_FLOWS; first += WINDOW) {
+      for (int host = first; host < first + WINDOW; host++) {
+        send(edge, frame(20, host));
+      }
+      for (int count = 0; count < WINDOW; count++) {
+        assertThat(nextVersion(link)).isEqualTo(version);
+      }
+    }
   }
 
   /** Sends a frame to each host, the two halves mixed, and counts those that come back out. */
