@@ -12,6 +12,8 @@
   <logger name="org.apache.ratis" level="ERROR"/>
   <!-- It prints a stack trace whenever a peer goes away in the middle of a message. -->
   <logger name="io.grpc.netty.NettyServerHandler" level="ERROR"/>
+  <!-- It warns at every start that the older reflection service is offered too. -->
+  <logger name="com.linecorp.armeria.server.grpc.GrpcServiceBuilder" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

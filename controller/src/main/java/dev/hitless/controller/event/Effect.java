@@ -1,6 +1,7 @@
 package dev.hitless.controller.event;
 
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.Answer;
@@ -26,6 +27,9 @@ public sealed interface Effect {
 
   /** Something that an operator must look at. */
   record Alarm(String message) implements Effect {}
+
+  /** For the audit trail: the one change that no caller asks for. */
+  record RolledBack(TenantId tenant, String requestId, int newVersion) implements Effect {}
 
   /** For metrics: a step of a wave took this long. */
   record Timed(Phase phase, long elapsedMs) implements Effect {}

@@ -1,5 +1,6 @@
 package dev.hitless.controller.node;
 
+import dev.hitless.controller.access.AuditLog;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.event.Effect;
@@ -8,6 +9,7 @@ import dev.hitless.controller.metrics.CommitTimes;
 import dev.hitless.controller.service.Parts;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
+import dev.hitless.wire.api.AuditEntry;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -20,14 +22,16 @@ import org.slf4j.Logger;
 final class Dispatch implements Decider.Outside {
   private final Decider decider;
   private final Parts parts;
+  private final AuditLog audit;
   private final Logger logger;
   private final Timer batches;
   private final Counter alarms;
   private Epoch epoch = Epoch.NONE;
 
-  Dispatch(Decider decider, Parts parts, MeterRegistry meters, Logger logger) {
+  Dispatch(Decider decider, Parts parts, AuditLog audit, MeterRegistry meters, Logger logger) {
     this.decider = decider;
     this.parts = parts;
+    this.audit = audit;
     this.logger = logger;
     alarms = Counter.builder("hitless.alarms").description("Alarms raised").register(meters);
     batches =
@@ -56,12 +60,22 @@ final class Dispatch implements Decider.Outside {
       case Effect.TellPeer message -> parts.peers().tell(message);
       case Effect.Reply reply -> parts.desk().deliver(reply);
       case Effect.Timed step -> parts.times().record(step);
+      case Effect.RolledBack rollback -> audit.changed(entryFor(rollback));
       case Effect.Alarm(String message) -> {
         logger.error("{}", message);
         parts.health().raise(message);
         alarms.increment();
       }
     }
+  }
+
+  private static AuditEntry.Builder entryFor(Effect.RolledBack rollback) {
+    return AuditEntry.newBuilder()
+        .setActor("hitless")
+        .setCall("Commit")
+        .setSubject(rollback.tenant() + " " + rollback.requestId())
+        .setOutcome("OK")
+        .setDetail("version " + rollback.newVersion() + " undoes one that was not confirmed");
   }
 
   private void observe(Controller core) {

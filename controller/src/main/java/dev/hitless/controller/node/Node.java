@@ -170,7 +170,7 @@ public final class Node implements AutoCloseable {
     }
     parts.agents().listen(settings.listening().agents(), credentials);
     every(AgentPort.PART_PERIOD, parts.agents()::checkPart);
-    decider.connect(new Dispatch(decider, parts, scrapes.meters(), logger));
+    decider.connect(new Dispatch(decider, parts, audit, scrapes.meters(), logger));
     health.started();
     joined = true;
     logger.info("serving on port {}", settings.listening().api().getPort());

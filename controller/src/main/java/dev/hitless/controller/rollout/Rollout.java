@@ -146,6 +146,8 @@ final class Rollout {
           if (outcome.hasRefusal() && tenant.givesUpRollbackAt(requestId, outcome.getRefusal())) {
             String why = outcome.getRefusal().getMessage();
             around.out().emit(new Effect.Alarm(tenant.id() + " could not be rolled back: " + why));
+          } else if (outcome.hasVersion() && tenant.isRollback(requestId)) {
+            around.out().emit(new Effect.RolledBack(tenant.id(), requestId, outcome.getVersion()));
           }
         });
   }

@@ -124,6 +124,7 @@ final class Bench {
   final SortedMap<ControllerId, Controller> controllers = new TreeMap<>();
   final Map<SwitchId, Agent> agents = new LinkedHashMap<>();
   final List<String> alarms = new ArrayList<>();
+  final List<Effect.RolledBack> rollbacks = new ArrayList<>();
   private final Map<ControllerId, MemoryStore> stores = new HashMap<>();
   private final Map<StreamId, SwitchId> streams = new LinkedHashMap<>();
   private final Map<CallId, Answer> answers = new HashMap<>();
@@ -247,6 +248,7 @@ final class Bench {
           tell(to, new Event.PeerSaid(from, message));
       case Effect.Reply(CallId id, Answer answer) -> assertThat(answers.put(id, answer)).isNull();
       case Effect.Alarm(String message) -> alarms.add(message);
+      case Effect.RolledBack rollback -> rollbacks.add(rollback);
       default -> {}
     }
   }

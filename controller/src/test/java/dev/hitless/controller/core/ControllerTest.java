@@ -346,6 +346,7 @@ class ControllerTest {
     assertSettles();
     assertThat(acme().version()).isEqualTo(new Version(3));
     assertThat(acme().committed().sliceOn(CORE)).containsExactly(rule(1));
+    assertThat(bench.rollbacks).singleElement().matches(told -> told.newVersion() == 3);
   }
 
   @Test

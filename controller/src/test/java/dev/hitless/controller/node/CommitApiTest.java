@@ -135,6 +135,21 @@ class CommitApiTest {
   }
 
   @Test
+  void anAutomaticRollbackIsInTheAuditTrail() {
+    one.commit("rash", "{'put': " + drops("leaf-1", 1, 1) + "}").ok();
+    one.commit("rash", "{'confirmWithinMs': 1000, 'put': " + drops("leaf-1", 2, 2) + "}").ok();
+
+    await()
+        .atMost(TestCluster.PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(other.get("/v1/audit?limit=1000").ok().get("entries"))
+                    .filteredOn(entry -> entry.get("actor").asText().equals("hitless"))
+                    .map(entry -> entry.get("subject").asText() + entry.get("detail").asText())
+                    .anyMatch(text -> text.startsWith("rash ") && text.contains("version 3")));
+  }
+
+  @Test
   void historyDiffRollbackAndWatchAgree() {
     String cursor = one.get("/v1/watch").ok().get("cursor").asText();
     one.commit("past", "{'source': 'v1.yaml', 'put': " + drops("leaf-1", 1, 2) + "}").ok();

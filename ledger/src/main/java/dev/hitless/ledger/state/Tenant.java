@@ -125,6 +125,11 @@ public final class Tenant {
     return rollbackPrefix() + nowMs;
   }
 
+  /** Whether the request is an attempt at the rollback that is pending. */
+  public boolean isRollback(String requestId) {
+    return rollback != null && requestId.startsWith(rollbackPrefix());
+  }
+
   private String rollbackPrefix() {
     return "unconfirmed-" + version() + "-";
   }
@@ -134,8 +139,7 @@ public final class Tenant {
    * switch; otherwise the rollback would strike whenever the obstacle went, perhaps weeks later.
    */
   public boolean givesUpRollbackAt(String requestId, Refusal refusal) {
-    return rollback != null
-        && requestId.startsWith(rollbackPrefix())
+    return isRollback(requestId)
         && refusal.getReason() != Refusal.Reason.SWITCH_UNREACHABLE
         && refusal.getReason() != Refusal.Reason.TIMED_OUT;
   }
