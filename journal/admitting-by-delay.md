@@ -17,15 +17,17 @@ the flood shows by how much, so only large differences mean anything. Times are 
 | Room by delay, and a turn for each commit | `54ef903` | 80 | 0 | 40,806 | 35,228 | 337; 25,522 |
 | Room by delay, and a turn for each tenant | `612eafa` | 18 | 0 | 24,966 | 16,920 | 21; 14,377 |
 | The same, with earlier turns for tenants that have asked for little | `7816f1a` | 86 | 233 | 84,181 | refused | 1,145; 30,798 |
+| A turn for each tenant again, at a load average of 25 to 40 | `a6cf8d3` | 12 | 0 | 16,931 | 15,030 | 9; 8,226 |
 
 - **Room from the rate of decisions** (`ab7163b`) was replaced before it met the flood. An idle owner's rate says nothing, so it needs a floor, and a
   floor that lets an election's backlog in is 3.5 s of work on a slow machine. Now each commit that took under half a second
   widens the room and each slower one narrows it, but only while the room is in use.
 - **A turn for each commit** ended the refusals. But a tenant's commits came back one by one, each to a wave of its own, and a
   bystander that was turned away twice stood behind them all.
-- **A turn for each tenant** brings them back together, and they share a wave. This is what we kept.
-- **Earlier turns for light tenants** were meant to cut the bystanders' tail. Every tenant starts out light, so the flood came
-  back faster than the pace, and the shards moved again. It was taken out.
+- **A turn for each tenant** brings them back together, and they share a wave. This is what we kept. Both of its runs
+  had the quietest machine, so it is not shown to hold on one as starved as the others had.
+- **Earlier turns for light tenants** were meant to cut the bystanders' tail. There were three times as many 503s and the shards
+  moved again, probably because every tenant starts out light and the flood came back faster than the pace. It was taken out.
 
 ## What is still weak
 
