@@ -98,7 +98,7 @@ class ApiFuzzTest {
             "PUT /v1/fabric\n" + TestCluster.FABRIC,
             "POST /v1/fabric/edits\n{\"putSwitches\": [{\"id\": \"new\", \"capacity\": 9}]}",
             "POST /v1/switches/dead/evict\n{}",
-            "POST /v1/tokens\n{\"name\": \"ci\", \"role\": \"TENANT\", \"tenants\": [\"acme\"]}",
+            "POST /v1/tokens\n{\"name\": \"ci\", \"role\": \"OPERATOR\", \"tenants\": [\"acme\"]}",
             "DELETE /v1/tokens/ci\n")
         .map(text -> text.getBytes(ISO_8859_1));
   }
