@@ -187,6 +187,16 @@ final class Bench {
     tellAll(new Event.LeaderChanged(Optional.of(controllers.firstKey())));
   }
 
+  /** Starts a killed controller again, with no agent connected to it. */
+  Controller restart(ControllerId id) {
+    var controller = new Controller(id, ++lastId, Tuning.DEFAULT);
+    controllers.put(id, controller);
+    restore(id);
+    tell(id, new Event.MembersChanged(Set.copyOf(controllers.keySet())));
+    tell(id, new Event.LeaderChanged(Optional.of(controllers.firstKey())));
+    return controller;
+  }
+
   CallId call(ControllerId at, Call.Builder call) {
     var id = new CallId(++lastId);
     tell(at, new Event.Called(id, call.build()));

@@ -51,7 +51,12 @@ final class TestCluster implements AutoCloseable {
 
   TestCluster(Path folder, Consumer<Node> beforeJoining, String... names)
       throws IOException, LogFailure {
-    settings = PrivateCluster.in(folder, List.of(names));
+    this(PrivateCluster.in(folder, List.of(names)), beforeJoining);
+  }
+
+  TestCluster(List<NodeSettings> settings, Consumer<Node> beforeJoining)
+      throws IOException, LogFailure {
+    this.settings = settings;
     Authority.in(certificates()).issueAgents(List.of("leaf-1", "leaf-2", "spare"));
     for (NodeSettings each : settings) {
       nodes.add(new Node(each, failures::add));

@@ -1,0 +1,56 @@
+package dev.hitless.controller.node;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.hitless.controller.event.Tuning;
+import dev.hitless.controller.rehearsal.PrivateCluster;
+import dev.hitless.ledger.state.ControllerId;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FailoverTest {
+  @TempDir Path folder;
+
+  @Test
+  void aDeadControllerLosesItsShardsWithoutItsSilenceBeingWaitedOut() throws Exception {
+    List<String> names = List.of("c1", "c2", "c3");
+    var patient = PrivateCluster.in(folder, names).stream().map(FailoverTest::patient).toList();
+    try (var cluster = new TestCluster(patient, _ -> {})) {
+      ControllerId dead = owners(cluster.node(0)).getFirst();
+      int index = names.indexOf(dead.value());
+      await().atMost(TestCluster.PATIENCE).until(cluster.node(index).parts.peers()::isMeshed);
+      cluster.node(index).close();
+
+      Node survivor = cluster.node((index + 1) % names.size());
+      await().atMost(TestCluster.PATIENCE).until(() -> !owners(survivor).contains(dead));
+    }
+  }
+
+  private static List<ControllerId> owners(Node node) {
+    return node.parts.desk().peek(core -> core.ledger().ownership().owners());
+  }
+
+  /** Bears a silence for longer than the test waits. */
+  private static NodeSettings patient(NodeSettings node) {
+    Tuning usual = node.tuning();
+    return new NodeSettings(
+        node.name(),
+        node.dataDirectory(),
+        node.certificates(),
+        node.listening(),
+        node.members(),
+        false,
+        node.electionTimeout(),
+        new Tuning(
+            usual.shardCount(),
+            2 * TestCluster.PATIENCE.toMillis(),
+            usual.graceMs(),
+            usual.repairEntriesPerSecond(),
+            usual.refillEntriesPerSecond(),
+            usual.mostCalls(),
+            usual.mostCallsPerTenant(),
+            usual.fewEdges()));
+  }
+}
