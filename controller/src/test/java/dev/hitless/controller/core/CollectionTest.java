@@ -1,0 +1,53 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.CallId;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import org.junit.jupiter.api.Test;
+
+class CollectionTest {
+  private static final SwitchId LEAF = new SwitchId("leaf");
+  private static final TenantId ACME = new TenantId("acme");
+
+  private final Bench bench = new Bench(new Fabric.Builder().add(LEAF, 100, false).build());
+
+  @Test
+  void collectedIsRecordedBeforeItIsSaidAndWaitsForNoLaterVersion() {
+    bench.await(submit(1));
+    CallId second = submit(2);
+    bench.run(300);
+    CallId third = submit(3);
+
+    assertThat(bench.await(second).getCommitted().getStage()).isEqualTo(Stage.COLLECTED);
+    assertThat(bench.ledger().tenantOrUnborn(ACME).collected()).isEqualTo(new Version(2));
+    assertThat(bench.ledger().tenantOrUnborn(ACME).live()).hasSize(2);
+    assertThat(bench.await(third).getCommitted().getStage()).isEqualTo(Stage.COLLECTED);
+  }
+
+  private CallId submit(int priority) {
+    var change =
+        new Change.Builder()
+            .put(LEAF, new Attachment(1, 10, Attachment.NO_MAC))
+            .put(LEAF, new Rule(priority, Match.ALL, Action.DROP));
+    return bench.call(
+        bench.controllers.firstKey(),
+        Call.newBuilder()
+            .setTenant(ACME.value())
+            .setRequestId("r" + priority)
+            .setChange(PackedChanges.pack(change.build(true)))
+            .setTimeoutMs(5_000)
+            .setWait(Stage.COLLECTED));
+  }
+}
