@@ -18,6 +18,11 @@ class FailoverTest {
     List<String> names = List.of("c1", "c2", "c3");
     var patient = PrivateCluster.in(folder, names).stream().map(FailoverTest::patient).toList();
     try (var cluster = new TestCluster(patient, _ -> {})) {
+      // With no agents, no controller can lose its shards for reaching fewer than another.
+      cluster
+          .api(0)
+          .send("PUT", "/v1/fabric", "{'switches': [{'id': 'dead', 'capacity': 9}]}")
+          .ok();
       ControllerId dead = owners(cluster.node(0)).getFirst();
       int index = names.indexOf(dead.value());
       await().atMost(TestCluster.PATIENCE).until(cluster.node(index).parts.peers()::isMeshed);
