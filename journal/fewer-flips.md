@@ -1,38 +1,56 @@
-# Can a commit avoid flipping every edge, or one of its two ledger writes?
+# Which flips a commit waits for
 
-## The problem
+**Problem.** A commit flipped every edge of its tenant before it was in force, so one rule of a 500-switch tenant (`pinpoint`)
+waited for about 270 writes. We counted what the first 2,500 commits of a `burst` at a quarter size need, on average:
 
-A commit flips every edge of its tenant, so one rule of a 500-switch tenant (`pinpoint`) costs hundreds of writes,
-and every commit waits for two ledger appends in a row. A profile at 100 commits/s on 600 switches showed no hot
-spot: the time goes into the number of messages, spread over controller, agent and switch.
+| class | switches changed | edges | whose traffic can reach a changed switch | …a changed rule | share of all writes |
+|---|---|---|---|---|---|
+| `small` | 3.1 | 3.9 | 3.8 | 1.8 | 12% |
+| `path` | 13 | 3.9 | 3.9 | 3.9 | 7% |
+| `pinpoint` | 1 | 267 | 12 | 2 | 12% |
+| `wide` | 500 | 266 | 266 | 266 | 69% |
 
-**None of the three designs below was built or measured.** Each was set aside on an argument, which is given so
-that it can be checked. What was done instead is at the end.
+Two guesses were wrong. We had argued that every edge reaches every switch, which is false once addresses are followed. And we
+had thought that needless flips were what limits `burst`. They are about a ninth of its writes; `wide` needs all of its own.
 
-## A change to one switch, applied in place
+| option | |
+|---|---|
+| Change one switch in place | Not built. After X and then Y in place, a packet held between them sees the old X and the new Y, and has no stamp that a floor could drop. It needs a flip between the two, so saves no write, and a proof that no packet passes X twice |
+| Never flip an edge that can't reach a changed switch | Not built. It would save that ninth, but the ledger would need a stamp for each edge, and every stamp left behind a row of its own wherever its traffic is changed later |
+| Flip them all, but wait only for those that can reach a changed rule | **Built and kept**, as rule 12 |
 
-One bundle is atomic, so this looks safe if no packet passes that switch twice. It is, for one commit. Now change
-switch X in place, and then switch Y. A packet that passed X before the first and is held in a queue until after
-the second sees the old X and the new Y, which is no committed version. Its stamp is the same as everybody's, so no
-floor can drop it. Only a delay between the two commits prevents that, and no promise about mixing may rest on a clock.
-A flip between them would do too, but then the flips are only moved out of the first commit's latency, at the same
-cost in messages, and with a search for loops added to every commit.
+The last needs no new record and no new write. The old version stays live until every edge has flipped, as always, so nothing
+about mixing changes: only the moment of the answer does. `Audience` searches backwards from the changed entries, and gives up
+on a large change. The other edges, the `Bystanders`, are flipped 10 ms later, out of the answer's way.
 
-## Flipping only the edges whose traffic can reach the change
+## Measured
 
-An edge that isn't flipped keeps stamping the old version, and the floor drops its packets at any changed switch,
-even if they would hit only unchanged rules there. So the test is "can reach the switch", not "can reach the rule".
-With forwarding by destination, every edge of a tenant reaches every other, and nothing is saved. Where it would
-help, the ledger would need a stamp for each edge, and every later commit a new search from each one left behind.
+The machine, workloads and command are those of [one ledger write](one-ledger-write.md#measured), with and without
+`-Dhitless.trials=BYSTANDERS` at `00d871d`. In ms, for each of three seeds:
 
-## One ledger write
+| waits for | `pinpoint`, p50 | `small`, p50 | `pinpoint`, slowest of 21 to 26 | `small`, p99 | all, p99 |
+|---|---|---|---|---|---|
+| every edge | 38.1, 35.9, 29.6 | 23.3, 19.7, 19.6 | 59, 73, 53 | 70, 55, 68 | 106, 100, 104 |
+| the audience | 23.6, 24.4, 20.4 | 20.9, 20.5, 19.5 | 63, 63, 84 | 64, 54, 58 | 105, 101, 107 |
 
-The begin record exists so that a new owner knows which switches may hold an aborted attempt under the version number
-that it is about to use (rule 2). Without it, that version must be confirmed by every switch of the tenant, so any dead
-switch blocks every tenant that crosses it. Room and attachments are settled by the begin too.
+At the median `pinpoint` now costs 1 to 4 ms more than `small`, where it cost 10 to 16 more. **Its tail did not improve** in these
+70 commits; it is about `small`'s own. At 500 commits a second the two medians are
+[alike too](shard-placement.md#three-five-and-seven). It was not compared at full size or under faults. A tenant whose every edge
+sends to the changed rule, as with plain routing by destination and a change at the destination, gains nothing.
 
-## What was done
+Tenants with at most 16 edges have little to gain, and skip the search. An edge that is silent at the commit is still named as
+pending, though its traffic may be unaffected: the operator should know.
 
-A flip was made cheap instead. The ledger moves only a digest for an edge that merely flips, and the agent writes
-the one stamp entry without building the slice's other flows. Waves ([ARCHITECTURE.md](../ARCHITECTURE.md)) let a
-busy tenant's commits share one flip. So `pinpoint` still costs more than `small`.
+## Is it safe?
+
+`IN_FORCE_IS_TRUE` used to compare stamps. Where rule 12 applies, it now traces every kind of packet from the edge under both
+versions, with no code in common with the search, and demands the same entries. Two seeds in five apply it to every tenant.
+Two planted bugs break the rule, and are caught.
+
+Of seeds 7,000,001 to 7,020,000 at `00d871d`, one failed, and the check was at fault: in 7,017,369 two unchanged rules of equal
+priority and action overlapped, and it picked one under each version. It now compares all that tie, and that seed passes. After
+the trials were removed, in `abcb75b`, 6,000 more seeds passed.
+
+**The price** is about 200 lines, and one more way for a read to wait. What is in force at a bystander can't be recorded, as the
+ledger's figure is about stamps, so a new owner works it out again. If a bystander stalls unnoticed across a second commit that
+does concern it, and then the shard moves, the new owner [is in doubt](in-force-after-a-takeover.md) until that edge is back.

@@ -16,6 +16,20 @@ are single runs on a **busy shared machine** of 32 cores, so only large differen
 Shared entries were kept. Nothing waits for company: whatever queued up while the last parcel was under way goes in the next.
 Having only one in flight also makes order, resending and dropping duplicates a matter of one number per member.
 
+## Shared bundles against one per order
+
+An agent likewise puts whatever orders have queued up into one bundle. `BUNDLE_EACH` in `00d871d`, given to the agents, stops
+that. These figures alone are from a quiet machine: [the same runs](shard-placement.md#three-five-and-seven) of 500 commits a
+second on 120 built-in switches.
+
+| for each seed | p50 | p99 | loading 2 million rules, s |
+|---|---|---|---|
+| shared | 76 (disturbed), 46, 46 | 271, 117, 152 | 15.1, 10.5, 10.9 |
+| one per order | 45, 41, 43 | 132, 110, 126 | 11.9, 12.1, 11.6 |
+
+We expected sharing to win, and for commits it doesn't: one per order was 3 to 5 ms faster at the median, and only loading
+was slower. Sharing stays, for loading and for switches that take long over each bundle. It was not compared on Open vSwitch.
+
 ## Our own appender against Ratis's
 
 The gate has to stand between Ratis and the network, so the log has its own transport, and with it its own appender.
