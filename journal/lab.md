@@ -49,9 +49,3 @@ time. It now uses that time. The same history, checked again, has no drop.
 
 The run also had 69 wrong refusals. Starved controllers took 30 s and more to restart, so faults that were meant to follow
 one another overlapped and took the majority away for over a minute. Generated controller faults now wait for recovery.
-
-## Open: a loss on Open vSwitch just after a pause
-
-A small `chaos` run on Open vSwitch (scale 0.001, seed 4, 40 s) lost one of 279,000 probes without an excuse. It entered a
-switch 65 ms after that switch woke from a pause of 1.5 s. The likely cause is that the backlog overran a link's queue, but
-that wasn't shown. The excuse wasn't widened, and the run counts as failed.
