@@ -17,6 +17,9 @@ import java.util.stream.Collectors;
 
 /** Compares two versions by sending every kind of packet that their rules tell apart. */
 public record Paths(Fabric cabling, Intent one, Intent other) {
+  /** No rule names it. {@link Match#ANY} won't do: a packet with that meets every port's filter. */
+  private static final int OTHER_PORT = 65_535;
+
   private record Hop(SwitchId on, Packet packet) {}
 
   /** Whether every packet that enters at that switch meets the very same entries under both. */
@@ -45,7 +48,8 @@ public record Paths(Fabric cabling, Intent one, Intent other) {
     var packets = new HashSet<Packet>();
     for (Item item : items) {
       if (item.entry() instanceof Rule(_, Match match, _)) {
-        packets.add(new Packet(0, 0, match.ipDst().address(), Match.TCP, match.dstPort(), 0));
+        int port = match.dstPort() == Match.ANY ? OTHER_PORT : match.dstPort();
+        packets.add(new Packet(0, 0, match.ipDst().address(), Match.TCP, port, 0));
       }
     }
     return packets;
