@@ -100,7 +100,7 @@ def _parser():
     parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
     commands = parser.add_subparsers(required=True)
     command = commands.add_parser("run", help="start a lab, break it under load, and check")
-    command.add_argument("--long", action="store_true", help="all faults, in up to ten minutes")
+    command.add_argument("--long", action="store_true", help="all faults, in ten to fifteen minutes")
     command.add_argument("--dataplane", choices=["builtin", "ovs"], default="builtin")
     command.add_argument("--keep", action="store_true", help="keep the record even if it passes")
     command.set_defaults(do=run)
