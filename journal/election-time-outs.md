@@ -38,6 +38,9 @@ heartbeats calls the leader. If that fails at once, and a majority miss the lead
 Likewise a controller whose streams have all closed loses its shards at once. A pause, a partition or a power loss still takes the
 time-outs.
 
+In the next full-size run the election took 13 ms, and five commits waited 150 to 410 ms. We had expected about 120. Probably the kernel frees a killed
+process's 3.7 GiB before it closes its sockets, so that they are silent and not refused for a while; that was not measured.
+
 ## Ratis's defaults
 
 Ratis's defaults close the server after a pause of a minute, and keep a leader that lost its majority from standing for 10 s.

@@ -25,3 +25,18 @@ pause earns nothing, so it doesn't slow the next failover. We did not repeat the
 
 The grace period was left alone: old rules should be gone within a second, and no value under that would have saved these
 probes. Where packets can be held that long, raise `--grace-ms`.
+
+## Six labs at once, and a cold start
+
+At `2f39f20`, six `chaos` runs shared 32 cores with `release` runs and an audit, at a load average of 155 to 190. **All six failed**, while the ten
+`release` runs beside them passed. A restart took 25 to 60 s, so faults piled up and began too late. Three runs timed out 9 to 543 commits, and one
+dropped 446 probes; the ten that we looked at were at switches that had rebooted while the controllers were down, and were refilled up to 10 s after
+those were back. Nothing was mixed or lost. The two runs whose logs we read went wrong just after a cold start:
+
+- The first controller to be fit took all 60 shards, with half a minute of waiting commits and no compiled code. Its deciding thread ran 3 s behind the
+  log, and the shards weren't spread again for 16 s.
+- All 60 shards changed owner four times in 9 s. Each move throws away the queue of slices to refill.
+
+Probably an owner that is only overloaded looks silent or out of touch, and its whole load then overloads the next. **That is not fixed, nor proven:**
+the log doesn't say why shards moved. The things to try are to say so; to tell lagging from leaving in the heartbeat; to spread shards before taking
+commits after a cold start; and to refill blank switches ahead of the backlog.

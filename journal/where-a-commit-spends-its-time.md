@@ -42,7 +42,8 @@ were `wide`.
 - Smaller: a flip is one flow-mod and a barrier, with no bundle; an order no longer wakes the link thread to ask for the next; a
   controller has up to 12 threads for agents' streams and not 4; and digests and room sums that nobody needs are skipped.
 
-[The benchmarks](../docs/benchmarks.md) have the result of all these together. They were not measured one by one.
+With all of these, [fewer flips](fewer-flips.md) and a quiet machine, the p99 was 90 ms, and the median `wide` commit 74.
+[The benchmarks](../docs/benchmarks.md) set that against the baseline. The changes were not measured one by one.
 
 ## Wrong guesses
 
