@@ -64,10 +64,17 @@ final class Bystanders {
     Pin pin = pins.get(edge);
     Version reached = stamp;
     Step next = stepsFrom.get(reached);
-    while (next != null && next.passes(edge) && (pin == null || pin.covers(next.to()))) {
+    while (next != null && next.passes(edge) && (pin == null || passesPin(pin, reached, next))) {
       reached = next.to();
       next = stepsFrom.get(reached);
     }
     return reached;
+  }
+
+  /**
+   * An evicted edge may be stamping a version in between, which is no longer here to be searched.
+   */
+  private static boolean passesPin(Pin pin, Version from, Step step) {
+    return pin.covers(step.to()) && step.to().equals(from.plus(1));
   }
 }

@@ -15,6 +15,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.agent.Write;
+import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import dev.hitless.wire.peer.Standing;
@@ -110,6 +111,21 @@ class BystandersTest {
     bench.disconnect(BYSTANDER);
 
     assertThat(changeOneRule().getPendingSwitchesList()).containsExactly(BYSTANDER.value());
+  }
+
+  @Test
+  void anEvictedEdgeThatMayStampACollectedVersionIsNoBystander() {
+    var rule = new Rule(5, Match.ALL, Action.DROP);
+    bench.disconnect(BYSTANDER);
+    bench.agent(SENDER).connected = false;
+    commit(new Change.Builder().put(CHANGED, rule), Stage.COMMITTED);
+    commit(new Change.Builder().delete(CHANGED, rule), Stage.COMMITTED);
+    bench.disconnect(SENDER);
+    bench.await(bench.administer(AdminRecord.newBuilder().setEvict(SENDER.value())));
+    bench.runUntil(() -> bench.ledger().tenantOrUnborn(ACME).live().size() == 2);
+
+    assertThat(ask(Call.newBuilder().setKind(Call.Kind.STATUS)).getPendingSwitchesList())
+        .contains(SENDER.value());
   }
 
   @Test
