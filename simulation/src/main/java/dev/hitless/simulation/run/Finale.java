@@ -2,6 +2,7 @@ package dev.hitless.simulation.run;
 
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
+import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.simulation.check.Referee;
 import dev.hitless.simulation.check.Rest;
@@ -135,13 +136,32 @@ record Finale(
     engine.runFor(SECOND / 10);
     TenantHistory tenant = engine.dice().oneOf(referee.histories());
     requireCommitted(operators.submit(tenant, Amendment.NOTHING, Stage.COMMITTED));
-    requireCommitted(operators.moveOff(tenant, site.id()));
+    Conversation move = operators.moveOff(tenant, site.id());
+    if (!pinsLackRows(tenant, site)) {
+      requireCommitted(move);
+    }
     administrator.evict(site.id());
+    requireCommitted(move);
     Check.SETTLES.require(
         engine.runUntil(
             () -> referee.ledger().tenantOrUnborn(tenant.id()).live().size() == 1, 2 * SECOND),
         () -> site + " is evicted, and " + tenant + "'s old versions are still live");
     settling.await("after " + site + " came back");
+  }
+
+  /** A change gives each live version a row, so it may have to wait until the pin is evicted. */
+  private boolean pinsLackRows(TenantHistory history, SwitchNode dead) {
+    var tenant = referee.ledger().tenantOrUnborn(history.id());
+    return tenant.pins().containsKey(dead.id())
+        && tenant.live().size() > 1
+        && cluster.sites().stream()
+            .filter(site -> site != dead && !tenant.committed().sliceOn(site.id()).isEmpty())
+            .anyMatch(site -> freeRows(site) < tenant.live().size());
+  }
+
+  private long freeRows(SwitchNode site) {
+    return referee.ledger().fabric().require(site.id()).capacity()
+        - site.flows().stream().filter(flow -> flow.table() == Layout.VERSIONS).count();
   }
 
   /** Even a deletion needs a row in the table of versions, which may be full. */
