@@ -88,7 +88,7 @@ class RealTrafficIT {
       LabFile file = lab.start();
       try (var cluster = new Cluster(file);
           HitlessClient client = file.client();
-          var traffic = new Traffic(lab, _ -> MAC)) {
+          var traffic = new Traffic(lab, MAC)) {
         List<Integer> numbers = new CopyOnWriteArrayList<>();
         new Loader(cluster, (_, status) -> numbers.add(status.getTenantNumber())).load(workload);
         traffic.start(numbers);
@@ -109,8 +109,7 @@ class RealTrafficIT {
       Lab lab = own.lab();
       lab.switches().start(lab.site().layout().groups());
       try (var updater = new InPlaceUpdater(workload.fabric(), lab.switches()::openflow);
-          // It leaves the tenant's number in the destination address, so hosts must have that.
-          var traffic = new Traffic(lab, t -> "02:00:00:00:00:0" + updater.number(t.id()))) {
+          var traffic = new Traffic(lab, MAC)) {
         Stream.of(Tenant.values())
             .forEach(t -> updater.apply(Json.change(t.policy(MAC)), () -> {}));
         traffic.start(Stream.of(Tenant.values()).map(t -> updater.number(t.id())).toList());

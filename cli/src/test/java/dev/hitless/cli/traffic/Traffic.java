@@ -12,7 +12,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -43,11 +42,11 @@ final class Traffic implements AutoCloseable {
   private final Map<Tenant, Host> near = new EnumMap<>(Tenant.class);
   private final Map<Tenant, Host> far = new EnumMap<>(Tenant.class);
 
-  Traffic(Lab lab, Function<Tenant, String> macs) throws IOException {
+  Traffic(Lab lab, String mac) throws IOException {
     rack = new Rack(lab);
     for (Tenant tenant : Tenant.values()) {
-      near.put(tenant, new Host(tenant, Tenant.NEAR, Tenant.FAR, macs.apply(tenant)));
-      far.put(tenant, new Host(tenant, Tenant.FAR, Tenant.NEAR, macs.apply(tenant)));
+      near.put(tenant, new Host(tenant, Tenant.NEAR, Tenant.FAR, mac));
+      far.put(tenant, new Host(tenant, Tenant.FAR, Tenant.NEAR, mac));
       rack.attach(far(tenant), "leaf-2", Tenant.FAR_PORT, tenant.vlan);
       if (HONEST.contains(tenant)) {
         rack.attach(near(tenant), "leaf-1", tenant.nearPort, tenant.vlan);
