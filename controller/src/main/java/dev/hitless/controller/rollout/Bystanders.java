@@ -73,6 +73,7 @@ final class Bystanders {
 
   /**
    * An evicted edge may be stamping a version in between, which is no longer here to be searched.
+   * The gap that a shared wave leaves looks the same, so that stops a pinned edge too.
    */
   private static boolean passesPin(Pin pin, Version from, Step step) {
     return pin.covers(step.to()) && step.to().equals(from.plus(1));

@@ -3,7 +3,9 @@ package dev.hitless.simulation.run;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.check.Referee;
 import dev.hitless.simulation.check.Rest;
 import dev.hitless.simulation.check.TenantHistory;
@@ -13,6 +15,8 @@ import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.reference.Amendment;
+import dev.hitless.simulation.reference.Intent;
+import dev.hitless.simulation.reference.Item;
 import dev.hitless.simulation.workload.Administrator;
 import dev.hitless.simulation.workload.Conversation;
 import dev.hitless.simulation.workload.Operators;
@@ -20,6 +24,8 @@ import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /** One last trial of a settled cluster. */
 record Finale(
@@ -137,11 +143,15 @@ record Finale(
     TenantHistory tenant = engine.dice().oneOf(referee.histories());
     requireCommitted(operators.submit(tenant, Amendment.NOTHING, Stage.COMMITTED));
     Conversation move = operators.moveOff(tenant, site.id());
-    if (!pinsLackRows(tenant, site)) {
+    boolean waitsForEviction = onlyThePinLeavesNoRow(tenant, site.id());
+    if (!waitsForEviction) {
       requireCommitted(move);
     }
     administrator.evict(site.id());
     requireCommitted(move);
+    Check.RIGHT_VERDICT.require(
+        !waitsForEviction || move.answer().orElseThrow().hasCommitted(),
+        () -> move + " fits once " + site + " is evicted, and was answered with " + move.answer());
     Check.SETTLES.require(
         engine.runUntil(
             () -> referee.ledger().tenantOrUnborn(tenant.id()).live().size() == 1, 2 * SECOND),
@@ -149,14 +159,25 @@ record Finale(
     settling.await("after " + site + " came back");
   }
 
-  /** A change gives each live version a row, so it may have to wait until the pin is evicted. */
-  private boolean pinsLackRows(TenantHistory history, SwitchNode dead) {
-    var tenant = referee.ledger().tenantOrUnborn(history.id());
-    return tenant.pins().containsKey(dead.id())
-        && tenant.live().size() > 1
-        && cluster.sites().stream()
-            .filter(site -> site != dead && !tenant.committed().sliceOn(site.id()).isEmpty())
-            .anyMatch(site -> freeRows(site) < tenant.live().size());
+  /**
+   * Whether moving off that switch fits only without the version that it pins. A slice that changes
+   * needs a row for each live version in place of its one, and another unless it is emptied.
+   */
+  private boolean onlyThePinLeavesNoRow(TenantHistory history, SwitchId dead) {
+    int live = referee.ledger().tenantOrUnborn(history.id()).live().size();
+    Fabric fabric = referee.ledger().fabric();
+    List<Item> items = List.copyOf(history.at(history.latest()).items());
+    Predicate<Item> goes =
+        item -> item.on().equals(dead) || Intent.nextHop(item, fabric).equals(Optional.of(dead));
+    boolean fitsNow = true;
+    boolean fitsUnpinned = true;
+    for (SwitchId id : items.stream().filter(goes).map(Item::on).distinct().toList()) {
+      int fresh = items.stream().filter(item -> item.on().equals(id)).allMatch(goes) ? 0 : 1;
+      long free = freeRows(cluster.site(id));
+      fitsNow &= live - 1 + fresh <= free;
+      fitsUnpinned &= fresh <= free;
+    }
+    return !fitsNow && fitsUnpinned;
   }
 
   private long freeRows(SwitchNode site) {
