@@ -51,6 +51,10 @@ Of seeds 7,000,001 to 7,020,000 at `00d871d`, one failed, and the check was at f
 priority and action overlapped, and it picked one under each version. It now compares all that tie, and that seed passes. After
 the trials were removed, in `abcb75b`, 6,000 more seeds passed.
 
+**That was too few.** Of the next 100,000, seed 9,043,538 found a wrong answer. An edge was known to stamp at least 92, really stamped 93, and was
+evicted, so 93 was collected. The search then compared 92 with 94, which had undone 93's change, and said that 94 was in force there. A pinned edge now
+passes only from one version to the very next.
+
 **The price** is about 200 lines, and one more way for a read to wait. What is in force at a bystander can't be recorded, as the
 ledger's figure is about stamps, so a new owner works it out again. If a bystander stalls unnoticed across a second commit that
 does concern it, and then the shard moves, the new owner [is in doubt](in-force-after-a-takeover.md) until that edge is back.
