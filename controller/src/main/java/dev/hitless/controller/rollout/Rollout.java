@@ -177,6 +177,8 @@ final class Rollout {
   private void follow() {
     Tenant latest = around.ledger().tenantOrUnborn(tenant.id());
     if (latest.revision() != tenant.revision()) {
+      // The pause between attempts to undo one version must not delay the undoing of the next.
+      nextRollbackMs = latest.version().equals(tenant.version()) ? nextRollbackMs : 0;
       tenant = latest;
       delivery.follow(latest);
       findNeeded();
