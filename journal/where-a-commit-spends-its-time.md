@@ -31,11 +31,11 @@ were `wide`.
 - **Re-reading the tables cost more than all the writes.** It was 59% of the agents' deciding threads, and most of their garbage:
   10,910 young collections of 3.6 ms in 300 s, so that some process was always about to stop, and a `wide` commit waits for the
   slowest. An agent now sums a fingerprint of each tenant's entries as the switch sent them, and decodes only the tenants whose
-  sum it doesn't know. One sum for each thirty-second of a switch would have been simpler, but by our count over half of those
+  sum it doesn't know. One sum for each thirty-second of a switch would have been simpler, but we estimate that over half of those
   are written to between two reads.
 - **The start-up cache kept the agents' hottest code from the optimising compiler.** It is trained with the quick compiler only,
   and the JVM takes that as advice. With the advice off, 2,400 agents in ten processes used 0.6 cores on their deciding threads;
-  before, a quarter as many used 1.4 for the same rate of re-reading.
+  before, a quarter as many used 1.4 for the same rate of re-reading, though on a busier machine.
 - **The lab upgraded agents in the order of their names.** That put whole pods into one process, and kept every old process alive
   to the end, which took the lab to 33,278 MiB. It now goes host by host. This changes the test bed and not the system, so
   comparisons with earlier commits include it.
@@ -49,5 +49,5 @@ With all of these, [fewer flips](fewer-flips.md) and a quiet machine, the p99 wa
 
 - That four network threads were what made two empty rounds to 500 switches take 66 ms. With twelve it was 62.
 - That some hot spot was left in the write path. Under the quick compiler the largest item in an agent is the `write` system call,
-  at 8%. Hand-written `equals` and cheaper upkeep of the ledger's sums would each have saved about 5% of one thread, and were
+  at 8%. Hand-written `equals` and cheaper upkeep of the ledger's sums might each have saved 5% of one thread, going by the profile, and were
   dropped as not worth their lines.
