@@ -70,6 +70,7 @@ public final class Controller {
       case Event.Restored(Store store) -> restore(store);
       case Event.Recorded(ByteString record) -> onApplied(replica.apply(record));
       case Event.LedgerRead(long id) -> replica.onRead(id);
+      case Event.Lagged(long waitedMs) -> replica.onLagged(waitedMs);
       case Event.LeaderChanged(Optional<ControllerId> leader) -> steward.onLeader(leader);
       case Event.MembersChanged(Set<ControllerId> members) -> steward.onMembers(members);
       case Event.AgentSaid(StreamId stream, Report report) -> onReport(stream, report);

@@ -27,7 +27,9 @@ public final class Decider implements Executor, AutoCloseable {
     void carryOut(List<Effect> effects, long beganNanos);
   }
 
-  private final LinkedBlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
+  private record Task(Runnable work, long queuedNanos) {}
+
+  private final LinkedBlockingQueue<Task> inbox = new LinkedBlockingQueue<>();
   private final long startMs = System.currentTimeMillis();
   private final long startNanos = System.nanoTime();
   private final Controller core;
@@ -53,7 +55,7 @@ public final class Decider implements Executor, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    inbox.add(task);
+    inbox.add(new Task(task, System.nanoTime()));
   }
 
   public void post(Event event) {
@@ -87,10 +89,13 @@ public final class Decider implements Executor, AutoCloseable {
     }
   }
 
-  private void runBatch(@Nullable Runnable first) {
+  private void runBatch(@Nullable Task first) {
     long began = System.nanoTime();
-    for (Runnable task = first; task != null; ) {
-      task.run();
+    if (first != null && began - first.queuedNanos() > TICK_NANOS) {
+      deliver(new Event.Lagged(TimeUnit.NANOSECONDS.toMillis(began - first.queuedNanos())));
+    }
+    for (Task task = first; task != null; ) {
+      task.work().run();
       task = System.nanoTime() - began < LONGEST_BATCH_NANOS ? inbox.poll() : null;
     }
     if (outside != null) {

@@ -28,6 +28,9 @@ public sealed interface Effect {
   /** Something that an operator must look at. */
   record Alarm(String message) implements Effect {}
 
+  /** For the log: why this controller proposes to move shards. */
+  record Moving(String why) implements Effect {}
+
   /** For the audit trail: the one change that no caller asks for. */
   record RolledBack(TenantId tenant, String requestId, int newVersion) implements Effect {}
 

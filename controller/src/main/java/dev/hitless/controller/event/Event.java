@@ -24,6 +24,9 @@ public sealed interface Event {
   /** The ledger's leader as far as is known here. A hint: nothing is fenced on it. */
   record LeaderChanged(Optional<ControllerId> leader) implements Event {}
 
+  /** The events that follow have waited this long for the deciding thread. */
+  record Lagged(long waitedMs) implements Event {}
+
   /** The controllers that the log is replicated to, this one included. */
   record MembersChanged(Set<ControllerId> members) implements Event {}
 

@@ -60,6 +60,7 @@ final class Dispatch implements Decider.Outside {
       case Effect.TellPeer message -> parts.peers().tell(message);
       case Effect.Reply reply -> parts.desk().deliver(reply);
       case Effect.Timed step -> parts.times().record(step);
+      case Effect.Moving(String why) -> logger.info("moving shards, because {}", why);
       case Effect.RolledBack rollback -> audit.changed(entryFor(rollback));
       case Effect.Alarm(String message) -> {
         logger.error("{}", message);

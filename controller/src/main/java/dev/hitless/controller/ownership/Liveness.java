@@ -2,6 +2,7 @@ package dev.hitless.controller.ownership;
 
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.wire.peer.Heartbeat;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -28,6 +29,7 @@ final class Liveness {
   private final long silenceMs;
   private final SortedMap<ControllerId, Peer> peers = new TreeMap<>();
   private long lastLookMs;
+  private long ownLagMs;
 
   Liveness(long silenceMs) {
     this.silenceMs = silenceMs;
@@ -52,8 +54,9 @@ final class Liveness {
     peer.heardAtAll = true;
   }
 
-  /** Time for which this controller itself stood still is nobody else's silence. */
-  void look(long nowMs) {
+  /** Time for which this controller itself stood still, or lags, is nobody else's silence. */
+  void look(long nowMs, long lagMs) {
+    ownLagMs = lagMs;
     long gapMs = nowMs - lastLookMs;
     lastLookMs = nowMs;
     if (gapMs > silenceMs / 4) {
@@ -67,24 +70,33 @@ final class Liveness {
   }
 
   boolean isSteady(ControllerId id, long nowMs) {
-    return isFit(id, nowMs) && nowMs - peer(id, nowMs).fitSinceMs >= STEADY_MS;
+    return hasBeenFitFor(STEADY_MS, id, nowMs);
   }
 
-  /** Whether its shards would be better off elsewhere. */
-  boolean isFailing(ControllerId id, long nowMs) {
+  boolean hasBeenFitFor(long forMs, ControllerId id, long nowMs) {
+    return isFit(id, nowMs) && nowMs - peer(id, nowMs).fitSinceMs >= forMs;
+  }
+
+  /** Why its shards would be better off elsewhere, if they would. */
+  Optional<String> failing(ControllerId id, long nowMs) {
     Peer peer = peer(id, nowMs);
-    return nowMs - peer.heardMs > patienceMs(peer, nowMs)
-        || (peer.heardAtAll
-            && (!peer.said.getWilling() || peer.said.getSwitches() < 0.5 * mostSwitches(nowMs)));
+    if (nowMs - peer.heardMs > patienceMs(peer, nowMs)) {
+      return Optional.of("has been silent for " + (nowMs - peer.heardMs) + " ms");
+    } else if (peer.heardAtAll && !peer.said.getWilling()) {
+      return Optional.of("has gone, is leaving, or is out of touch with the ledger");
+    } else if (peer.heardAtAll && peer.said.getSwitches() < 0.5 * mostSwitches(nowMs)) {
+      return Optional.of("reaches only " + peer.said.getSwitches() + " switches");
+    }
+    return Optional.empty();
   }
 
   private long patienceMs(Peer peer, long nowMs) {
-    return nowMs < peer.slowUntilMs ? peer.slowMs : silenceMs;
+    return ownLagMs + (nowMs < peer.slowUntilMs ? peer.slowMs : silenceMs);
   }
 
   private boolean isWilling(ControllerId id, long nowMs) {
     Peer peer = peer(id, nowMs);
-    return peer.said.getWilling() && nowMs - peer.heardMs <= silenceMs;
+    return peer.said.getWilling() && nowMs - peer.heardMs <= ownLagMs + silenceMs;
   }
 
   private int mostSwitches(long nowMs) {

@@ -37,6 +37,9 @@ public final class Steward {
   /** A controller that some agents can't reach must still come to count as there. */
   private static final long LONGEST_ARRIVAL_MS = 15_000;
 
+  /** After an outage the first to be fit would get every shard, if it didn't wait for the rest. */
+  private static final long GATHERING_MS = 500;
+
   private record Handover(CallId id, long deadlineMs) {}
 
   private final Surroundings around;
@@ -87,7 +90,7 @@ public final class Steward {
       return;
     }
     nextLookMs = nowMs + LOOK_EVERY_MS;
-    liveness.look(nowMs);
+    liveness.look(nowMs, around.replica().lagMs());
     if (nowMs >= nextHeartbeatMs) {
       nextHeartbeatMs = nowMs + around.tuning().silenceMs() / 8;
       beat();
@@ -169,7 +172,16 @@ public final class Steward {
 
   private void lead(Placement placement, List<ControllerId> fit) {
     long nowMs = around.nowMs();
-    placement.evacuate(id -> !members.contains(id) || liveness.isFailing(id, nowMs), fit);
+    if (fit.stream().anyMatch(id -> liveness.hasBeenFitFor(GATHERING_MS, id, nowMs))) {
+      for (ControllerId owner : new TreeSet<>(placement.owners())) {
+        (members.contains(owner) ? liveness.failing(owner, nowMs) : Optional.of("was removed"))
+            .ifPresent(
+                why -> {
+                  around.out().emit(new Effect.Moving(owner + " " + why));
+                  placement.evacuate(owner::equals, fit);
+                });
+      }
+    }
     placement.spread(fit.stream().filter(id -> liveness.isSteady(id, nowMs)).toList());
   }
 

@@ -56,7 +56,7 @@ public final class Replica {
       long waitMs =
           (RETRY_MS << Math.min(attempts - 1, 2)) + record.getSerializedSize() / BYTES_PER_MS;
       boolean passed = lastLanded > record.getSequence();
-      return out.nowMs() - (passed ? sentMs : Math.max(sentMs, lastLandedMs)) > waitMs;
+      return out.nowMs() - (passed ? sentMs : Math.max(sentMs, lastLandedMs)) > waitMs + lagMs();
     }
   }
 
@@ -64,6 +64,7 @@ public final class Replica {
   private final long incarnation;
   private final Outbox out;
   private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
+  private final Lag lag = new Lag();
   private @Nullable Ledger ledger;
   private long lastSequence;
   private long lastLanded;
@@ -118,9 +119,19 @@ public final class Replica {
         .toList();
   }
 
-  /** Whether a read has succeeded lately. */
+  /** Whether a read has succeeded lately. Both it and the one after it wait out the lag. */
   public boolean isInTouch() {
-    return freshAsOfMs.isPresent() && out.nowMs() - freshAsOfMs.getAsLong() < OUT_OF_TOUCH_MS;
+    return freshAsOfMs.isPresent()
+        && out.nowMs() - freshAsOfMs.getAsLong() < OUT_OF_TOUCH_MS + 2 * lagMs();
+  }
+
+  public void onLagged(long waitedMs) {
+    lag.observe(waitedMs, out.nowMs());
+  }
+
+  /** How long an answer may have been here already, waiting for the deciding thread. */
+  public long lagMs() {
+    return lag.excusedMs(out.nowMs());
   }
 
   public void restore(Store store) {
@@ -187,7 +198,7 @@ public final class Replica {
       readId++;
       readBegunMs = nowMs;
       sendRead();
-    } else if (readers != null && nowMs - readSentMs > 2 * RETRY_MS) {
+    } else if (readers != null && nowMs - readSentMs > 2 * RETRY_MS + lagMs()) {
       sendRead();
     }
     if (nowMs >= nextRetryScanMs) {

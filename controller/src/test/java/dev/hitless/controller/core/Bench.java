@@ -121,6 +121,10 @@ final class Bench {
     }
   }
 
+  private record Waiting(Event event, long sinceMs) {}
+
+  private record Inbox(long lagMs, Deque<Waiting> events) {}
+
   final SortedMap<ControllerId, Controller> controllers = new TreeMap<>();
   final Map<SwitchId, Agent> agents = new LinkedHashMap<>();
   final List<String> alarms = new ArrayList<>();
@@ -129,6 +133,7 @@ final class Bench {
   private final Map<StreamId, SwitchId> streams = new LinkedHashMap<>();
   private final Map<CallId, Answer> answers = new HashMap<>();
   private final Deque<Runnable> inFlight = new ArrayDeque<>();
+  private final Map<ControllerId, Inbox> lagging = new HashMap<>();
   private long nowMs = 1_800_000_000_000L;
   private long lastId;
 
@@ -187,6 +192,11 @@ final class Bench {
     tellAll(new Event.LeaderChanged(Optional.of(controllers.firstKey())));
   }
 
+  /** From now on its deciding thread gets to each event that much later. */
+  void lag(ControllerId id, long lagMs) {
+    lagging.put(id, new Inbox(lagMs, new ArrayDeque<>()));
+  }
+
   /** Starts a killed controller again, with no agent connected to it. */
   Controller restart(ControllerId id) {
     var controller = new Controller(id, ++lastId, Tuning.DEFAULT);
@@ -232,9 +242,21 @@ final class Bench {
       for (int due = inFlight.size(); due > 0; due--) {
         inFlight.remove().run();
       }
+      lagging.forEach(this::workOff);
       controllers.forEach(
           (id, controller) ->
               controller.flush(nowMs).forEach(effect -> inFlight.add(() -> carryOut(id, effect))));
+    }
+  }
+
+  private void workOff(ControllerId id, Inbox inbox) {
+    Controller controller = Objects.requireNonNull(controllers.get(id));
+    Deque<Waiting> events = inbox.events();
+    if (!events.isEmpty()) {
+      controller.on(new Event.Lagged(nowMs - events.getFirst().sinceMs()), nowMs);
+    }
+    while (!events.isEmpty() && nowMs - events.getFirst().sinceMs() >= inbox.lagMs()) {
+      controller.on(events.removeFirst().event(), nowMs);
     }
   }
 
@@ -268,6 +290,10 @@ final class Bench {
   }
 
   private void tell(ControllerId id, Event event) {
-    Optional.ofNullable(controllers.get(id)).ifPresent(controller -> controller.on(event, nowMs));
+    if (lagging.containsKey(id)) {
+      lagging.get(id).events().add(new Waiting(event, nowMs));
+    } else if (controllers.containsKey(id)) {
+      controllers.get(id).on(event, nowMs);
+    }
   }
 }

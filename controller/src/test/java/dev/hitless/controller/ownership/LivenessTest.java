@@ -20,17 +20,17 @@ class LivenessTest {
   @Test
   void aControllerThatWasOnlySlowIsGivenLongerForAWhile() {
     heardAt(0, 700);
-    assertThat(liveness.isFailing(PEER, 1_500)).isFalse();
-    assertThat(liveness.isFailing(PEER, 2_200)).isTrue();
+    assertThat(liveness.failing(PEER, 1_500)).isEmpty();
+    assertThat(liveness.failing(PEER, 2_200)).isPresent();
 
     heardAt(30_000);
-    assertThat(liveness.isFailing(PEER, 30_500)).isTrue();
+    assertThat(liveness.failing(PEER, 30_500)).isPresent();
   }
 
   @Test
   void aLongPauseDoesNotSlowTheNextFailover() {
     heardAt(0, 10_000);
 
-    assertThat(liveness.isFailing(PEER, 10_500)).isTrue();
+    assertThat(liveness.failing(PEER, 10_500)).isPresent();
   }
 }

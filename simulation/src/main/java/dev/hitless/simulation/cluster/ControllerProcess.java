@@ -155,7 +155,7 @@ public final class ControllerProcess {
         engine.note(node, () -> "raises an alarm: " + message);
         Check.CORE_KEEPS_RUNNING.require(!core.activity().alarmed(), () -> message);
       }
-      case Effect.Timed _, Effect.RolledBack _ -> {}
+      case Effect.Timed _, Effect.Moving _, Effect.RolledBack _ -> {}
     }
   }
 
