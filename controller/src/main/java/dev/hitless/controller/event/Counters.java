@@ -14,6 +14,7 @@ public final class Counters {
     COMMITS_OVERTAKING("Commits that passed a waiting one of their tenant"),
     COMMITS_REFUSED("Commits refused before they began"),
     WAVES_SHARED("Waves of more than one commit"),
+    WAVES_QUEUED("Wide waves that waited for the writes of others"),
     WAVES_ABORTED("Waves that began and were undone"),
     WAVES_INHERITED("Open waves taken over from another controller"),
     WAVES_OUTRUN("Waves that the ledger turned away at their begin"),

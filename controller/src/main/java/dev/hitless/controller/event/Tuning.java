@@ -12,6 +12,7 @@ package dev.hitless.controller.event;
  *     blank
  * @param mostCalls under way at this controller, and {@code mostCallsPerTenant} queued for a tenant
  * @param fewEdges a tenant with no more than these flips them all before a commit is in force
+ * @param writeWindow with this many orders unanswered, wide waves wait for their turn
  */
 public record Tuning(
     int shardCount,
@@ -21,6 +22,8 @@ public record Tuning(
     int refillEntriesPerSecond,
     int mostCalls,
     int mostCallsPerTenant,
-    int fewEdges) {
-  public static final Tuning DEFAULT = new Tuning(60, 400, 500, 50_000, 500_000, 20_000, 1_000, 16);
+    int fewEdges,
+    int writeWindow) {
+  public static final Tuning DEFAULT =
+      new Tuning(60, 400, 500, 50_000, 500_000, 20_000, 1_000, 16, 600);
 }

@@ -129,7 +129,8 @@ final class ControllerOptions {
             refillRate,
             usual.mostCalls(),
             usual.mostCallsPerTenant(),
-            usual.fewEdges()));
+            usual.fewEdges(),
+            usual.writeWindow()));
   }
 
   Duration warmUp() {

@@ -65,6 +65,7 @@ public final class Switchboard {
   private final SortedSet<SwitchId> declined = new TreeSet<>();
   private long nextRetryMs;
   private int openLines;
+  private int unanswered;
   private long changes;
   private long lastOrderId;
   private long lastFlushMs;
@@ -82,6 +83,10 @@ public final class Switchboard {
 
   public int reachableCount() {
     return isAlarmed() ? 0 : openLines;
+  }
+
+  public int unansweredCount() {
+    return unanswered;
   }
 
   public int unsurveyedCount() {
@@ -115,6 +120,7 @@ public final class Switchboard {
 
   private void send(Line line, Order.Builder order, Consumer<Optional<Report>> then) {
     line.awaited.put(++lastOrderId, then);
+    unanswered++;
     out.emit(
         new Effect.TellAgent(
             line.stream,
@@ -139,6 +145,7 @@ public final class Switchboard {
         onFenced(line, new Epoch(report.getFenced().getEpoch()));
       }
       if (then != null) {
+        unanswered--;
         then.accept(report.hasFenced() ? Optional.empty() : Optional.of(report));
       }
     }
@@ -170,6 +177,7 @@ public final class Switchboard {
     if (line != null) {
       lines.remove(line.switchId);
       setOpen(line, false);
+      unanswered -= line.awaited.size();
       line.awaited.values().forEach(then -> then.accept(Optional.empty()));
     }
   }

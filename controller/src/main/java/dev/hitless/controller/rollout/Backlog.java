@@ -28,15 +28,20 @@ final class Backlog {
   private static final int MOST_SHARED_BYTES = 4 << 20;
   private static final long LEAST_ROOM_POLL_MS = 10;
   private static final long MOST_ROOM_POLL_MS = 100;
+  private static final long LONGEST_TURN_WAIT_MS = 2_000;
 
   private final Surroundings around;
   private final Timer timer;
+  private final Window.Place place;
   private final Runnable onNews;
   private final Admission admission;
   private final Map<String, Request> requests = new LinkedHashMap<>();
+
+  /** How many were waiting for a switch or for room when a wave was last planned. */
   private int heldBack;
 
-  Backlog(Surroundings around, Timer timer, Runnable onNews) {
+  Backlog(Surroundings around, Timer timer, Window.Place place, Runnable onNews) {
+    this.place = place;
     this.around = around;
     this.timer = timer;
     this.onNews = onNews;
@@ -47,9 +52,8 @@ final class Backlog {
     return requests.size();
   }
 
-  /** How many were waiting for a switch or for room when a wave was last planned. */
-  int heldBack() {
-    return heldBack;
+  void countIn(Throttle throttle, int sign) {
+    throttle.count(requests.size(), heldBack, sign);
   }
 
   Optional<Request> find(String requestId) {
@@ -60,8 +64,11 @@ final class Backlog {
     requests.computeIfAbsent(call.getRequestId(), _ -> new Request(call, around.nowMs()));
   }
 
-  void remove(String requestId) {
-    requests.remove(requestId);
+  void remove(String requestId, Throttle throttle) {
+    Request decided = requests.remove(requestId);
+    if (decided != null && decided.waitingFor.isEmpty()) {
+      throttle.onDecided(around.nowMs() - decided.arrivedMs());
+    }
     heldBack = Math.min(heldBack, requests.size());
   }
 
@@ -105,6 +112,31 @@ final class Backlog {
    * commit needs only the switches that it changes.
    */
   void plan(Tenant tenant, TenantRecord.Builder record) {
+    if (isTurn(tenant)) {
+      fill(tenant, record);
+      if (!record.hasBegin()) {
+        leaveWindow();
+      }
+    }
+  }
+
+  /** No commit spends more than a fifth of its time waiting for a turn. */
+  private boolean isTurn(Tenant tenant) {
+    int writes = tenant.committed().edges().size();
+    long latestMs = Long.MAX_VALUE;
+    for (Request request : requests.values()) {
+      writes = Math.max(writes, request.call().getChange().getEditsCount());
+      long shareMs = (request.deadlineMs() - request.arrivedMs()) / 5;
+      latestMs = Math.min(latestMs, request.arrivedMs() + Math.min(shareMs, LONGEST_TURN_WAIT_MS));
+    }
+    return place.ask(writes) || timer.reached(latestMs);
+  }
+
+  void leaveWindow() {
+    place.leave();
+  }
+
+  private void fill(Tenant tenant, TenantRecord.Builder record) {
     var begin = Begin.newBuilder().setReadFabricRevision(around.ledger().fabricRevision());
     var waiting = new ArrayList<Request>();
     Policy policy = tenant.committed();

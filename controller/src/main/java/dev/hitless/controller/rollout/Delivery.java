@@ -109,7 +109,7 @@ final class Delivery {
   private boolean mayWait(Target target) {
     return tenant.open().isEmpty()
         && target.isEdge()
-        && stampOf(target.id).isBefore(tenant.version())
+        && stampOf(target).isBefore(tenant.version())
         && inForceAt(target).equals(tenant.version())
         && !timer.reached(committedMs + BYSTANDERS_WAIT_MS);
   }
@@ -178,11 +178,15 @@ final class Delivery {
   /** The switch stamps nothing older than this. */
   Version stampOf(SwitchId id) {
     Target target = targets.get(id);
-    return target == null ? tenant.inForce() : target.proven().stamp().max(tenant.inForce());
+    return target == null ? tenant.inForce() : stampOf(target);
+  }
+
+  private Version stampOf(Target target) {
+    return target.proven().stamp().max(tenant.inForce());
   }
 
   private Version inForceAt(Target edge) {
-    return bystanders.inForceAt(edge.id, edge.proven().stamp().max(tenant.inForce()));
+    return bystanders.inForceAt(edge.id, stampOf(edge));
   }
 
   /** No edge stamps anything older. */

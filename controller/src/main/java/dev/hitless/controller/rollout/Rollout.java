@@ -64,14 +64,14 @@ final class Rollout {
   private long nextRollbackMs;
 
   /** {@code onNews} asks for {@link #advance} to be called soon. */
-  Rollout(Surroundings around, Tenant tenant, Runnable onNews) {
+  Rollout(Surroundings around, Tenant tenant, Window window, Runnable onNews) {
     this.around = around;
     this.tenant = tenant;
     this.onNews = onNews;
     timer = new Timer(around.out());
     delivery = new Delivery(around, timer, tenant, onNews);
     collector = new Collector(around, timer, delivery);
-    backlog = new Backlog(around, timer, onNews);
+    backlog = new Backlog(around, timer, window.newPlace(onNews), onNews);
     claims = new Claims(around, timer, delivery, tenant);
     waiters = new Waiters(around, timer, delivery, claims);
     phaseBeganMs = around.nowMs();
@@ -138,8 +138,8 @@ final class Rollout {
     }
   }
 
-  void onOutcomes(Map<String, Outcome> outcomes) {
-    outcomes.keySet().forEach(backlog::remove);
+  void onOutcomes(Map<String, Outcome> outcomes, Throttle throttle) {
+    outcomes.keySet().forEach(requestId -> backlog.remove(requestId, throttle));
     waiters.onOutcomes(outcomes);
     outcomes.forEach(
         (requestId, outcome) -> {
@@ -200,8 +200,11 @@ final class Rollout {
     Optional<Wave> open = tenant.open();
     if (open.isPresent()) {
       conclude(open.get(), record);
-    } else if (backlog.size() > 0 && mayBegin()) {
+    }
+    if (open.isEmpty() && backlog.size() > 0 && mayBegin()) {
       backlog.plan(tenant, record);
+    } else {
+      backlog.leaveWindow();
     }
     collector
         .report(tenant, record, open.isPresent() && !timer.reached(phaseBeganMs + STUCK_MS))
@@ -359,8 +362,8 @@ final class Rollout {
         && delivery.isIdle();
   }
 
-  Backlog backlog() {
-    return backlog;
+  void countIn(Throttle throttle, int sign) {
+    backlog.countIn(throttle, sign);
   }
 
   /** The step that the tenant's newest commit is in; empty if it is only being collected. */
@@ -377,6 +380,7 @@ final class Rollout {
 
   /** The shard has moved. The controllers that took its calls send them to the new owner. */
   void abandon() {
+    backlog.leaveWindow();
     if (proposal != null) {
       proposal.abandon();
     }

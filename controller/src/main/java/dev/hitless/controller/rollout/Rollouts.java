@@ -10,7 +10,6 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
-import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.peer.Call;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -34,6 +33,7 @@ public final class Rollouts {
 
   private final Surroundings around;
   private final Throttle throttle;
+  private final Window window;
   private final Map<TenantId, Rollout> active = new LinkedHashMap<>();
   private final LinkedHashSet<TenantId> stirred = new LinkedHashSet<>();
   private final Deque<Parked> parked = new ArrayDeque<>();
@@ -45,6 +45,7 @@ public final class Rollouts {
   public Rollouts(Surroundings around) {
     this.around = around;
     throttle = new Throttle(around.tuning().mostCalls());
+    window = new Window(around);
   }
 
   public void take(Caller caller, Call call) {
@@ -80,16 +81,8 @@ public final class Rollouts {
 
   public void onAdvanced(Applied.Advanced advanced) {
     if (around.replica().owns(advanced.tenant())) {
-      change(advanced.tenant(), rollout -> onOutcomes(rollout, advanced.outcomes()));
+      change(advanced.tenant(), rollout -> rollout.onOutcomes(advanced.outcomes(), throttle));
     }
-  }
-
-  private void onOutcomes(Rollout rollout, Map<String, Outcome> outcomes) {
-    outcomes.keySet().stream()
-        .flatMap(requestId -> rollout.backlog().find(requestId).stream())
-        .filter(request -> request.waitingFor.isEmpty())
-        .forEach(request -> throttle.onDecided(around.nowMs() - request.arrivedMs()));
-    rollout.onOutcomes(outcomes);
   }
 
   /** Has a slice of a tenant that this controller owns written again. */
@@ -140,7 +133,7 @@ public final class Rollouts {
             each -> {
               boolean drop = gone.test(each.getKey());
               if (drop) {
-                count(each.getValue(), -1);
+                each.getValue().countIn(throttle, -1);
                 each.getValue().abandon();
               }
               return drop;
@@ -168,6 +161,7 @@ public final class Rollouts {
     while (!parked.isEmpty() && parked.getFirst().untilMs() < nowMs) {
       parked.removeFirst();
     }
+    window.giveTurns();
     while (!stirred.isEmpty()) {
       TenantId id = stirred.removeFirst();
       Rollout rollout = active.get(id);
@@ -184,19 +178,17 @@ public final class Rollouts {
     counting(
         active.computeIfAbsent(
             id,
-            _ -> new Rollout(around, around.ledger().tenantOrUnborn(id), () -> stirred.add(id))),
+            _ ->
+                new Rollout(
+                    around, around.ledger().tenantOrUnborn(id), window, () -> stirred.add(id))),
         change);
     stirred.add(id);
   }
 
   private void counting(Rollout rollout, Consumer<Rollout> change) {
-    count(rollout, -1);
+    rollout.countIn(throttle, -1);
     change.accept(rollout);
-    count(rollout, 1);
-  }
-
-  private void count(Rollout rollout, int sign) {
-    throttle.count(rollout.backlog().size(), rollout.backlog().heldBack(), sign);
+    rollout.countIn(throttle, 1);
   }
 
   /** How many tenants' newest commits are in each step; under no step, those being collected. */

@@ -56,6 +56,7 @@ class FailoverTest {
             usual.refillEntriesPerSecond(),
             usual.mostCalls(),
             usual.mostCallsPerTenant(),
-            usual.fewEdges()));
+            usual.fewEdges(),
+            usual.writeWindow()));
   }
 }

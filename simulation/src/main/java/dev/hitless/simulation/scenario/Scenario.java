@@ -75,7 +75,9 @@ public record Scenario(
         dice.percent(8) ? 24 : 20_000,
         dice.percent(8) ? 4 : 1_000,
         // No tenant here has many edges, so rule 12 is reached by lowering its threshold.
-        shardCount == 2 || shardCount == 7 ? 0 : Tuning.DEFAULT.fewEdges());
+        shardCount == 2 || shardCount == 7 ? 0 : Tuning.DEFAULT.fewEdges(),
+        // Likewise, this makes every wave a wide one.
+        shardCount % 2 == 1 ? 4 : Tuning.DEFAULT.writeWindow());
   }
 
   public boolean isCalm() {
