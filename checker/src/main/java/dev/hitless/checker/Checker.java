@@ -2,7 +2,7 @@ package dev.hitless.checker;
 
 import dev.hitless.checker.history.Event;
 import dev.hitless.checker.history.History;
-import dev.hitless.checker.promise.Audit;
+import dev.hitless.checker.promise.Checks;
 import dev.hitless.checker.verdict.Verdict;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,10 +21,10 @@ public final class Checker {
 
   /** Calls {@code progress}, from any thread, after each part of each pass. */
   public static Verdict check(History history, Runnable progress) {
-    var audit = new Audit(history.fabric());
-    pass(history, audit::survey, progress);
-    pass(history, audit::judge, progress);
-    return audit.finish();
+    var checks = new Checks(history.fabric());
+    pass(history, checks::gather, progress);
+    pass(history, checks::judge, progress);
+    return checks.finish();
   }
 
   private static void pass(History history, Consumer<List<Event>> step, Runnable progress) {

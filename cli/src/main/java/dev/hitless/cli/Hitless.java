@@ -5,7 +5,7 @@ import static java.util.Map.entry;
 import dev.hitless.agent.process.AgentCommand;
 import dev.hitless.cli.admin.AuditCommand;
 import dev.hitless.cli.admin.BackupCommand;
-import dev.hitless.cli.admin.ControllersCommand;
+import dev.hitless.cli.admin.ClusterCommand;
 import dev.hitless.cli.admin.RestoreCommand;
 import dev.hitless.cli.admin.TokenCommand;
 import dev.hitless.cli.change.ApplyCommand;
@@ -21,9 +21,9 @@ import dev.hitless.cli.inspect.StatusCommand;
 import dev.hitless.cli.inspect.WatchCommand;
 import dev.hitless.cli.packet.ProbeCommand;
 import dev.hitless.cli.packet.TraceCommand;
-import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.FailureHandler;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.controller.node.ControllerCommand;
 import dev.hitless.lab.command.DemoCommand;
 import dev.hitless.lab.command.LabCommand;
@@ -69,7 +69,7 @@ public final class Hitless {
           entry("probe", ProbeCommand.class),
           entry("switch", SwitchCommand.class),
           entry("fabric", FabricCommand.class),
-          entry("cluster", ControllersCommand.class),
+          entry("cluster", ClusterCommand.class),
           entry("token", TokenCommand.class),
           entry("audit", AuditCommand.class),
           entry("backup", BackupCommand.class),
@@ -147,7 +147,7 @@ public final class Hitless {
       return new RunLast().execute(parsed);
     } finally {
       for (CommandLine each : parsed.asCommandLineList()) {
-        if (each.getCommand() instanceof ClusterCommand command) {
+        if (each.getCommand() instanceof OperatorCommand command) {
           command.disconnect();
         }
       }

@@ -3,7 +3,7 @@ package dev.hitless.cli;
 import static dev.hitless.cli.Finished.inProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +34,7 @@ class HitlessTest {
   @Test
   void everyOperatorCommandHasAnExample() {
     for (CommandLine command : Hitless.commandLine().getSubcommands().values()) {
-      if (command.getCommand() instanceof ClusterCommand) {
+      if (command.getCommand() instanceof OperatorCommand) {
         assertThat(Stream.concat(Stream.of(command), command.getSubcommands().values().stream()))
             .allSatisfy(
                 each ->

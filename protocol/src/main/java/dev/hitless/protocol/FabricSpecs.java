@@ -10,7 +10,7 @@ import dev.hitless.wire.api.SwitchSpec;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The fabric in its documented form. */
+/** Reads and writes the API's form of the fabric, which docs/formats.md describes. */
 public final class FabricSpecs {
   private FabricSpecs() {}
 

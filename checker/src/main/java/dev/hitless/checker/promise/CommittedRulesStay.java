@@ -41,7 +41,7 @@ final class CommittedRulesStay {
 
   private void check(TableChanged bundle) {
     long boot =
-        excuses.survey().outagesOf(bundle.switchId()).stream()
+        excuses.facts().outagesOf(bundle.switchId()).stream()
             .filter(outage -> outage.kind() == Outage.Kind.REBOOTED)
             .filter(outage -> outage.fromNanos() <= bundle.nanos())
             .count();

@@ -9,7 +9,7 @@ import dev.hitless.checker.model.Walk;
 import java.util.function.Predicate;
 
 /** The faults that were on a probe's own path while it was under way. Nothing else excuses it. */
-record Excuses(Survey survey) {
+record Excuses(RunFacts facts) {
   /**
    * A lost probe is given up on long after it was lost. A fault that began later than this after
    * its sending isn't taken for the cause. A loss that a switch reported, with hops, has its true
@@ -25,7 +25,7 @@ record Excuses(Survey survey) {
       return true;
     }
     for (Port exit : walk.exits()) {
-      Port peer = survey.fabric().peer(exit.switchId(), exit.number());
+      Port peer = facts.fabric().peer(exit.switchId(), exit.number());
       if (during(probe, exit.switchId(), isDown)
           || (peer != null && (isCut(probe, exit) || isCut(probe, peer)))) {
         return true;
@@ -41,7 +41,7 @@ record Excuses(Survey survey) {
   /** The oldest version that the edge may stamp. An evicted one is left behind by "in force". */
   int oldestStamp(Tenant tenant, String edge, long nanos) {
     long asOf = nanos;
-    for (Outage outage : survey.outagesOf(edge)) {
+    for (Outage outage : facts.outagesOf(edge)) {
       if (outage.kind() == Kind.EVICTED && nanos <= outage.untilNanos()) {
         asOf = Math.min(asOf, outage.fromNanos());
       }
@@ -57,7 +57,7 @@ record Excuses(Survey survey) {
   }
 
   private boolean during(Probe probe, String switchId, Predicate<Outage> wanted) {
-    for (Outage outage : survey.outagesOf(switchId)) {
+    for (Outage outage : facts.outagesOf(switchId)) {
       if (outage.fromNanos() <= lastInFlight(probe)
           && probe.sentNanos() <= outage.untilNanos()
           && wanted.test(outage)) {

@@ -18,7 +18,7 @@ final class SettledTables {
 
   private SettledTables() {}
 
-  static void check(Tenant tenant, Survey survey, Verdict verdict) {
+  static void check(Tenant tenant, RunFacts facts, Verdict verdict) {
     String policy = "version " + tenant.policy().version() + " of " + tenant.name();
     Set<Entry> missing =
         tenant
@@ -43,7 +43,7 @@ final class SettledTables {
       }
     }
     for (Entry entry : missing) {
-      if (survey.wasRead(entry.switchId())) {
+      if (facts.wasRead(entry.switchId())) {
         verdict.add(Breach.LOST_COMMIT, CHECK, () -> entry + " of " + policy + " is missing");
       }
     }

@@ -2,7 +2,7 @@ package dev.hitless.cli.admin;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.AuditEntry;
 import dev.hitless.wire.api.AuditTrail;
 import dev.hitless.wire.api.GetAuditRequest;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "audit",
     description = "Show recent changes and denials, newest first.",
     footer = "  hitless audit --limit 1000 | grep FORBIDDEN")
-public final class AuditCommand extends ClusterCommand implements Runnable {
+public final class AuditCommand extends OperatorCommand implements Runnable {
   private static final int LONGEST_DETAIL = 100;
 
   @Option(names = "--limit", paramLabel = "N", description = "The newest N (default: 50).")

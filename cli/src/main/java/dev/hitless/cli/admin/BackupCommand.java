@@ -1,6 +1,6 @@
 package dev.hitless.cli.admin;
 
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.BackUpRequest;
 import dev.hitless.wire.api.Backup;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
       "The copy is on the disk of the controller that answers. Move it somewhere safe."
     },
     footer = "  hitless backup --controller https://c2.example.net:7100")
-public final class BackupCommand extends ClusterCommand implements Runnable {
+public final class BackupCommand extends OperatorCommand implements Runnable {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   @Override

@@ -2,7 +2,7 @@ package dev.hitless.cli.admin;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.FinishRestoreRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.RestorePlan;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
       "Controllers whose disks were filled by --restore-from write nothing until you confirm."
     },
     footer = {"  hitless restore", "  hitless restore --confirm"})
-public final class RestoreCommand extends ClusterCommand implements Runnable {
+public final class RestoreCommand extends OperatorCommand implements Runnable {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   @Option(names = "--confirm", description = "Resume, under an epoch above every switch's.")

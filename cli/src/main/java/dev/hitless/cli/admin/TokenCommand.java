@@ -2,7 +2,7 @@ package dev.hitless.cli.admin;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.CreateTokenRequest;
 import dev.hitless.wire.api.ListTokensRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
       "  hitless token list",
       "  hitless token revoke ana"
     })
-public final class TokenCommand extends ClusterCommand {
+public final class TokenCommand extends OperatorCommand {
   enum Kind {
     VIEWER,
     OPERATOR,

@@ -1,7 +1,7 @@
 package dev.hitless.cli.change;
 
-import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.CommitRequest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Mixin;
       "  hitless apply -f shop.yaml --confirm-within 10m",
       "  hitless apply -f change.json --request-id deploy-17 -o json"
     })
-public final class ApplyCommand extends ClusterCommand implements Runnable {
+public final class ApplyCommand extends OperatorCommand implements Runnable {
   @Mixin private ChangeFile file;
   @Mixin private CommitOptions options;
 

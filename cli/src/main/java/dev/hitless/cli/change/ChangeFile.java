@@ -7,7 +7,7 @@ import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
-import dev.hitless.protocol.PolicyItems;
+import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.CommitRequest;
 import java.nio.file.Path;
 import java.util.function.Supplier;
@@ -37,7 +37,7 @@ final class ChangeFile {
     Change policy = Compiler.compile(network, session.get().fabric());
     return CommitRequest.newBuilder()
         .setTenant(network.tenant().value())
-        .setPut(PolicyItems.difference(policy).getPut())
+        .setPut(PolicyWriter.difference(policy).getPut())
         .setReplace(true)
         .setSource(text);
   }

@@ -1,8 +1,8 @@
 package dev.hitless.cli.change;
 
-import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.TenantPolicy;
 import picocli.CommandLine.Command;
@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
       "This commits a version that alters nothing. Any other commit confirms too."
     },
     footer = "  hitless confirm shop")
-public final class ConfirmCommand extends ClusterCommand implements Runnable {
+public final class ConfirmCommand extends OperatorCommand implements Runnable {
   @Parameters(paramLabel = "TENANT")
   private String tenant;
 

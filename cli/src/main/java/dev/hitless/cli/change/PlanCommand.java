@@ -4,7 +4,7 @@ import dev.hitless.cli.output.DifferenceText;
 import dev.hitless.cli.output.Json;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.cli.session.TextFiles;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
       "  hitless plan -f shop.yaml",
       "  hitless plan -f shop.yaml --save shop.plan && hitless apply -f shop.plan"
     })
-public final class PlanCommand extends ClusterCommand implements Runnable {
+public final class PlanCommand extends OperatorCommand implements Runnable {
   private static final int FULLEST_SHOWN = 5;
 
   @Mixin private ChangeFile file;

@@ -1,7 +1,7 @@
 package dev.hitless.cli.change;
 
-import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.CommitRequest;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
     name = "rollback",
     description = "Commit an earlier version's policy again, as a new version.",
     footer = {"  hitless rollback shop", "  hitless rollback shop --to 3 -m 'checkout broke'"})
-public final class RollbackCommand extends ClusterCommand implements Runnable {
+public final class RollbackCommand extends OperatorCommand implements Runnable {
   @Parameters(paramLabel = "TENANT")
   private String tenant;
 

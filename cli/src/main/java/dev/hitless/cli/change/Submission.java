@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.hitless.cli.output.Json;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.client.CallFailure;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.client.Outcome;
@@ -25,18 +25,18 @@ final class Submission {
   private static final int PROGRESS_PERIOD_MS = 250;
   private static final String ERASE_LINE = "\r\033[K";
 
-  private final ClusterCommand command;
+  private final OperatorCommand command;
   private final CommitRequest request;
   private final boolean terminal = Ansi.AUTO.enabled();
   private String shown = "";
 
-  private Submission(ClusterCommand command, CommitRequest request) {
+  private Submission(OperatorCommand command, CommitRequest request) {
     this.command = command;
     this.request = request;
   }
 
   /** Returns only if it was committed. */
-  static void commit(ClusterCommand command, CommitRequest request) {
+  static void commit(OperatorCommand command, CommitRequest request) {
     var submission = new Submission(command, request);
     HitlessClient client = command.session().client();
     var onInterrupt = new Thread(() -> command.err().println("\n" + submission.howToFindOut()));

@@ -1,6 +1,6 @@
 package dev.hitless.cli.fabric;
 
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.EvictSwitchRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import picocli.CommandLine.Command;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
       "Packets that still enter there may be dropped, but never handled under a mix of versions."
     },
     footer = "  hitless switch evict leaf-7")
-final class EvictSwitchCommand extends ClusterCommand implements Runnable {
+final class EvictSwitchCommand extends OperatorCommand implements Runnable {
   @Parameters(paramLabel = "SWITCH")
   private String id;
 

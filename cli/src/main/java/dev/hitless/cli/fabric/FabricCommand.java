@@ -2,8 +2,8 @@ package dev.hitless.cli.fabric;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.cli.session.TextFiles;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
@@ -37,7 +37,7 @@ import picocli.CommandLine.Parameters;
       "  hitless fabric remove spine-1",
       "  hitless fabric capacity leaf-1 30000"
     })
-public final class FabricCommand extends ClusterCommand {
+public final class FabricCommand extends OperatorCommand {
   private static final String ITEM = "SWITCH[:PORT]";
 
   @Command(description = "Show the fabric. With -o json it is a file that apply takes.")

@@ -2,7 +2,7 @@ package dev.hitless.cli.fabric;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.ListSwitchesRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.SwitchList;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "list",
     description = "List the switches and how full their tables are.",
     footer = {"  hitless switch list --over 90", "  hitless switch list --unreachable"})
-final class ListSwitchesCommand extends ClusterCommand implements Runnable {
+final class ListSwitchesCommand extends OperatorCommand implements Runnable {
   @Option(names = "--unreachable", description = "Only those that don't answer.")
   private boolean unreachable;
 

@@ -1,7 +1,7 @@
 package dev.hitless.cli.fabric;
 
 import dev.hitless.cli.output.Table;
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.GetSwitchRequest;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
     name = "show",
     description = "Show a switch, the tenants that fill its table, and its links.",
     footer = "  hitless switch show leaf-1")
-final class ShowSwitchCommand extends ClusterCommand implements Runnable {
+final class ShowSwitchCommand extends OperatorCommand implements Runnable {
   @Parameters(paramLabel = "SWITCH")
   private String id;
 

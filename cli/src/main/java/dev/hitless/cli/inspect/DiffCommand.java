@@ -1,7 +1,7 @@
 package dev.hitless.cli.inspect;
 
 import dev.hitless.cli.output.DifferenceText;
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.Difference;
 import dev.hitless.wire.api.GetDiffRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
       "  hitless diff shop 3      from version 3 to the latest",
       "  hitless diff shop 3 5"
     })
-public final class DiffCommand extends ClusterCommand implements Runnable {
+public final class DiffCommand extends OperatorCommand implements Runnable {
   @Parameters(index = "0", paramLabel = "TENANT")
   private String tenant;
 

@@ -2,11 +2,11 @@ package dev.hitless.cli.inspect;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.policy.Rule;
-import dev.hitless.protocol.PolicySpecs;
+import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.ListTenantsRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.RuleSpec;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
       "  hitless get shop --version 3",
       "  hitless get shop --source > shop.yaml"
     })
-public final class GetCommand extends ClusterCommand implements Runnable {
+public final class GetCommand extends OperatorCommand implements Runnable {
   @Parameters(arity = "0..1", paramLabel = "TENANT")
   private @Nullable String tenant;
 
@@ -103,7 +103,7 @@ public final class GetCommand extends ClusterCommand implements Runnable {
   }
 
   private static List<?> cells(RuleSpec spec) {
-    Rule rule = PolicySpecs.rule(spec);
+    Rule rule = PolicyReader.rule(spec);
     return List.of(spec.getSwitch(), rule.priority(), rule.action(), rule.match());
   }
 }

@@ -2,7 +2,7 @@ package dev.hitless.cli.inspect;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.GetHistoryRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.TenantHistory;
@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
     name = "history",
     description = "Show who made each of a tenant's versions, when and why.",
     footer = "  hitless history shop --limit 5")
-public final class HistoryCommand extends ClusterCommand implements Runnable {
+public final class HistoryCommand extends OperatorCommand implements Runnable {
   @Parameters(paramLabel = "TENANT")
   private String tenant;
 

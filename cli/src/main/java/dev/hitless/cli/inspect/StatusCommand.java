@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.hitless.cli.output.Json;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.Activity;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.CommitStatus;
@@ -40,7 +40,7 @@ import picocli.CommandLine.Parameters;
       "For a commit it exits as apply would have."
     },
     footer = {"  hitless status", "  hitless status shop", "  hitless status shop deploy-17"})
-public final class StatusCommand extends ClusterCommand implements Runnable {
+public final class StatusCommand extends OperatorCommand implements Runnable {
   @Parameters(index = "0", arity = "0..1", paramLabel = "TENANT")
   private @Nullable String tenant;
 

@@ -2,7 +2,7 @@ package dev.hitless.cli.inspect;
 
 import dev.hitless.cli.output.Json;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.VersionInfo;
 import dev.hitless.wire.api.WatchBatch;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
     name = "watch",
     description = "Print the latest few commits, then each new one, across failovers.",
     footer = {"  hitless watch", "  hitless watch shop -o json      an object on each line"})
-public final class WatchCommand extends ClusterCommand implements Runnable {
+public final class WatchCommand extends OperatorCommand implements Runnable {
   @Parameters(arity = "0..1", paramLabel = "TENANT")
   private String tenant = "";
 

@@ -5,7 +5,7 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.Rule;
-import dev.hitless.protocol.PolicySpecs;
+import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.Difference;
 import java.util.HexFormat;
 import picocli.CommandLine.Help.Ansi;
@@ -34,8 +34,8 @@ public final class DifferenceText {
 
   public static String of(Difference difference) {
     Change change =
-        PolicySpecs.whole(difference.getDelete())
-            .differenceTo(PolicySpecs.whole(difference.getPut()));
+        PolicyReader.whole(difference.getDelete())
+            .differenceTo(PolicyReader.whole(difference.getPut()));
     if (change.edits().isEmpty()) {
       return "No differences.\n";
     }

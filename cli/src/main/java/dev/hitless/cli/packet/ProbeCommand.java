@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.pipeline.RuleFlows;
 import dev.hitless.cli.packet.PacketOptions.Sending;
-import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.network.trace.Packet;
@@ -46,7 +46,7 @@ import picocli.CommandLine.Mixin;
       "Open vSwitch shows only where it arrives. Exits with 5 if the frame is dropped or lost."
     },
     footer = "  hitless probe --lab lab shop --from web-1 --to db --port 5432")
-public final class ProbeCommand extends ClusterCommand implements Callable<Integer> {
+public final class ProbeCommand extends OperatorCommand implements Callable<Integer> {
   private static final int PATIENCE_SECONDS = 10;
   private static final long TRACED_TABLES = 1L << Layout.STAMPS | 1L << Layout.RULES;
 

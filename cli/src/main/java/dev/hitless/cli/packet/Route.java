@@ -2,8 +2,8 @@ package dev.hitless.cli.packet;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.hitless.cli.output.Table;
-import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.cli.session.Exit;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.lab.JsonFiles;
 import dev.hitless.network.trace.Packet;
 import dev.hitless.policy.Port;
@@ -44,7 +44,7 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
   }
 
   /** Gives the exit code. */
-  int print(ClusterCommand command) {
+  int print(OperatorCommand command) {
     if (command.wantsJson()) {
       command.out().println(JsonFiles.MAPPER.valueToTree(this).toPrettyString());
     } else {

@@ -1,11 +1,11 @@
 package dev.hitless.cli.packet;
 
 import dev.hitless.cli.packet.PacketOptions.Sending;
-import dev.hitless.cli.session.ClusterCommand;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.trace.Journey;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Policy;
-import dev.hitless.protocol.PolicySpecs;
+import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.TenantPolicy;
 import java.util.List;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
       "  hitless trace shop --from web-1 --to db --port 5432",
       "  hitless trace acme --from leaf-1:3:120 --src 10.0.1.5 --to 10.0.2.7 --version 3"
     })
-public final class TraceCommand extends ClusterCommand implements Callable<Integer> {
+public final class TraceCommand extends OperatorCommand implements Callable<Integer> {
   @Mixin private PacketOptions options;
 
   @Option(names = "--version", paramLabel = "N", description = "The latest if left out.")
@@ -56,7 +56,7 @@ public final class TraceCommand extends ClusterCommand implements Callable<Integ
   }
 
   private static Policy policyOf(TenantPolicy stored) {
-    return PolicySpecs.whole(
+    return PolicyReader.whole(
         Items.newBuilder()
             .addAllAttachments(stored.getAttachmentsList())
             .addAllRules(stored.getRulesList())

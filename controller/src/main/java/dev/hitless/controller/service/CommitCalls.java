@@ -5,7 +5,7 @@ import dev.hitless.controller.api.ProblemException;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.PackedChanges;
-import dev.hitless.protocol.PolicySpecs;
+import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
@@ -83,7 +83,7 @@ final class CommitCalls {
     } else {
       call.setChange(
           PackedChanges.pack(
-              PolicySpecs.read(request.getPut(), request.getDelete(), request.getReplace())));
+              PolicyReader.read(request.getPut(), request.getDelete(), request.getReplace())));
     }
     if (request.hasBaseVersion()) {
       call.setBaseVersion(request.getBaseVersion());

@@ -6,7 +6,7 @@ import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.metrics.CommitTimes;
 import dev.hitless.protocol.PackedChanges;
-import dev.hitless.protocol.PolicyItems;
+import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
@@ -94,7 +94,7 @@ final class Commits {
     var plan =
         Plan.newBuilder()
             .setDifference(
-                PolicyItems.difference(PackedChanges.unpack(preview.getDifference()))
+                PolicyWriter.difference(PackedChanges.unpack(preview.getDifference()))
                     .setFromVersion(preview.getBaseVersion())
                     .setToVersion(preview.getBaseVersion() + 1));
     for (PeakUse use : preview.getPeaksList()) {

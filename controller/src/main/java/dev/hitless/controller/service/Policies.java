@@ -11,7 +11,7 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.PolicyItems;
+import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.Difference;
 import dev.hitless.wire.api.GetDiffRequest;
 import dev.hitless.wire.api.GetHistoryRequest;
@@ -91,7 +91,7 @@ final class Policies {
       Slice slice = policy.sliceOn(switchId);
       int until = Math.min(slice.size(), first + size - before);
       for (int i = Math.max(0, first - before); i < until; i++) {
-        PolicyItems.add(items, switchId, slice.get(i));
+        PolicyWriter.add(items, switchId, slice.get(i));
       }
       before += slice.size();
     }
@@ -164,7 +164,7 @@ final class Policies {
     int to = request.hasToVersion() ? request.getToVersion() : view.tenant().version().value();
     Policy after = view.policyAt(to);
     int from = request.hasFromVersion() ? request.getFromVersion() : Math.max(0, to - 1);
-    return PolicyItems.difference(view.policyAt(from).differenceTo(after))
+    return PolicyWriter.difference(view.policyAt(from).differenceTo(after))
         .setFromVersion(from)
         .setToVersion(to)
         .build();

@@ -29,12 +29,12 @@ final class ActionCodec {
         write(out, actions.get(next++));
         continue;
       }
-      int start = Layout.begin(out, APPLY_ACTIONS);
+      int start = Structures.begin(out, APPLY_ACTIONS);
       out.writeInt(0);
       while (next < actions.size() && !isInstruction(actions.get(next))) {
         write(out, actions.get(next++));
       }
-      Layout.end(out, start);
+      Structures.end(out, start);
     }
   }
 
@@ -45,7 +45,7 @@ final class ActionCodec {
     Action gotoTable = null;
     int seen = 0;
     while (in.isReadable()) {
-      ByteBuf body = Layout.next(in, OpenFlowError.BAD_INSTRUCTION_LENGTH);
+      ByteBuf body = Structures.next(in, OpenFlowError.BAD_INSTRUCTION_LENGTH);
       int type = body.readInt() >>> 16;
       switch (type) {
         case GOTO_TABLE -> gotoTable = new Action.GotoTable(body.readUnsignedByte());
@@ -54,7 +54,7 @@ final class ActionCodec {
         case APPLY_ACTIONS -> {
           body.skipBytes(4);
           while (body.isReadable()) {
-            actions.add(readAction(Layout.next(body, OpenFlowError.BAD_ACTION_LENGTH)));
+            actions.add(readAction(Structures.next(body, OpenFlowError.BAD_ACTION_LENGTH)));
           }
         }
         default -> throw OpenFlowError.BAD_INSTRUCTION.exception();
@@ -90,8 +90,8 @@ final class ActionCodec {
           out.writeInt(WRITE_METADATA << 16).writeInt(0).writeLong(value).writeLong(mask);
       case Action.GotoTable(int table) -> out.writeInt(GOTO_TABLE << 16).writeByte(table);
     }
-    Layout.pad(out, start);
-    Layout.end(out, start);
+    Structures.pad(out, start);
+    Structures.end(out, start);
   }
 
   private static Action readAction(ByteBuf in) {

@@ -47,14 +47,14 @@ public final class FlowModCodec {
   public static void writeDelete(ByteBuf out, int xid, ForeignFlow flow) {
     int start = begin(out, xid, DELETE_STRICT, FlowFilter.ALL.table(flow.table()), flow.priority());
     out.writeBytes(flow.encodedMatch());
-    Layout.end(out, start);
+    Structures.end(out, start);
   }
 
   public static void writeBundled(ByteBuf out, int xid, int bundle, FlowMod mod) {
     int start = Messages.begin(out, Messages.BUNDLE_ADD, xid);
     out.writeInt(bundle).writeInt(ATOMIC_AND_ORDERED);
     write(out, xid, mod);
-    Layout.end(out, start);
+    Structures.end(out, start);
   }
 
   /** The bundle that a bundle-add message adds to. */
@@ -63,7 +63,8 @@ public final class FlowModCodec {
   }
 
   public static FlowMod readBundled(ByteBuf message) {
-    ByteBuf inner = Layout.next(message.readerIndex(BUNDLED_MESSAGE_AT), OpenFlowError.BAD_LENGTH);
+    ByteBuf inner =
+        Structures.next(message.readerIndex(BUNDLED_MESSAGE_AT), OpenFlowError.BAD_LENGTH);
     OpenFlowError.BAD_VERSION.unless(Messages.version(inner) == Messages.VERSION);
     OpenFlowError.BAD_BUNDLE_XID.unless(Messages.xid(inner) == Messages.xid(message));
     OpenFlowError.CANNOT_BUNDLE.unless(Messages.type(inner) == Messages.FLOW_MOD);
@@ -104,7 +105,7 @@ public final class FlowModCodec {
     int start = begin(out, xid, command, filter, priority);
     MatchCodec.write(out, filter.match());
     ActionCodec.write(out, actions);
-    Layout.end(out, start);
+    Structures.end(out, start);
   }
 
   private static int begin(ByteBuf out, int xid, int command, FlowFilter filter, int priority) {

@@ -32,7 +32,7 @@ public final class FlowStatsCodec {
     out.writeInt(filter.outPort()).writeInt(ANY_GROUP).writeInt(0);
     out.writeLong(filter.cookie()).writeLong(filter.cookieMask());
     MatchCodec.write(out, filter.match());
-    Layout.end(out, start);
+    Structures.end(out, start);
   }
 
   public static FlowFilter readRequest(ByteBuf message) {

@@ -26,7 +26,7 @@ final class MatchCodec {
   private MatchCodec() {}
 
   static void write(ByteBuf out, Match match) {
-    int start = Layout.begin(out, OXM_MATCH);
+    int start = Structures.begin(out, OXM_MATCH);
     boolean udp = match.value(Field.IP_PROTO) == Field.IP_PROTO_UDP;
     for (Field field : FIELDS) {
       long mask = match.mask(field);
@@ -39,16 +39,16 @@ final class MatchCodec {
         }
       }
     }
-    Layout.end(out, start);
-    Layout.pad(out, start);
+    Structures.end(out, start);
+    Structures.pad(out, start);
   }
 
   /** Takes a whole match with its padding off the buffer, without looking inside. */
   static ByteBuf slice(ByteBuf in) {
     int length = in.getUnsignedShort(in.readerIndex() + 2);
     OpenFlowError.BAD_MATCH_LENGTH.unless(
-        length >= 4 && Layout.padded(length) <= in.readableBytes());
-    return in.readSlice(Layout.padded(length));
+        length >= 4 && Structures.padded(length) <= in.readableBytes());
+    return in.readSlice(Structures.padded(length));
   }
 
   static Match read(ByteBuf in) {

@@ -73,7 +73,7 @@ public final class Messages {
   public static void writeHello(ByteBuf out) {
     int start = begin(out, HELLO, 0);
     out.writeShort(VERSION_BITMAP).writeShort(8).writeInt(1 << VERSION);
-    Layout.end(out, start);
+    Structures.end(out, start);
   }
 
   /** Whether the first message from a peer, of whatever version, is a hello that offers ours. */
@@ -91,7 +91,7 @@ public final class Messages {
     int start = begin(out, ERROR, xid(cause));
     out.writeShort(error.type()).writeShort(error.code());
     out.writeBytes(cause, 0, Math.min(cause.writerIndex(), QUOTED_BYTES));
-    Layout.end(out, start);
+    Structures.end(out, start);
   }
 
   public static OpenFlowError readError(ByteBuf message) {
@@ -100,7 +100,7 @@ public final class Messages {
   }
 
   static int begin(ByteBuf out, int type, int xid) {
-    int start = Layout.begin(out, VERSION << 8 | type);
+    int start = Structures.begin(out, VERSION << 8 | type);
     out.writeInt(xid);
     return start;
   }

@@ -41,7 +41,7 @@ public final class Multipart {
   }
 
   public void finish() {
-    Layout.end(out, start);
+    Structures.end(out, start);
   }
 
   public static int kind(ByteBuf message) {

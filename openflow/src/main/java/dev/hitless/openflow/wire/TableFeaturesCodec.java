@@ -30,7 +30,7 @@ public final class TableFeaturesCodec {
   public static void writeRequest(ByteBuf out, int xid, Map<Integer, Integer> limits) {
     int start = Multipart.begin(out, Messages.MULTIPART_REQUEST, xid, Multipart.TABLE_FEATURES);
     limits.forEach((table, limit) -> end(out, begin(out, table, limit)));
-    Layout.end(out, start);
+    Structures.end(out, start);
   }
 
   /** The limit of each table that a request or a reply lists. */
@@ -89,7 +89,7 @@ public final class TableFeaturesCodec {
   }
 
   private static void fields(ByteBuf out, int type, Predicate<Field> listed) {
-    int start = Layout.begin(out, type);
+    int start = Structures.begin(out, type);
     for (Field field : Field.values()) {
       if (listed.test(field)) {
         boolean masked = type == MATCH && field.maskable();
@@ -99,14 +99,14 @@ public final class TableFeaturesCodec {
         }
       }
     }
-    Layout.end(out, start);
-    Layout.pad(out, start);
+    Structures.end(out, start);
+    Structures.pad(out, start);
   }
 
   private static void property(ByteBuf out, int type, Runnable body) {
-    int start = Layout.begin(out, type);
+    int start = Structures.begin(out, type);
     body.run();
-    Layout.end(out, start);
-    Layout.pad(out, start);
+    Structures.end(out, start);
+    Structures.pad(out, start);
   }
 }

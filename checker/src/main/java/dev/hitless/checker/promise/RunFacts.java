@@ -17,7 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * What must be known of the whole run before any tenant can be judged. Parts are added side by
  * side, and it is read only after the last.
  */
-final class Survey {
+final class RunFacts {
   private final Fabric fabric;
   private final Map<String, List<Outage>> outages = new ConcurrentHashMap<>();
   private final Set<String> switchesRead = ConcurrentHashMap.newKeySet();
@@ -25,7 +25,7 @@ final class Survey {
   private final Map<Attachment, Set<String>> sharers = new ConcurrentHashMap<>();
   private final Set<String> entangled = ConcurrentHashMap.newKeySet();
 
-  Survey(Fabric fabric) {
+  RunFacts(Fabric fabric) {
     this.fabric = fabric;
   }
 

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class PolicySpecsTest {
+class PolicyReaderTest {
   private static final Items NOTHING = Items.getDefaultInstance();
 
   private static Items items(String json) throws Exception {
@@ -28,14 +28,14 @@ class PolicySpecsTest {
              rules: [{switch: a, priority: 1, action: {output: 3, vlan: 120, setDscp: 0},
                       match: {inPort: 3, ipSrc: "10.0.1.0/24", ipProto: 6, srcPort: 0, dscp: 0}}]}
             """);
-    assertThat(PolicyItems.difference(PolicySpecs.read(put, NOTHING, false)).getPut())
+    assertThat(PolicyWriter.difference(PolicyReader.read(put, NOTHING, false)).getPut())
         .isEqualTo(put);
   }
 
   @Test
   void ruleToDeleteNeedsNoAction() throws Exception {
     Items delete = items("{rules: [{switch: a, priority: 1}]}");
-    assertThat(PolicySpecs.read(NOTHING, delete, false).entryCount()).isOne();
+    assertThat(PolicyReader.read(NOTHING, delete, false).entryCount()).isOne();
   }
 
   @ParameterizedTest
@@ -55,7 +55,7 @@ class PolicySpecsTest {
           """)
   void senselessRuleIsNamedByPlaceAndSwitch(String fields, String message) throws Exception {
     Items put = items("{rules: [{switch: a, priority: 1, " + fields + "}]}");
-    assertThatThrownBy(() -> PolicySpecs.read(put, NOTHING, false))
+    assertThatThrownBy(() -> PolicyReader.read(put, NOTHING, false))
         .isInstanceOf(InvalidPolicyException.class)
         .hasMessageContainingAll("put.rules[0] on switch \"a\"", message);
   }

@@ -17,9 +17,9 @@ import dev.hitless.wire.api.RuleSpec;
 import java.util.HexFormat;
 import java.util.function.IntConsumer;
 
-/** Writes rules and attachments in their documented form. {@link PolicySpecs} reads them. */
-public final class PolicyItems {
-  private PolicyItems() {}
+/** Writes rules and attachments as the API gives them. {@link PolicyReader} reads them. */
+public final class PolicyWriter {
+  private PolicyWriter() {}
 
   public static Difference.Builder difference(Change change) {
     var delete = Items.newBuilder();

@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     usageHelpWidth = 100,
     footerHeading = "%nExamples:%n")
-public abstract class ClusterCommand {
+public abstract class OperatorCommand {
   private enum Format {
     TABLE,
     JSON

@@ -2,10 +2,10 @@ package dev.hitless.cli.admin;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.ClusterCommand;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.Milliseconds;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.lab.Waiting;
 import dev.hitless.wire.api.AddControllerRequest;
 import dev.hitless.wire.api.ClusterStatus;
@@ -40,7 +40,7 @@ import picocli.CommandLine.Parameters;
       "  hitless cluster raise-level",
       "  ssh c1 systemctl restart hitless-controller && hitless cluster wait"
     })
-public final class ControllersCommand extends ClusterCommand {
+public final class ClusterCommand extends OperatorCommand {
   private static final Duration TIME_TO_CATCH_UP = Duration.ofMinutes(10);
   private static final Duration ASKING_PERIOD = Duration.ofMillis(500);
 

@@ -4,10 +4,10 @@ import dev.hitless.openflow.flow.OpenFlowError;
 import io.netty.buffer.ByteBuf;
 
 /** What most OpenFlow structures share: two bytes of type, two of length, padding to eight. */
-final class Layout {
+final class Structures {
   private static final int ALIGNMENT = 8;
 
-  private Layout() {}
+  private Structures() {}
 
   /** Starts a structure, and returns where, for {@link #end}. */
   static int begin(ByteBuf out, int type) {

@@ -21,11 +21,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
-/** Reads rules and attachments in their documented form. {@link PolicyItems} writes them. */
-public final class PolicySpecs {
+/**
+ * Reads the API's rules and attachments, which docs/formats.md describes. {@link PolicyWriter}
+ * writes them.
+ */
+public final class PolicyReader {
   private static final Pattern MAC = Pattern.compile("\\p{XDigit}{2}(:\\p{XDigit}{2}){5}");
 
-  private PolicySpecs() {}
+  private PolicyReader() {}
 
   /** Throws {@link InvalidPolicyException}, naming the first item that makes no sense. */
   public static Change read(Items put, Items delete, boolean replace) {

@@ -14,33 +14,33 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Applies every check to one history: {@link #survey} each part, then {@link #judge} each part,
+ * Applies every check to one history: {@link #gather} each part, then {@link #judge} each part,
  * then {@link #finish}. Within each of the two passes, parts may be given side by side.
  */
-public final class Audit {
+public final class Checks {
   private final Verdict verdict = new Verdict();
   private final Decisions decisions = new Decisions(verdict);
   private final TableBounds bounds = new TableBounds();
   private final FairRefusals refusals = new FairRefusals();
   private final List<Dossier> entangled = Collections.synchronizedList(new ArrayList<>());
-  private final Survey survey;
+  private final RunFacts facts;
   private final Excuses excuses;
   private final Replay replay;
 
-  public Audit(Fabric fabric) {
-    survey = new Survey(fabric);
-    excuses = new Excuses(survey);
+  public Checks(Fabric fabric) {
+    facts = new RunFacts(fabric);
+    excuses = new Excuses(facts);
     replay = new Replay(fabric, decisions, bounds, refusals, verdict);
   }
 
-  public void survey(List<Event> part) {
-    survey.add(part);
+  public void gather(List<Event> part) {
+    facts.add(part);
   }
 
   public void judge(List<Event> part) {
     Fencing.check(part, verdict);
     for (Dossier dossier : Dossier.byTenant(part)) {
-      if (survey.isEntangled(dossier.tenant())) {
+      if (facts.isEntangled(dossier.tenant())) {
         entangled.add(dossier);
       } else {
         judge(List.of(replay.of(dossier)), Map.of());
@@ -52,7 +52,7 @@ public final class Audit {
     var tenants = new TreeMap<String, Tenant>();
     entangled.forEach(dossier -> tenants.put(dossier.tenant(), replay.of(dossier)));
     var holders = new HashMap<Attachment, List<Tenant>>();
-    survey
+    facts
         .sharers()
         .forEach(
             (attachment, names) -> {
@@ -62,8 +62,8 @@ public final class Audit {
               ExclusiveAttachments.check(attachment, sharers, decisions);
             });
     judge(tenants.values(), holders);
-    bounds.check(survey.fabric(), decisions);
-    refusals.check(survey.fabric(), verdict);
+    bounds.check(facts.fabric(), decisions);
+    refusals.check(facts.fabric(), verdict);
     return verdict;
   }
 
@@ -75,7 +75,7 @@ public final class Audit {
         packets.check(probe, holders.getOrDefault(probe.entry(), alone));
       }
       new CommittedRulesStay(tenant, excuses, verdict).check();
-      SettledTables.check(tenant, survey, verdict);
+      SettledTables.check(tenant, facts, verdict);
     }
     packets.finish();
   }
