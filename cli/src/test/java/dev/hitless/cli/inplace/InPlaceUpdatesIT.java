@@ -26,7 +26,6 @@ import dev.hitless.lab.workload.Workload;
 import dev.hitless.openflow.frame.WallClock;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +44,7 @@ class InPlaceUpdatesIT {
 
   private final Activity activity = new Activity();
   private final Map<String, Integer> versions = new HashMap<>();
+  private final AtomicLong probesSent = new AtomicLong();
 
   @ParameterizedTest
   @EnumSource(Dataplane.class)
@@ -87,11 +87,11 @@ class InPlaceUpdatesIT {
           new Prober(workload.probes(), activity, recorder, PROBES_PER_SECOND, PATIENCE, traced);
       var tables = new TableWatch(recorder, activity, workload.fabric());
       try (var observer = new Observer(lab.describe(), recorder, prober, tables)) {
-        var tap = new CountingTap(observer.tap());
+        Tap tap = counting(observer.tap());
         Runnable update =
             () -> {
-              tap.awaitMore(1_000);
-              commits.forEach(change -> commit(change, updater, recorder, tap));
+              awaitMore(1_000);
+              commits.forEach(change -> commit(change, updater, recorder));
               prober.stop();
             };
         Parallel.run(() -> prober.run(tap), update);
@@ -100,7 +100,7 @@ class InPlaceUpdatesIT {
     return CheckCommand.check(history);
   }
 
-  private void commit(Change change, InPlaceUpdater updater, Recorder recorder, CountingTap tap) {
+  private void commit(Change change, InPlaceUpdater updater, Recorder recorder) {
     String tenant = change.tenant();
     int version = versions.merge(tenant, 1, Integer::sum);
     String id = "r-" + version;
@@ -109,7 +109,7 @@ class InPlaceUpdatesIT {
         new Event.Submitted(
             id, WallClock.nanos(), change, Event.Expectation.COMMIT, Event.Submitted.NO_BASE));
     activity.landing().enter(tenant);
-    updater.apply(change, () -> tap.awaitMore(PROBES_BETWEEN_SWITCHES));
+    updater.apply(change, () -> awaitMore(PROBES_BETWEEN_SWITCHES));
     activity.landing().leave(tenant);
     recorder.record(
         new Event.Answered(tenant, id, WallClock.nanos(), Event.Outcome.IN_FORCE, version, ""));
@@ -119,34 +119,17 @@ class InPlaceUpdatesIT {
     return file.parseAll(Json::change);
   }
 
-  /** Lets the test wait for probes rather than for time, so that a slow machine shows the same. */
-  private static final class CountingTap implements Tap {
-    private final Tap tap;
-    private final AtomicLong sent = new AtomicLong();
+  private Tap counting(Tap tap) {
+    return tap.sendingBy(
+        (switchId, port, frame) -> {
+          probesSent.incrementAndGet();
+          return tap.send(switchId, port, frame);
+        });
+  }
 
-    CountingTap(Tap tap) {
-      this.tap = tap;
-    }
-
-    void awaitMore(int probes) {
-      long enough = sent.get() + probes;
-      Waiting.require(PATIENCE, () -> sent.get() >= enough, () -> "no probes are being sent");
-    }
-
-    @Override
-    public boolean send(String switchId, int port, byte[] frame) {
-      sent.incrementAndGet();
-      return tap.send(switchId, port, frame);
-    }
-
-    @Override
-    public void awaitListening(Collection<String> switchIds) {
-      tap.awaitListening(switchIds);
-    }
-
-    @Override
-    public void close() {
-      tap.close();
-    }
+  /** The test waits for probes rather than for time, so that a slow machine shows the same. */
+  private void awaitMore(int probes) {
+    long enough = probesSent.get() + probes;
+    Waiting.require(PATIENCE, () -> probesSent.get() >= enough, () -> "no probes are being sent");
   }
 }

@@ -26,23 +26,11 @@ public final class Cables implements AutoCloseable {
 
   /** Makes probes wait for a frozen switch together with the frames from its links. */
   public Tap inFrontOf(Tap tap) {
-    return new Tap() {
-      @Override
-      public boolean send(String switchId, int port, byte[] frame) {
-        inlet(switchId).pass(() -> tap.send(switchId, port, frame));
-        return true;
-      }
-
-      @Override
-      public void awaitListening(Collection<String> switchIds) {
-        tap.awaitListening(switchIds);
-      }
-
-      @Override
-      public void close() {
-        tap.close();
-      }
-    };
+    return tap.sendingBy(
+        (switchId, port, frame) -> {
+          inlet(switchId).pass(() -> tap.send(switchId, port, frame));
+          return true;
+        });
   }
 
   @Override

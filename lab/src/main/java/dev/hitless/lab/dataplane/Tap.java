@@ -10,6 +10,11 @@ import java.util.Collection;
  */
 public interface Tap extends AutoCloseable {
 
+  /** What {@link #send} does. */
+  interface Sender {
+    boolean send(String switchId, int port, byte[] frame);
+  }
+
   /** Returns false if the switch can't be reached, so that the frame is lost. Any thread. */
   boolean send(String switchId, int port, byte[] frame);
 
@@ -18,4 +23,24 @@ public interface Tap extends AutoCloseable {
 
   @Override
   void close();
+
+  /** This tap, but with its frames given to the sender, which may pass them on to this one. */
+  default Tap sendingBy(Sender sender) {
+    return new Tap() {
+      @Override
+      public boolean send(String switchId, int port, byte[] frame) {
+        return sender.send(switchId, port, frame);
+      }
+
+      @Override
+      public void awaitListening(Collection<String> switchIds) {
+        Tap.this.awaitListening(switchIds);
+      }
+
+      @Override
+      public void close() {
+        Tap.this.close();
+      }
+    };
+  }
 }
