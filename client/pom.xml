@@ -17,6 +17,7 @@
     <dependency>
       <groupId>dev.hitless</groupId>
       <artifactId>hitless-trust</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>

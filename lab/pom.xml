@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.hitless</groupId>
+      <artifactId>hitless-trust</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
       <artifactId>hitless-client</artifactId>
     </dependency>
     <dependency>

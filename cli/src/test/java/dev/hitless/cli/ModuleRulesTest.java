@@ -29,7 +29,7 @@ class ModuleRulesTest {
           Map.entry("controller", List.of("policy", "trust", "protocol", "ledger")),
           Map.entry("agent", List.of("policy", "trust", "protocol", "openflow")),
           Map.entry("softswitch", List.of("openflow")),
-          Map.entry("client", List.of("policy", "trust", "protocol")),
+          Map.entry("client", List.of("policy", "protocol")),
           Map.entry("checker", List.of()),
           Map.entry("lab", List.of("policy", "trust", "protocol", "openflow", "client", "checker")),
           Map.entry(
