@@ -1,9 +1,16 @@
 package dev.hitless.policy;
 
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+
 /** A VLAN on an edge port, which are its identity, and the host's address if it is known. */
 public record Attachment(int port, int vlan, long mac) implements Entry {
   public static final long NO_MAC = -1;
   public static final int HIGHEST_VLAN = 4094;
+
+  private static final Pattern MAC = Pattern.compile("\\p{XDigit}{2}(:\\p{XDigit}{2}){5}");
 
   public Attachment {
     InvalidPolicyException.requireRange("port", port, 1, Port.HIGHEST);
@@ -11,12 +18,25 @@ public record Attachment(int port, int vlan, long mac) implements Entry {
     InvalidPolicyException.requireRange("mac", mac, NO_MAC, (1L << 48) - 1);
   }
 
-  /** Port and VLAN in one number, unique on a switch. */
-  public int place() {
-    return placeOf(port, vlan);
+  /** Reads an address such as 02:00:00:00:01:0a. Empty if the text is none. */
+  public static OptionalLong parseMac(String text) {
+    return MAC.matcher(text).matches()
+        ? OptionalLong.of(HexFormat.fromHexDigitsToLong(text.replace(":", "")))
+        : OptionalLong.empty();
   }
 
-  static int placeOf(int port, int vlan) {
+  /** The host's address as {@link #parseMac} reads it, if it is known. */
+  public Optional<String> macText() {
+    if (mac == NO_MAC) {
+      return Optional.empty();
+    }
+    byte[] octets = HexFormat.of().parseHex(HexFormat.of().toHexDigits(mac, 12));
+    return Optional.of(HexFormat.ofDelimiter(":").formatHex(octets));
+  }
+
+  /** Port and VLAN in one number, unique on a switch. */
+  public int place() {
+
     return port << 12 | vlan;
   }
 

@@ -96,7 +96,7 @@ public final class Audience {
   }
 
   private static Optional<Prefix> common(Prefix one, Prefix other) {
-    return one.contains(other.address()) || other.contains(one.address())
+    return one.overlaps(other)
         ? Optional.of(one.length() > other.length() ? one : other)
         : Optional.empty();
   }

@@ -50,11 +50,17 @@ public record Prefix(int address, int length) {
     return (host & mask()) == address;
   }
 
+  /** Whether some address is in both. One of them then lies wholly inside the other. */
+  public boolean overlaps(Prefix other) {
+    return contains(other.address) || other.contains(address);
+  }
+
   private static int maskOf(int length) {
     return length == 0 ? 0 : -1 << (32 - length);
   }
 
-  private static String dotted(int address) {
+  /** An address as in 10.0.1.7. */
+  public static String dotted(int address) {
     return (address >>> 24)
         + "."
         + (address >>> 16 & 255)

@@ -142,7 +142,7 @@ public final class Slice implements Iterable<Entry> {
     return index >= 0 && get(index).equals(entry);
   }
 
-  /** Where the entry with that one's identity is; if there is none, -1 less where it would go. */
+  /** The index of the entry with that one's identity; negative if there is none. */
   public int indexOf(Entry entry) {
     long[] key = new long[WORDS];
     Packing.pack(entry, key, 0);

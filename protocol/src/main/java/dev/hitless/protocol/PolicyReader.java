@@ -15,19 +15,15 @@ import dev.hitless.wire.api.AttachmentSpec;
 import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.MatchSpec;
 import dev.hitless.wire.api.RuleSpec;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 
 /**
  * Reads the API's rules and attachments, which docs/formats.md describes. {@link PolicyWriter}
  * writes them.
  */
 public final class PolicyReader {
-  private static final Pattern MAC = Pattern.compile("\\p{XDigit}{2}(:\\p{XDigit}{2}){5}");
-
   private PolicyReader() {}
 
   /** Throws {@link InvalidPolicyException}, naming the first item that makes no sense. */
@@ -130,11 +126,11 @@ public final class PolicyReader {
   }
 
   private static long mac(String text) {
-    if (!MAC.matcher(text).matches()) {
-      throw new InvalidPolicyException(
-          "mac \"%.40s\" is not an address such as 02:00:00:00:00:07".formatted(text));
-    }
-    return HexFormat.fromHexDigitsToLong(text.replace(":", ""));
+    return Attachment.parseMac(text)
+        .orElseThrow(
+            () ->
+                new InvalidPolicyException(
+                    "mac \"%.40s\" is not an address such as 02:00:00:00:00:07".formatted(text)));
   }
 
   /** Java reads 4,294,967,295 as -1, which the policy types take to mean "absent". */

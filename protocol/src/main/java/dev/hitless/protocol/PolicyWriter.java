@@ -14,7 +14,6 @@ import dev.hitless.wire.api.Difference;
 import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.MatchSpec;
 import dev.hitless.wire.api.RuleSpec;
-import java.util.HexFormat;
 import java.util.function.IntConsumer;
 
 /** Writes rules and attachments as the API gives them. {@link PolicyReader} reads them. */
@@ -47,10 +46,7 @@ public final class PolicyWriter {
             .setSwitch(switchId.value())
             .setPort(attachment.port())
             .setVlan(attachment.vlan());
-    if (attachment.mac() != Attachment.NO_MAC) {
-      byte[] octets = HexFormat.of().parseHex(HexFormat.of().toHexDigits(attachment.mac(), 12));
-      spec.setMac(HexFormat.ofDelimiter(":").formatHex(octets));
-    }
+    attachment.macText().ifPresent(spec::setMac);
     return spec.build();
   }
 

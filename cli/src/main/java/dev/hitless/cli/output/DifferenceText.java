@@ -7,7 +7,6 @@ import dev.hitless.policy.Entry;
 import dev.hitless.policy.Rule;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.Difference;
-import java.util.HexFormat;
 import picocli.CommandLine.Help.Ansi;
 
 /** A difference by switch: + for what is added, ~ for what changes, - for what is removed. */
@@ -82,8 +81,7 @@ public final class DifferenceText {
   private static String value(Entry entry) {
     return switch (entry) {
       case Rule rule -> rule.action().toString();
-      case Attachment at when at.mac() == Attachment.NO_MAC -> "any host";
-      case Attachment at -> HexFormat.of().toHexDigits(at.mac(), 12).replaceAll("(..)(?!$)", "$1:");
+      case Attachment at -> at.macText().orElse("any host");
     };
   }
 }

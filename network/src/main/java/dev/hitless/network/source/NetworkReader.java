@@ -70,10 +70,9 @@ public final class NetworkReader {
   }
 
   private static long mac(Value value) {
-    if (!value.text().matches("(\\p{XDigit}{2}:){5}\\p{XDigit}{2}")) {
-      throw value.line().error("mac is %s. Write it like 02:00:00:00:01:0a", value.text());
-    }
-    return Long.parseLong(value.text().replace(":", ""), 16);
+    return Attachment.parseMac(value.text())
+        .orElseThrow(
+            () -> value.line().error("mac is %s. Write it like 02:00:00:00:01:0a", value.text()));
   }
 
   private static void requireDistinct(Endpoint earlier, Endpoint later) {
@@ -83,9 +82,7 @@ public final class NetworkReader {
             && earlier.attachment().port() == later.attachment().port();
     if (earlier.address().equals(later.address())) {
       clash = "has the address of %s (line %d). Give it its own";
-    } else if (samePort
-        && (earlier.address().contains(later.address().address())
-            || later.address().contains(earlier.address().address()))) {
+    } else if (samePort && earlier.address().overlaps(later.address())) {
       clash = "shares its port and some addresses with %s (line %d). Move or renumber one";
     } else if (samePort
         && earlier.attachment().vlan() == later.attachment().vlan()
