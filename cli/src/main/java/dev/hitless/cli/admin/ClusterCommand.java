@@ -11,7 +11,6 @@ import dev.hitless.wire.api.AddControllerRequest;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.ControllerStatus;
 import dev.hitless.wire.api.ForceStartRequest;
-import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -46,7 +45,7 @@ public final class ClusterCommand extends OperatorCommand {
 
   @Command(description = "Show the epoch, the leader and the controllers.")
   void status() {
-    report(ask());
+    report(session().cluster());
   }
 
   @Command(
@@ -64,7 +63,7 @@ public final class ClusterCommand extends OperatorCommand {
               description = "Give up after this long (default: ${DEFAULT-VALUE}).")
           int timeoutMs) {
     long deadline = System.nanoTime() + Duration.ofMillis(timeoutMs).toNanos();
-    ClusterStatus cluster = ask();
+    ClusterStatus cluster = session().cluster();
     while (!notAtWork(cluster).isEmpty()) {
       if (System.nanoTime() - deadline > 0) {
         report(cluster);
@@ -73,14 +72,9 @@ public final class ClusterCommand extends OperatorCommand {
             "still waiting for " + Words.some(notAtWork(cluster)) + ". Stop no other controller.");
       }
       Waiting.pause(ASKING_PERIOD);
-      cluster = ask();
+      cluster = session().cluster();
     }
     report(cluster);
-  }
-
-  private ClusterStatus ask() {
-    return session()
-        .call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance());
   }
 
   private static List<String> notAtWork(ClusterStatus cluster) {

@@ -53,13 +53,18 @@ public final class FabricCommand extends OperatorCommand {
                         "SWITCH CAPACITY STATE",
                         fabric.getSwitchesList(),
                         each ->
-                            List.of(each.getId(), each.getCapacity(), state(each.getDraining()))),
+                            List.of(
+                                each.getId(),
+                                each.getCapacity(),
+                                Words.draining(each.getDraining()))),
                     Table.of(
                         "LINK PEER STATE",
                         fabric.getLinksList(),
                         each ->
                             List.of(
-                                name(each.getA()), name(each.getB()), state(each.getDraining())))));
+                                name(each.getA()),
+                                name(each.getB()),
+                                Words.draining(each.getDraining())))));
   }
 
   @Command(description = "Replace the whole fabric. Removing what a policy uses is refused.")
@@ -107,21 +112,21 @@ public final class FabricCommand extends OperatorCommand {
       })
   void drain(@Parameters(arity = "1..*", paramLabel = ITEM) List<String> items) {
     var edit = EditFabricRequest.newBuilder();
-    sort(items, edit::addDrainSwitches, edit::addDrainLinks);
+    divide(items, edit::addDrainSwitches, edit::addDrainLinks);
     submit(edit);
   }
 
   @Command(description = "Let new rules use these switches or links again.")
   void undrain(@Parameters(arity = "1..*", paramLabel = ITEM) List<String> items) {
     var edit = EditFabricRequest.newBuilder();
-    sort(items, edit::addUndrainSwitches, edit::addUndrainLinks);
+    divide(items, edit::addUndrainSwitches, edit::addUndrainLinks);
     submit(edit);
   }
 
   @Command(description = "Remove switches, with their links, or links. Refused while in use.")
   void remove(@Parameters(arity = "1..*", paramLabel = ITEM) List<String> items) {
     var edit = EditFabricRequest.newBuilder();
-    sort(items, edit::addRemoveSwitches, edit::addRemoveLinks);
+    divide(items, edit::addRemoveSwitches, edit::addRemoveLinks);
     submit(edit);
   }
 
@@ -138,7 +143,7 @@ public final class FabricCommand extends OperatorCommand {
                     .setDraining(known.draining())));
   }
 
-  private static void sort(
+  private static void divide(
       List<String> items, Consumer<String> switches, Consumer<PortSpec> links) {
     for (String item : items) {
       if (item.contains(":")) {
@@ -174,9 +179,5 @@ public final class FabricCommand extends OperatorCommand {
 
   private static String name(PortSpec port) {
     return port.getSwitch() + ":" + port.getPort();
-  }
-
-  private static String state(boolean draining) {
-    return draining ? "draining" : "active";
   }
 }

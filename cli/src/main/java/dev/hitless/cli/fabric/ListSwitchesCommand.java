@@ -3,8 +3,6 @@ package dev.hitless.cli.fabric;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
 import dev.hitless.cli.session.OperatorCommand;
-import dev.hitless.wire.api.ListSwitchesRequest;
-import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.SwitchStatus;
 import java.util.List;
@@ -25,10 +23,7 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
   @Override
   public void run() {
     List<SwitchStatus> switches =
-        session()
-            .call(OperatorGrpc.getListSwitchesMethod(), ListSwitchesRequest.getDefaultInstance())
-            .getSwitchesList()
-            .stream()
+        session().switches().getSwitchesList().stream()
             .filter(each -> !unreachable || !each.getReachable())
             .filter(each -> 100L * each.getUsed() >= (long) percent * each.getCapacity())
             .toList();

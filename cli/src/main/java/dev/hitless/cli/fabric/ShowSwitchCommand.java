@@ -1,6 +1,7 @@
 package dev.hitless.cli.fabric;
 
 import dev.hitless.cli.output.Table;
+import dev.hitless.cli.output.Words;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
@@ -44,8 +45,6 @@ final class ShowSwitchCommand extends OperatorCommand implements Runnable {
         List.copyOf(of.links().entrySet()),
         link ->
             List.of(
-                link.getKey(),
-                link.getValue().peer(),
-                link.getValue().draining() ? "draining" : "active"));
+                link.getKey(), link.getValue().peer(), Words.draining(link.getValue().draining())));
   }
 }

@@ -37,6 +37,11 @@ public final class Words {
     return 100 * used / Math.max(1, capacity) + "%";
   }
 
+  /** The state of a switch or a link. */
+  public static String draining(boolean draining) {
+    return draining ? "draining" : "active";
+  }
+
   public static String time(Timestamp time) {
     return Instant.ofEpochSecond(time.getSeconds()).toString();
   }

@@ -1,7 +1,5 @@
 package dev.hitless.cli.packet;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.pipeline.RuleFlows;
 import dev.hitless.cli.packet.PacketOptions.Sending;
@@ -11,7 +9,6 @@ import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.network.trace.Packet;
-import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.Ending;
@@ -19,21 +16,13 @@ import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Hop;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.frame.Trace;
-import dev.hitless.openflow.plane.Feed;
-import dev.hitless.openflow.plane.PlaneClient;
-import dev.hitless.openflow.plane.PlaneListener;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.TenantPolicy;
-import io.netty.channel.EventLoopGroup;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,7 +36,7 @@ import picocli.CommandLine.Mixin;
     },
     footer = "  hitless probe --lab lab shop --from web-1 --to db --port 5432")
 public final class ProbeCommand extends OperatorCommand implements Callable<Integer> {
-  private static final int PATIENCE_SECONDS = 10;
+
   private static final long TRACED_TABLES = 1L << Layout.STAMPS | 1L << Layout.RULES;
 
   @Mixin private PacketOptions options;
@@ -60,26 +49,11 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
                 () -> CommandFailure.notSent("probe needs --lab. Elsewhere, use hitless trace"));
     TenantPolicy tenant = session().summary(options.tenant(), null);
     Sending sending = options.resolve(tenant.getSource());
-    if (!Dataplane.named(lab.dataplane()).isTransparent()) {
-      Optional<Trace> arrival = new EdgeProbe(probe(sending)).send(lab, sending.entry());
-      String ending =
-          arrival
-              .map(ProbeCommand::ending)
-              .orElse("Nothing arrived within " + EdgeProbe.PATIENCE_SECONDS + " s.");
-      return new Route(
-              options.tenant(),
-              Route.describe(sending.packet()),
-              List.of(),
-              arrival.isPresent(),
-              ending)
-          .print(this);
-    }
-    EventLoopGroup loops = Endpoint.newLoops(1, "probe");
-    try {
-      return route(send(loops, lab, sending), sending, tenant.getTenantNumber()).print(this);
-    } finally {
-      loops.shutdownGracefully(0, 1, SECONDS);
-    }
+    Route route =
+        Dataplane.named(lab.dataplane()).isTransparent()
+            ? routeWithHops(lab, sending, tenant.getTenantNumber())
+            : routeWithoutHops(lab, sending);
+    return route.print(this);
   }
 
   private static Probe probe(Sending sending) {
@@ -95,52 +69,18 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
         packet.dstPort());
   }
 
-  private static Trace send(EventLoopGroup loops, LabFile lab, Sending sending) {
-    Probe probe = probe(sending);
-    var ended = new CompletableFuture<Trace>();
-    var listener =
-        new PlaneListener() {
-          @Override
-          public void onTrace(Trace trace) {
-            if (trace.probeId() == probe.id()) {
-              ended.complete(trace);
-            }
-          }
-        };
-    String entry = sending.entry().switchId().value();
-    listenEverywhere(loops, lab, listener, entry)
-        .send(entry, sending.entry().number(), probe.toFrame());
-    try {
-      return ended.orTimeout(PATIENCE_SECONDS, SECONDS).join();
-    } catch (CompletionException _) {
-      throw new CommandFailure(Exit.DROPPED, "Lost: a switch on its path is paused or down.");
-    }
+  private Route routeWithoutHops(LabFile lab, Sending sending) {
+    Optional<Trace> arrival = new EdgeProbe(probe(sending)).send(lab, sending.entry());
+    String ending =
+        arrival
+            .map(ProbeCommand::ending)
+            .orElse("Nothing arrived within " + EdgeProbe.PATIENCE_SECONDS + " s.");
+    return new Route(
+        options.tenant(), Route.describe(sending.packet()), List.of(), arrival.isPresent(), ending);
   }
 
-  /** The process where the frame ends is the one that reports it. Gives the entry's process. */
-  private static PlaneClient listenEverywhere(
-      EventLoopGroup loops, LabFile lab, PlaneListener listener, String entry) {
-    var processes = new HashMap<String, CompletableFuture<Optional<PlaneClient>>>();
-    Optional<PlaneClient> entering = Optional.empty();
-    for (LabFile.Switch each : lab.switches()) {
-      CompletableFuture<Optional<PlaneClient>> process =
-          processes.computeIfAbsent(each.frames(), address -> listen(loops, address, listener));
-      entering = each.id().equals(entry) ? process.join() : entering;
-    }
-    processes.values().forEach(CompletableFuture::join);
-    return entering.orElseThrow(() -> CommandFailure.notSent(entry + " isn't running in this lab"));
-  }
-
-  private static CompletableFuture<Optional<PlaneClient>> listen(
-      EventLoopGroup loops, String address, PlaneListener listener) {
-    return PlaneClient.connect(loops, Endpoint.parse(address), listener)
-        .thenCompose(
-            plane -> plane.subscribe(Set.of(Feed.TRACES)).thenApply(_ -> Optional.of(plane)))
-        .orTimeout(PATIENCE_SECONDS, SECONDS)
-        .exceptionally(_ -> Optional.empty());
-  }
-
-  private Route route(Trace trace, Sending sending, int tenantNumber) {
+  private Route routeWithHops(LabFile lab, Sending sending, int tenantNumber) {
+    Trace trace = new TracedProbe(probe(sending)).send(lab, sending.entry());
     Optional<Flow> stamp =
         trace.hops().stream().findFirst().flatMap(hop -> hit(hop, Layout.STAMPS));
     if (stamp.isPresent() && Layout.tenantOf(stamp.get().cookie()) != tenantNumber) {
@@ -168,16 +108,16 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
     String at = trace.switchId();
     if (trace.ending() == Ending.LEFT) {
       long vlan = Headers.of(trace.frame()).get(Field.VLAN_VID) & ~Field.VLAN_PRESENT;
-      return "Delivered at %s port %d, VLAN %d.".formatted(at, trace.port(), vlan);
+      return Route.deliveredAt(at, trace.port(), vlan);
     }
     if (trace.ending() == Ending.DROPPED && trace.table() == Layout.RULES) {
-      return "Dropped by a rule on " + at + ".";
+      return Route.droppedByRule(at);
     }
     if (trace.ending() == Ending.MISSED && trace.table() == Layout.RULES) {
-      return "Dropped on " + at + ": no rule matches.";
+      return Route.noRuleMatches(at);
     }
     if (trace.table() == Layout.ATTACHMENTS) {
-      return "Dropped on " + at + ": the tenant has no attachment there.";
+      return Route.noAttachment(at);
     }
     String how = trace.ending().name().toLowerCase(Locale.ROOT).replace('_', ' ');
     return "Dropped on %s: %s, in table %d.".formatted(at, how, trace.table());

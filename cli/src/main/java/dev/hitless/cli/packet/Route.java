@@ -35,6 +35,22 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
     }
   }
 
+  static String deliveredAt(String switchId, int port, long vlan) {
+    return "Delivered at %s port %d, VLAN %d.".formatted(switchId, port, vlan);
+  }
+
+  static String droppedByRule(String switchId) {
+    return "Dropped by a rule on " + switchId + ".";
+  }
+
+  static String noRuleMatches(String switchId) {
+    return "Dropped on " + switchId + ": no rule matches.";
+  }
+
+  static String noAttachment(String switchId) {
+    return "Dropped on " + switchId + ": the tenant has no attachment there.";
+  }
+
   static String describe(Packet packet) {
     return "ipProto=%d %s to %s"
         .formatted(
@@ -71,6 +87,6 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
   }
 
   private static String host(int address, int port) {
-    return new Prefix(address, 32).toString().replace("/32", port == 0 ? "" : ":" + port);
+    return Prefix.dotted(address) + (port == 0 ? "" : ":" + port);
   }
 }

@@ -69,11 +69,11 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
     return switch (journey.ending()) {
       case DELIVERED -> {
         var output = (Action.Output) last.rule().orElseThrow().action();
-        yield "Delivered at %s port %d, VLAN %d.".formatted(at, output.port(), output.vlan());
+        yield Route.deliveredAt(at, output.port(), output.vlan());
       }
-      case DROPPED_BY_RULE -> "Dropped by a rule on " + at + ".";
-      case NO_RULE -> "Dropped on " + at + ": no rule matches.";
-      case NO_ATTACHMENT -> "Dropped on " + at + ": the tenant has no attachment there.";
+      case DROPPED_BY_RULE -> Route.droppedByRule(at);
+      case NO_RULE -> Route.noRuleMatches(at);
+      case NO_ATTACHMENT -> Route.noAttachment(at);
       case NO_LINK -> "Dropped on " + at + ": that link is no longer in the fabric.";
       case LOOP -> "Dropped at the hop limit: the rules make a loop.";
     };

@@ -7,11 +7,15 @@ import dev.hitless.client.ClientSettings;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.policy.Fabric;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.FabricDescription;
 import dev.hitless.wire.api.FabricSpec;
+import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.GetFabricRequest;
 import dev.hitless.wire.api.GetTenantRequest;
+import dev.hitless.wire.api.ListSwitchesRequest;
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.TenantPolicy;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
@@ -53,6 +57,14 @@ public final class Session {
   public <Q extends MessageLite, R> R call(
       MethodDescriptor<Q, R> method, Q request, Duration patience) {
     return client.call(method, request, patience).join();
+  }
+
+  public ClusterStatus cluster() {
+    return call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance());
+  }
+
+  public SwitchList switches() {
+    return call(OperatorGrpc.getListSwitchesMethod(), ListSwitchesRequest.getDefaultInstance());
   }
 
   public FabricDescription fabricDescription() {
