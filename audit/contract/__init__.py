@@ -1,4 +1,4 @@
-"""The API and the formats, sentence by sentence, with plain HTTP on a lab without faults."""
+"""docs/api.md and docs/formats.md, sentence by sentence, with plain HTTP on a lab without faults."""
 
 import io
 import unittest

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Whether a change leaves one tenant's policy as the formats allow. */
+/** Whether a change leaves one tenant's policy as docs/formats.md allows. */
 public final class Validity {
   private static final int TCP = 6;
   private static final int UDP = 17;

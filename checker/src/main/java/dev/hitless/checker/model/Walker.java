@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Follows packets through a finished policy by the plainest reading of the formats: look at every
- * rule, take the highest priority. It remembers its answers, since probes repeat.
+ * Follows packets through a finished policy by the plainest reading of docs/formats.md: look at
+ * every rule, take the highest priority. It remembers its answers, since probes repeat.
  */
 public final class Walker {
   private static final int MOST_HOPS = 256;

@@ -1,2 +1,2 @@
-/** What a policy means, written from the formats alone. */
+/** What a policy means, written from docs/formats.md alone. */
 package dev.hitless.checker.model;
