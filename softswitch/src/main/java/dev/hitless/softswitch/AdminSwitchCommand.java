@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 /** Sends one command to a running switch process. */
 @CommandLine.Command(
     name = "admin",
-    description = "Changes a running process of built-in switches, or makes one of them fail.",
+    description = "Change a running process of built-in switches, or make one of them fail.",
     mixinStandardHelpOptions = true)
 public final class AdminSwitchCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "ADDRESS", description = "The process's --listen address.")

@@ -1,2 +1,6 @@
-/** The built-in OpenFlow switch. */
+/**
+ * The built-in OpenFlow switch. {@code control} answers OpenFlow messages by changing the flow
+ * tables in {@code table}, {@code pipeline} takes a frame through those, and {@code host} gives any
+ * number of switches their sockets and threads.
+ */
 package dev.hitless.softswitch;

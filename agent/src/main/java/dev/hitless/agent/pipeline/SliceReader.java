@@ -83,8 +83,7 @@ public final class SliceReader {
       case Layout.DELIVERY ->
           entries.add(new Versioned(AttachmentFlows.readDelivery(flow), lacking));
       case Layout.VERSIONS -> rows.add(rowOf(flow));
-      case Layout.STAMPS ->
-          stamp = new Version(Layout.numberIn(Assigned.field(flow, Field.ETH_SRC, 0)));
+      case Layout.STAMPS -> stamp = new Version(Layout.versionStampedBy(flow));
       default -> {} // Ingress entries follow from the others.
     }
   }

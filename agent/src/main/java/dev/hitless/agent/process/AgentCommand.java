@@ -42,7 +42,7 @@ import picocli.CommandLine.Spec;
       "%nExample:",
       "  hitless agent --switch leaf-1=unix:/run/openvswitch/br0.mgmt \\",
       "    --controller c1:7101 --controller c2:7101 --controller c3:7101 \\",
-      "    --certificates /etc/hitless --data-dir /var/lib/hitless"
+      "    --certificates /etc/hitless/pki --data-dir /var/lib/hitless-agent"
     })
 public final class AgentCommand implements Callable<Integer> {
   private static final long SHORTEST_REREAD_PERIOD_MS = 100;

@@ -147,8 +147,8 @@ final class Station {
   private void finish(State last) {
     if (state.isRunning()) {
       state = last;
-      agent =
-          new Agent(assignment.id()); // Frees the tables while the process's other agents go on.
+      // Frees the tables while the process's other agents go on.
+      agent = new Agent(assignment.id());
       onFinished.run();
     }
   }

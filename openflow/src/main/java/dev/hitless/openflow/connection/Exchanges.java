@@ -50,8 +50,7 @@ final class Exchanges extends OpenFlowHandler {
       exchange.result.completeExceptionally(lost());
       return;
     }
-    // Stays positive, because openflowj takes an xid as unsigned, and 0 marks what nobody asked
-    // for.
+    // Stays positive: openflowj takes an xid as unsigned, and 0 marks what nobody asked for.
     lastXid = lastXid == Integer.MAX_VALUE ? 1 : lastXid + 1;
     open.put(lastXid, exchange);
     ByteBuf out = channel.alloc().ioBuffer();
