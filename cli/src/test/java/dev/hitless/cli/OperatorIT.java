@@ -94,7 +94,10 @@ class OperatorIT {
     Path kept = lab.write("safe.yaml", safe);
     lab.run("apply -f " + kept + " --confirm-within 1h" + PATIENTLY).succeeded();
     assertThat(lab.run("status careful").succeeded()).contains("unless confirmed");
-    lab.run("confirm careful" + PATIENTLY).succeeded();
+    String confirm = "confirm careful --request-id keep" + PATIENTLY;
+    assertThat(lab.run(confirm).succeeded()).contains("version 2");
+    assertThat(lab.run(confirm).succeeded()).as("the same request again").contains("version 2");
+    lab.run("confirm careful --request-id unused").exitedWith(REFUSED);
     lab.run("confirm careful").exitedWith(REFUSED);
 
     Path risky = lab.write("risky.yaml", safe.replace("5432", "5433"));

@@ -60,12 +60,16 @@ final class CommitOptions {
       description = "Using an id again repeats its answer, and never commits twice.")
   private @Nullable String requestId;
 
+  Optional<String> givenRequestId() {
+    return Optional.ofNullable(requestId);
+  }
+
   CommitRequest complete(CommitRequest.Builder request) {
     Optional.ofNullable(comment).ifPresent(request::setComment);
     Optional.ofNullable(confirmWithinMs).ifPresent(request::setConfirmWithinMs);
     Optional.ofNullable(wait).ifPresent(chosen -> request.setWait(chosen.state));
     Optional.ofNullable(timeoutMs).ifPresent(request::setTimeoutMs);
-    Optional.ofNullable(requestId).ifPresent(request::setRequestId);
+    givenRequestId().ifPresent(request::setRequestId);
     if (request.getRequestId().isEmpty()) {
       request.setRequestId(UUID.randomUUID().toString());
     }

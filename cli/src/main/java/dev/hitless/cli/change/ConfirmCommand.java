@@ -3,8 +3,11 @@ package dev.hitless.cli.change;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.client.CallFailure;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.TenantPolicy;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -25,7 +28,7 @@ public final class ConfirmCommand extends OperatorCommand implements Runnable {
   @Override
   public void run() {
     TenantPolicy latest = session().summary(tenant, null);
-    if (!latest.hasConfirmBy()) {
+    if (!latest.hasConfirmBy() && options.givenRequestId().filter(this::hasCommitted).isEmpty()) {
       throw new CommandFailure(
           Exit.REFUSED,
           ("refused: version %d of %s awaits no confirmation. Yours may have been confirmed or"
@@ -40,5 +43,21 @@ public final class ConfirmCommand extends OperatorCommand implements Runnable {
             .setSource(latest.getSource())
             .setComment("confirm version " + latest.getVersion());
     Submission.commit(this, options.complete(request));
+  }
+
+  /**
+   * A confirmation that worked leaves nothing to confirm, but a retry must still get its answer.
+   */
+  private boolean hasCommitted(String requestId) {
+    try {
+      session().client().progress(tenant, requestId).join();
+      return true;
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof CallFailure failure
+          && failure.problem().getReason() == Problem.Reason.NOT_FOUND) {
+        return false;
+      }
+      throw e;
+    }
   }
 }
