@@ -12,8 +12,11 @@ public final class FormatLevel {
   /** The last row of a versions table is kept spare. Replicas must all admit the same begins. */
   public static final int SPARE_ROW = 2;
 
+  /** A record may say how much history to keep. Replicas must all trim alike. */
+  public static final int RETENTION = 3;
+
   /** The highest level that this build understands. */
-  public static final int SUPPORTED = EXACT_IN_FORCE;
+  public static final int SUPPORTED = RETENTION;
 
   private FormatLevel() {}
 }

@@ -28,8 +28,10 @@ final class EventReader implements Closeable {
   private final MessageUnpacker in;
   private final List<String> names = new ArrayList<>();
 
-  /** A busy tenant's probes take the same few paths millions of times, so they share them. */
-  private final Map<List<Event.Hop>, List<Event.Hop>> traces = new HashMap<>();
+  /**
+   * In an hour the same probes, paths and rules come up millions of times, so events share them.
+   */
+  private final Map<Object, Object> seen = new HashMap<>();
 
   EventReader(Path file) throws IOException {
     in = MessagePack.newDefaultUnpacker(new GZIPInputStream(Files.newInputStream(file), 65_536));
@@ -78,7 +80,15 @@ final class EventReader implements Closeable {
           new Event.LookedUp(name(), name(), wide(), choice(Event.Outcome.values()), wide());
       case VERSION_READ -> new Event.VersionRead(name(), wide(), wide(), wide());
       case PROBE ->
-          new Event.Probe(name(), attachment(), packet(), wide(), wide(), flag(), hops(), ending());
+          new Event.Probe(
+              name(),
+              attachment(),
+              shared(packet()),
+              wide(),
+              wide(),
+              flag(),
+              hops(),
+              shared(ending()));
       case OUTAGE ->
           new Event.Outage(name(), number(), choice(Event.Outage.Kind.values()), wide(), wide());
       case CORRUPTED -> new Event.Corrupted(name(), name(), wide(), wide());
@@ -95,7 +105,7 @@ final class EventReader implements Closeable {
     for (int left = number(); left > 0; left--) {
       hops.add(new Event.Hop(name(), rule()));
     }
-    return traces.computeIfAbsent(hops, same -> same);
+    return shared(hops);
   }
 
   private Ending ending() throws IOException {
@@ -113,7 +123,7 @@ final class EventReader implements Closeable {
   private List<Entry> entries() throws IOException {
     var entries = new ArrayList<Entry>();
     for (int left = number(); left > 0; left--) {
-      entries.add(flag() ? rule() : attachment());
+      entries.add(flag() ? shared(rule()) : attachment());
     }
     return entries;
   }
@@ -136,7 +146,12 @@ final class EventReader implements Closeable {
   }
 
   private Attachment attachment() throws IOException {
-    return new Attachment(name(), number(), number(), wide());
+    return shared(new Attachment(name(), number(), number(), wide()));
+  }
+
+  @SuppressWarnings("unchecked") // Only a value of its own type equals it.
+  private <T> T shared(T value) {
+    return (T) seen.computeIfAbsent(value, same -> same);
   }
 
   private String name() throws IOException {

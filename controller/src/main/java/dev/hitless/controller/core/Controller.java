@@ -53,7 +53,7 @@ public final class Controller {
 
   /** The incarnation tells this start of the controller from all others, so should be random. */
   public Controller(ControllerId self, long incarnation, Tuning tuning) {
-    replica = new Replica(self, incarnation, out);
+    replica = new Replica(self, incarnation, tuning.retention(), out);
     post = new Post(replica, out);
     switches = new Switchboard(replica, out, findings::add);
     var around = new Surroundings(replica, switches, post, out, tuning);

@@ -1,8 +1,12 @@
 package dev.hitless.controller.event;
 
+import dev.hitless.ledger.state.Archive;
+import dev.hitless.wire.ledger.Retention;
+
 /**
  * The limits and times of a controller's core. No promise rests on any of them, except that a
- * packet that takes longer than the grace period may be dropped.
+ * packet that takes longer than the grace period may be dropped, and that a request id is
+ * remembered only as long as the retention says.
  *
  * @param shardCount used only when the cluster first starts
  * @param silenceMs after which a controller's shards are moved
@@ -23,7 +27,8 @@ public record Tuning(
     int mostCalls,
     int mostCallsPerTenant,
     int fewEdges,
-    int writeWindow) {
+    int writeWindow,
+    Retention retention) {
   public static final Tuning DEFAULT =
-      new Tuning(60, 400, 500, 50_000, 500_000, 20_000, 1_000, 16, 600);
+      new Tuning(60, 400, 500, 50_000, 500_000, 20_000, 1_000, 16, 600, Archive.USUAL_RETENTION);
 }

@@ -3,6 +3,7 @@ package dev.hitless.controller.node;
 import dev.hitless.controller.event.Tuning;
 import dev.hitless.controller.link.ControllerAddresses;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.wire.ledger.Retention;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -101,6 +102,18 @@ final class ControllerOptions {
       description = "The same for switches that came back blank (default: ${DEFAULT-VALUE}).")
   private int refillRate = Tuning.DEFAULT.refillEntriesPerSecond();
 
+  @Option(
+      names = "--keep-history-ms",
+      paramLabel = "MS",
+      description = "How long request ids and history are kept (default: ${DEFAULT-VALUE}).")
+  private long keepMs = Tuning.DEFAULT.retention().getMs();
+
+  @Option(
+      names = "--keep-versions",
+      paramLabel = "N",
+      description = "A tenant's versions that are kept however old (default: ${DEFAULT-VALUE}).")
+  private int keepVersions = Tuning.DEFAULT.retention().getVersions();
+
   /** Throws IllegalArgumentException, naming the setting, if one makes no sense. */
   NodeSettings settings() {
     requireAtLeast("warm-up-ms", warmUpMs, 0);
@@ -109,6 +122,8 @@ final class ControllerOptions {
     requireAtLeast("grace-ms", graceMs, 0);
     requireAtLeast("repair-rate", repairRate, 1);
     requireAtLeast("refill-rate", refillRate, 1);
+    requireAtLeast("keep-history-ms", keepMs, 60_000);
+    requireAtLeast("keep-versions", keepVersions, 1);
     if (Stream.of(api, agents, peers, ledger).distinct().count() < 4) {
       throw new IllegalArgumentException("the four addresses to listen on must differ");
     }
@@ -130,7 +145,8 @@ final class ControllerOptions {
             usual.mostCalls(),
             usual.mostCallsPerTenant(),
             usual.fewEdges(),
-            usual.writeWindow()));
+            usual.writeWindow(),
+            Retention.newBuilder().setMs(keepMs).setVersions(keepVersions).build()));
   }
 
   Duration warmUp() {

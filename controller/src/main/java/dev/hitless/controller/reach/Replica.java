@@ -6,11 +6,13 @@ import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Outbox;
 import dev.hitless.ledger.state.Applied;
+import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Retention;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,6 +64,7 @@ public final class Replica {
 
   private final ControllerId self;
   private final long incarnation;
+  private final Retention retention;
   private final Outbox out;
   private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
   private final Lag lag = new Lag();
@@ -77,7 +80,8 @@ public final class Replica {
   private long readSentMs;
   private OptionalLong freshAsOfMs = OptionalLong.empty();
 
-  public Replica(ControllerId self, long incarnation, Outbox out) {
+  public Replica(ControllerId self, long incarnation, Retention retention, Outbox out) {
+    this.retention = retention;
     this.self = self;
     this.incarnation = incarnation;
     this.out = out;
@@ -147,6 +151,9 @@ public final class Replica {
         .setSequence(++lastSequence)
         .setTimeMs(out.nowMs())
         .setLevel(ledger().ownership().level());
+    if (!retention.equals(Archive.USUAL_RETENTION)) {
+      record.setRetention(retention);
+    }
     var proposal = new Proposal(record.build(), then);
     proposals.put(lastSequence, proposal);
     proposal.send();

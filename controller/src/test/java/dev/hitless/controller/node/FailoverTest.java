@@ -57,6 +57,7 @@ class FailoverTest {
             usual.mostCalls(),
             usual.mostCallsPerTenant(),
             usual.fewEdges(),
-            usual.writeWindow()));
+            usual.writeWindow(),
+            usual.retention()));
   }
 }

@@ -10,6 +10,7 @@ import dev.hitless.lab.process.Jvm;
 import dev.hitless.lab.process.Role;
 import dev.hitless.lab.process.Supervisor;
 import dev.hitless.lab.process.Supervisor.Lifetime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Option;
 /** The options that say how a lab's processes are started. */
 final class JvmOptions {
   private static final int SWITCHES_WORTH_TRAINING = 30;
+  private static final String KEEP_OPTION = "--keep-history-ms=";
 
   @Option(
       names = "--class-path",
@@ -52,6 +54,15 @@ final class JvmOptions {
   static Build build(String classPath, Site site) {
     Build build = Build.of(classPath);
     return site.jvm().cached() ? Training.of(build) : build;
+  }
+
+  /** How long the controllers must know a request id: a day, unless they are told otherwise. */
+  Duration remembered() {
+    return controllerOptions.stream()
+        .filter(option -> option.startsWith(KEEP_OPTION))
+        .map(option -> Duration.ofMillis(Long.parseLong(option.substring(KEEP_OPTION.length()))))
+        .findAny()
+        .orElse(Duration.ofDays(1));
   }
 
   Site site(LabDir dir, Layout layout, Fabric fabric, Lifetime lifetime) {

@@ -76,6 +76,12 @@ final class RunCommand extends LabStep {
   @Option(names = "--warm-up-s", paramLabel = "S", description = "Default: 10.")
   private int warmUpSeconds = 10;
 
+  @Option(
+      names = "--give-up-at",
+      paramLabel = "N",
+      description = "Send no more commits once so many are unanswered.")
+  private int mostUnanswered = Integer.MAX_VALUE;
+
   @Option(names = "--min-commits", paramLabel = "N", description = "Fail if fewer commit.")
   private long minCommits;
 
@@ -173,7 +179,10 @@ final class RunCommand extends LabStep {
             ? probeRate
             : Dataplane.named(lab.dataplane()).probeRate(lab.switches().size());
     Duration warmUp = Duration.ofSeconds(warmUpSeconds);
-    return new Driven(lab, Run.drive(new Run.Setup(lab, dir, own, traffic, faults, rate, warmUp)));
+    var setup =
+        new Run.Setup(
+            lab, dir, own, traffic, faults, rate, warmUp, mostUnanswered, jvm.remembered());
+    return new Driven(lab, Run.drive(setup));
   }
 
   private boolean judge(LabDir dir, Driven driven) {

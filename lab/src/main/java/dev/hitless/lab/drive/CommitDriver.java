@@ -3,6 +3,7 @@ package dev.hitless.lab.drive;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
+import dev.hitless.lab.observe.BusyTenants;
 import dev.hitless.lab.workload.CommitLine;
 import dev.hitless.wire.api.CommitRequest;
 import java.time.Duration;
@@ -13,15 +14,18 @@ import java.util.concurrent.Executors;
 
 /** Submits commits on schedule, whether or not earlier ones have been answered. */
 final class CommitDriver {
-  /** A larger request takes milliseconds to build, so it gets a thread and a head start. */
-  private static final int LARGE_BYTES = 8 << 10;
-
+  /** A large request takes milliseconds to build, so it gets a thread and a head start. */
   private static final long HEAD_START_NANOS = 200_000_000;
 
   private final List<Submission> submissions = new ArrayList<>();
   private final long startNanos;
+  private final BusyTenants landing;
+  private final int mostUnanswered;
+  private volatile boolean gaveUp;
 
-  CommitDriver(List<CommitLine> lines, Submission.Context context) {
+  CommitDriver(List<CommitLine> lines, Submission.Context context, int mostUnanswered) {
+    this.mostUnanswered = mostUnanswered;
+    landing = context.activity().landing();
     startNanos = context.startNanos();
     lines.forEach(
         line -> submissions.add(new Submission(line, "r-" + (submissions.size() + 1), context)));
@@ -32,7 +36,7 @@ final class CommitDriver {
     return submissions;
   }
 
-  /** Returns once the last one is sent. */
+  /** Returns once the last one is sent, or too many are unanswered. */
   void submitAll() {
     try (var progress = new Progress("Committing", submissions.size());
         ExecutorService senders =
@@ -40,7 +44,7 @@ final class CommitDriver {
       Runnable large =
           () -> {
             for (Submission next : ofSize(true)) {
-              Waiting.untilNanos(dueNanos(next) - HEAD_START_NANOS);
+              Waiting.untilNanos(gaveUp ? System.nanoTime() : dueNanos(next) - HEAD_START_NANOS);
               senders.execute(() -> sendWhenDue(next, progress));
             }
           };
@@ -55,12 +59,15 @@ final class CommitDriver {
   }
 
   private List<Submission> ofSize(boolean large) {
-    return submissions.stream()
-        .filter(one -> (one.line.packed().size() > LARGE_BYTES) == large)
-        .toList();
+    return submissions.stream().filter(one -> one.line.large() == large).toList();
   }
 
   private void sendWhenDue(Submission submission, Progress progress) {
+    if (gaveUp || landing.commitCount() >= mostUnanswered) {
+      gaveUp = true;
+      submission.abandon();
+      return;
+    }
     CommitRequest request = submission.line.request(submission.requestId);
     Waiting.untilNanos(dueNanos(submission));
     submission.send(request);

@@ -1,6 +1,7 @@
 package dev.hitless.lab.drive;
 
 import dev.hitless.checker.history.Event;
+import dev.hitless.checker.model.Change;
 import dev.hitless.checker.model.Json;
 import dev.hitless.client.CallFailure;
 import dev.hitless.client.Outcome;
@@ -13,10 +14,13 @@ import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.GetCommitRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.TenantSummary;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +32,34 @@ record FinalAnswers(Cluster cluster, Recorder recorder, List<Submission> submiss
   void recordChanges(JsonLines commitFile) {
     Iterator<Submission> inOrder = submissions.iterator();
     try (Stream<JsonLines.Line> lines = commitFile.lines()) {
-      lines.forEachOrdered(line -> recorder.record(submitted(inOrder.next(), line.text())));
+      lines
+          .gather(Gatherers.mapConcurrent(Parallel.CORES, line -> Json.change(line.text())))
+          .forEachOrdered(
+              change -> {
+                Submission one = inOrder.next();
+                if (one.wasSent()) {
+                  recorder.record(submitted(one, change));
+                }
+              });
     }
   }
 
-  void recordOutcomes() {
+  /** Returns how many request ids the cluster has forgotten, and had the right to. */
+  long recordOutcomes(Duration remembered) {
+    var forgotten = new AtomicLong();
     Parallel.forEach(
-        submissions.stream().filter(one -> one.line.flaw() == null).toList(),
+        submissions.stream().filter(one -> one.wasSent() && one.line.flaw() == null).toList(),
         LOOKUPS_AT_ONCE,
-        one -> recorder.record(lookUp(one)));
+        one -> {
+          Event.LookedUp found = lookUp(one);
+          if (found.outcome() == Event.Outcome.NOT_FOUND
+              && found.nanos() - one.sentWallNanos() > remembered.toNanos()) {
+            forgotten.incrementAndGet();
+          } else {
+            recorder.record(found);
+          }
+        });
+    return forgotten.get();
   }
 
   void recordVersions() {
@@ -56,17 +79,17 @@ record FinalAnswers(Cluster cluster, Recorder recorder, List<Submission> submiss
     unlisted.forEach(name -> recorder.record(new Event.VersionRead(name, asked, answered, 0)));
   }
 
-  private static Event submitted(Submission one, String text) {
+  private static Event submitted(Submission one, Change change) {
     CommitRequest request = one.line.request(one.requestId);
     return new Event.Submitted(
         one.requestId,
         one.sentWallNanos(),
-        Json.change(text),
+        change,
         one.line.expectation(),
         request.hasBaseVersion() ? request.getBaseVersion() : Event.Submitted.NO_BASE);
   }
 
-  private Event lookUp(Submission one) {
+  private Event.LookedUp lookUp(Submission one) {
     var request =
         GetCommitRequest.newBuilder().setTenant(one.line.tenant()).setRequestId(one.requestId);
     return cluster

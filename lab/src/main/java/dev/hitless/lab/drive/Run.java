@@ -44,6 +44,8 @@ import java.util.concurrent.TimeUnit;
 public final class Run {
   /**
    * @param supervisor of the processes that this command started, if any
+   * @param mostUnanswered with so many commits unanswered, the rest are not sent
+   * @param remembered how long the controllers must know a request id
    */
   public record Setup(
       LabFile lab,
@@ -52,7 +54,9 @@ public final class Run {
       Traffic traffic,
       Faults faults,
       int probeRate,
-      Duration warmUp) {}
+      Duration warmUp,
+      int mostUnanswered,
+      Duration remembered) {}
 
   private static final Duration LEAD_IN = Duration.ofMillis(500);
   private static final Duration ANSWER_LIMIT = Duration.ofMinutes(2);
@@ -73,6 +77,7 @@ public final class Run {
   private final List<String> troubles = new ArrayList<>();
 
   private Report.Moves moves = new Report.Moves(0, 0);
+  private volatile long forgotten;
 
   private Run(Setup setup, Cluster cluster, Recorder recorder) {
     this.setup = setup;
@@ -99,7 +104,8 @@ public final class Run {
   }
 
   private Measurements drive() {
-    try (var gauges = new Gauges(setup.supervisor()::children, tables);
+    try (var gauges =
+            new Gauges(setup.supervisor()::children, setup.dir()::controllerDisk, tables);
         var observer = new Observer(setup.lab(), recorder, prober, tables)) {
       Report.Load load = new Loader(cluster, this::onLoaded).load(setup.traffic().workload());
       prepare(observer);
@@ -109,7 +115,8 @@ public final class Run {
       var commits =
           new CommitDriver(
               setup.traffic().commits(),
-              new Submission.Context(cluster.client(), recorder, activity, startNanos));
+              new Submission.Context(cluster.client(), recorder, activity, startNanos),
+              setup.mostUnanswered());
       Tap tap = setup.faults().inFrontOf(observer.tap());
       Parallel.run(() -> prober.run(tap), () -> play(commits, startNanos, observer));
       var span = new Span(startWallNanos, WallClock.nanos());
@@ -121,6 +128,7 @@ public final class Run {
           moves,
           load,
           commits.submissions().stream().map(Submission::timing).toList(),
+          forgotten,
           floors,
           setup.faults().log().occurrences(),
           witnesses,
@@ -193,7 +201,7 @@ public final class Run {
     noting(answers::recordVersions);
     Parallel.run(
         () -> answers.recordChanges(setup.traffic().workload().commitFile()),
-        answers::recordOutcomes,
+        () -> forgotten = answers.recordOutcomes(setup.remembered()),
         () -> noting(() -> FinalTables.record(setup.lab().switches(), recorder)));
     excuses().events(recorder::name).forEach(recorder::record);
     return Witnesses.read(setup.dir().witnesses(), recorder::record);

@@ -33,6 +33,7 @@ final class Submission {
 
   private final Context context;
   private volatile long sentWallNanos;
+  private volatile double sentMs = CommitTiming.NEVER;
   private volatile double answeredMs = CommitTiming.NEVER;
   private volatile double inForceMs = CommitTiming.NEVER;
   private volatile double collectedMs = CommitTiming.NEVER;
@@ -49,12 +50,17 @@ final class Submission {
     context.activity().landing().enter(line.tenant());
     context.activity().settling().enter(line.tenant());
     sentWallNanos = WallClock.nanos();
+    sentMs = nowMs();
     if (line.flaw() == null) {
       ask(request);
     } else {
       var problem = Problem.newBuilder().setReason(Problem.Reason.INVALID).setMessage(line.flaw());
       onAnswer(request, new Outcome.Refused(problem.build()));
     }
+  }
+
+  boolean wasSent() {
+    return sentMs != CommitTiming.NEVER;
   }
 
   boolean isOver() {
@@ -81,6 +87,7 @@ final class Submission {
         line.label(),
         line.expectation(),
         line.atMs(),
+        sentMs,
         answeredMs,
         inForceMs,
         collectedMs);
@@ -93,7 +100,7 @@ final class Submission {
   }
 
   private synchronized void onAnswer(CommitRequest request, Outcome outcome) {
-    double nowMs = (System.nanoTime() - context.startNanos()) / 1e6;
+    double nowMs = nowMs();
     if (over) {
       return;
     }
@@ -142,6 +149,10 @@ final class Submission {
         .setRequestId(requestId)
         .setWait(wait)
         .build();
+  }
+
+  private double nowMs() {
+    return (System.nanoTime() - context.startNanos()) / 1e6;
   }
 
   private void end() {

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -49,6 +51,7 @@ final class ControllerFaults {
   /** The occurrence tells what was done, so it says "kept" of a disk that had to be spared. */
   Occurrence kill(Fault.KillController fault) {
     List<String> lost = new ArrayList<>();
+    var restart = new AtomicReference<Span>();
     Occurrence done =
         absence(
             fault,
@@ -56,15 +59,20 @@ final class ControllerFaults {
             names -> {
               lost.addAll(takeDown(names, fault.disk()));
               Waiting.pause(fault.length());
+              long started = WallClock.nanos();
               bringUp(names);
               names.forEach(controllers::awaitVoting);
+              restart.set(Span.since(started));
               synchronized (this) {
                 diskLost.release(lost);
               }
             });
     Fault.Disk disk = lost.isEmpty() ? Fault.Disk.KEPT : fault.disk();
     return new Occurrence(
-        new Fault.KillController(fault.target(), fault.length(), disk), done.hit(), done.span());
+        new Fault.KillController(fault.target(), fault.length(), disk),
+        done.hit(),
+        done.span(),
+        Optional.ofNullable(restart.get()));
   }
 
   Occurrence pause(Fault.PauseController fault) {

@@ -8,6 +8,7 @@ import dev.hitless.lab.workload.Workload;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -18,8 +19,13 @@ public final class FaultLog {
    * A fault, from just before its first effect until what it hit was back.
    *
    * @param hit the controllers or switches
+   * @param restart after a kill or a reboot, from starting them again until they vote or serve
    */
-  public record Occurrence(Fault fault, List<String> hit, Span span) {}
+  public record Occurrence(Fault fault, List<String> hit, Span span, Optional<Span> restart) {
+    Occurrence(Fault fault, List<String> hit, Span span) {
+      this(fault, hit, span, Optional.empty());
+    }
+  }
 
   /** A controller took no requests. While it warms up after a restart, it votes all the same. */
   record Absence(String controller, Span span, long votesFromNanos) {

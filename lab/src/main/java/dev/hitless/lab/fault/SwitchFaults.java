@@ -16,6 +16,7 @@ import dev.hitless.lab.workload.Fault;
 import dev.hitless.openflow.frame.WallClock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Gatherers;
 
@@ -66,7 +67,8 @@ final class SwitchFaults {
     List<String> ids = fault.switches();
     long from = hold(fault.length(), () -> powerOff(ids), () -> powerOn(ids));
     agents.awaitServing(ids);
-    return new Occurrence(fault, ids, Span.since(from));
+    var restart = Span.since(from + fault.length().toNanos());
+    return new Occurrence(fault, ids, Span.since(from), Optional.of(restart));
   }
 
   Occurrence pause(Fault.PauseSwitches fault) {

@@ -13,11 +13,11 @@ import java.util.random.RandomGenerator;
  * and each other.
  */
 final class Chaos {
-  private static final int ELECTION_MS = 2_000;
-  private static final int RECONNECT_MS = 1_000;
-  private static final int REBUILD_MS = 5_000;
-  private static final int COLD_START_MS = 30_000;
-  private static final int EMPTY_DISK_AT_FULL_SIZE_MS = 120_000;
+  static final int ELECTION_MS = 2_000;
+  static final int RECONNECT_MS = 1_000;
+  static final int REBUILD_MS = 5_000;
+  static final int COLD_START_MS = 30_000;
+  static final int EMPTY_DISK_AT_FULL_SIZE_MS = 120_000;
 
   private enum ControllerFault {
     KILL,

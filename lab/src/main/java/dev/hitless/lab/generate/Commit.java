@@ -6,12 +6,25 @@ import java.util.function.Supplier;
 
 /** A scheduled change, whose rules are computed only when it is written. */
 record Commit(
-    long atMs, Tenant tenant, String label, Expectation expectation, Supplier<Change> change) {
+    long atMs,
+    Tenant tenant,
+    String label,
+    Expectation expectation,
+    Supplier<Change> change,
+    int timeoutMs) {
+  Commit(long atMs, Tenant tenant, String label, Expectation expectation, Supplier<Change> change) {
+    this(atMs, tenant, label, expectation, change, Hindrances.TIMEOUT_MS);
+  }
+
+  Commit within(int otherTimeoutMs) {
+    return new Commit(atMs, tenant, label, expectation, change, otherTimeoutMs);
+  }
+
   Commit labelled(String otherLabel) {
-    return new Commit(atMs, tenant, otherLabel, expectation, change);
+    return new Commit(atMs, tenant, otherLabel, expectation, change, timeoutMs);
   }
 
   Commit expecting(Expectation otherExpectation) {
-    return new Commit(atMs, tenant, label, otherExpectation, change);
+    return new Commit(atMs, tenant, label, otherExpectation, change, timeoutMs);
   }
 }

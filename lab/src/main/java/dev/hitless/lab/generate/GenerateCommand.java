@@ -24,7 +24,7 @@ public final class GenerateCommand implements Runnable {
 
   @Parameters(
       paramLabel = "NAME",
-      description = "steady, release, burst, pressure, chaos, fairness or flood.")
+      description = "steady, release, burst, pressure, chaos, fairness, flood, soak or ramp.")
   private String name;
 
   @Option(

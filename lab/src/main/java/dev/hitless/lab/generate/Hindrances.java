@@ -47,6 +47,10 @@ final class Hindrances {
     outages.add(new Block(fromMs, fromMs + forMs, List.of()));
   }
 
+  boolean isOutageAt(long atMs) {
+    return outages.stream().anyMatch(one -> one.fromMs() <= atMs && atMs < one.untilMs());
+  }
+
   /** A commit must wait out faults, unless they leave it no clear stretch before its deadline. */
   void excuse(List<Commit> commits) {
     Map<String, List<Commit>> byTenant =

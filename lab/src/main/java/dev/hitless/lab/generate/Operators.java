@@ -54,11 +54,15 @@ final class Operators {
       case SMALL ->
           random.nextInt(100) < NEWCOMER_PERCENT
               ? next(atMs, Draw.one(newcomers, random), 0, label)
-              : small(atMs, drawTenant());
+              : small(atMs);
       case PATH -> next(atMs, drawTenant(), OrdinaryTenant.MOVE, label);
       case PINPOINT -> next(atMs, drawWide(), 1 + random.nextInt(WideTenant.PINPOINTS), label);
       case WIDE -> next(atMs, drawWide(), WideTenant.SERVICES_FEATURE, label);
     };
+  }
+
+  Commit small(long atMs) {
+    return small(atMs, drawTenant());
   }
 
   Commit small(long atMs, OrdinaryTenant tenant) {

@@ -9,7 +9,10 @@ public enum Scenario {
   PRESSURE(120, 20),
   CHAOS(300, 20),
   FAIRNESS(120, 20),
-  FLOOD(60, 20);
+  FLOOD(60, 20),
+  SOAK(3_600, 20),
+  /** The length is that of each step, and the rate that of the last. */
+  RAMP(10, 5_000);
 
   final double seconds;
   final double commitsPerSecond;

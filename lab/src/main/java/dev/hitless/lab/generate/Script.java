@@ -6,10 +6,12 @@ import dev.hitless.checker.model.Change;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** What happens in each scenario: its commits and its faults. */
 final class Script {
@@ -17,6 +19,8 @@ final class Script {
   private static final int RUNAWAY_PER_SECOND = 50;
   private static final int FLOOD_FACTOR = 300;
   private static final int CHAOS_BURST_EVERY_MS = 60_000;
+  private static final int RAMP_TIMEOUT_MS = 100_000;
+  private static final List<Integer> RAMP_STEPS = List.of(250, 500, 1_000, 1_500, 2_000, 3_000);
 
   /** A commit that is yet to be drawn, because they are drawn in time order. */
   private record Slot(long atMs, LongFunction<Commit> draw) {}
@@ -49,6 +53,8 @@ final class Script {
       case CHAOS -> chaos();
       case FAIRNESS -> fairness();
       case FLOOD -> flood();
+      case SOAK -> soak();
+      case RAMP -> ramp();
     }
     drawSlots();
     hindrances.excuse(commits);
@@ -175,6 +181,37 @@ final class Script {
           boolean apart = !affected.contains(commit.tenant());
           return commit.labelled(atMs < fromMs ? "usual" : apart ? "bystander" : "affected");
         });
+  }
+
+  /** Commits that wait for a cold start have a label of their own, to keep the classes readable. */
+  private void soak() {
+    new Soak(recipe, clos, faults, hindrances, random).draw();
+    schedule(
+        0,
+        recipe.lengthMs(),
+        recipe.commitsPerSecond(),
+        atMs -> {
+          Commit commit = operators.everyday(atMs);
+          return hindrances.isOutageAt(atMs) ? commit.labelled("outage") : commit;
+        });
+  }
+
+  /**
+   * Past the capacity, commits are to be late rather than refused, so their deadline is far off.
+   */
+  private void ramp() {
+    int top = (int) recipe.commitsPerSecond();
+    long fromMs = 0;
+    for (int rate :
+        Stream.concat(RAMP_STEPS.stream().filter(step -> step < top), Stream.of(top)).toList()) {
+      String label = String.format(Locale.ROOT, "rate-%04d", rate);
+      schedule(
+          fromMs,
+          recipe.lengthMs(),
+          rate,
+          atMs -> operators.small(atMs).labelled(label).within(RAMP_TIMEOUT_MS));
+      fromMs += recipe.lengthMs();
+    }
   }
 
   private void schedule(long fromMs, long forMs, double perSecond, LongFunction<Commit> draw) {

@@ -14,17 +14,24 @@ public final class BusyTenants {
   private final Map<String, Integer> commits = new ConcurrentHashMap<>();
   private final Map<String, NavigableMap<Long, Boolean>> busyFromNanos = new ConcurrentHashMap<>();
   private Iterator<String> turn = Collections.emptyIterator();
+  private int commitCount;
 
   public synchronized void enter(String tenant) {
+    commitCount++;
     if (commits.merge(tenant, 1, Integer::sum) == 1) {
       note(tenant, true);
     }
   }
 
   public synchronized void leave(String tenant) {
+    commitCount--;
     if (commits.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1) == null) {
       note(tenant, false);
     }
+  }
+
+  public synchronized int commitCount() {
+    return commitCount;
   }
 
   private void note(String tenant, boolean busy) {

@@ -15,6 +15,12 @@ public final class Tally {
     }
   }
 
+  /** By when the last of them in that time had happened; its start if there was none. */
+  public long lastBetween(long fromNanos, long untilNanos) {
+    Long last = buckets.floorKey(untilNanos / BUCKET_NANOS);
+    return last == null ? fromNanos : Math.max(fromNanos, (last + 1) * BUCKET_NANOS);
+  }
+
   public long between(long fromNanos, long untilNanos) {
     return buckets
         .subMap(fromNanos / BUCKET_NANOS, true, untilNanos / BUCKET_NANOS, true)

@@ -13,6 +13,7 @@ public record CommitTiming(
     String label,
     Expectation expectation,
     double atMs,
+    double sentMs,
     double answeredMs,
     double inForceMs,
     double collectedMs) {
@@ -22,6 +23,10 @@ public record CommitTiming(
 
   boolean expectsCommit() {
     return expectation == Expectation.COMMIT;
+  }
+
+  boolean wasSent() {
+    return sentMs != NEVER;
   }
 
   boolean wasInForce() {

@@ -2,6 +2,7 @@ package dev.hitless.lab.report;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import dev.hitless.lab.report.Plot.Mark;
 import dev.hitless.lab.report.Plot.Point;
@@ -10,12 +11,17 @@ import dev.hitless.lab.report.Plot.Series;
 import dev.hitless.lab.report.Report.Moment;
 import dev.hitless.lab.report.Report.TableUse;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Gatherers;
 
 /** A report as one web page, with plots and with no outside assets. */
 public record HtmlReport(Report report, List<CommitTiming> commits) {
@@ -62,7 +68,17 @@ public record HtmlReport(Report report, List<CommitTiming> commits) {
       parts.add(plot("Rule tables in use, %", Scale.LINEAR, List.of(all, fullest)));
       parts.add(plot("Uncollected rules", Scale.LINEAR, List.of(uncollected)));
     }
-    parts.add(plot("Memory, MiB", Scale.LINEAR, List.of(line("whole lab", Moment::memoryMiB))));
+    Predicate<String> isController =
+        report.timeline().stream()
+                .flatMap(moment -> moment.diskMiB().keySet().stream())
+                .collect(toSet())
+            ::contains;
+    List<Series> memory = new ArrayList<>(List.of(line("whole lab", Moment::memoryMiB)));
+    memory.addAll(lines(Moment::memoryOfMiB, isController.negate()));
+    parts.add(plot("Memory, MiB", Scale.LINEAR, memory));
+    parts.add(
+        plot("Controllers, memory in MiB", Scale.LINEAR, lines(Moment::memoryOfMiB, isController)));
+    parts.add(plot("Controllers, disk in MiB", Scale.LINEAR, lines(Moment::diskMiB, isController)));
     return PAGE.formatted(String.join("\n", parts));
   }
 
@@ -93,12 +109,25 @@ public record HtmlReport(Report report, List<CommitTiming> commits) {
     return line(name, moment -> value.applyAsDouble(requireNonNull(moment.tables())));
   }
 
+  private List<Series> lines(Function<Moment, Map<String, Long>> byName, Predicate<String> wanted) {
+    return report.timeline().stream()
+        .flatMap(moment -> byName.apply(moment).keySet().stream())
+        .distinct()
+        .filter(wanted)
+        .sorted()
+        .map(name -> line(name, moment -> byName.apply(moment).getOrDefault(name, 0L)))
+        .toList();
+  }
+
+  /** Of the moments that share a column, the highest is drawn. */
   private Series line(String name, ToDoubleFunction<Moment> value) {
     return new Series(
         name,
         Mark.LINE,
         report.timeline().stream()
             .map(moment -> new Point(moment.atMs() / 1000, value.applyAsDouble(moment)))
+            .gather(Gatherers.windowFixed(1 + report.timeline().size() / COLUMNS))
+            .map(points -> Collections.max(points, Comparator.comparingDouble(Point::value)))
             .toList());
   }
 

@@ -13,6 +13,7 @@ import java.util.Map;
  * All that a run measured, as opposed to the history that the checker judges.
  *
  * @param span from the start of the clock until the fabric had settled
+ * @param forgotten request ids that had been trimmed by the end
  * @param troubles failures that the history can't show, such as a process that crashed
  */
 public record Measurements(
@@ -20,6 +21,7 @@ public record Measurements(
     Report.Moves moves,
     Report.Load load,
     List<CommitTiming> commits,
+    long forgotten,
     Map<String, Spread> floors,
     List<Occurrence> faults,
     Witnesses witnesses,

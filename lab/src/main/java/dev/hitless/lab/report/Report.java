@@ -18,6 +18,7 @@ public record Report(
     Map<String, Spread> inForceMs,
     Spread collectedMs,
     Spread refusedMs,
+    Spread sentLateMs,
     Map<String, Spread> floorMs,
     Probes probes,
     Map<String, Long> violations,
@@ -68,11 +69,17 @@ public record Report(
       double atMs,
       double untilMs,
       double slowestCommitMs,
+      Map<String, Double> recoveryMs,
       Repair repair) {}
 
   public record Slow(String requestId, String label, double atMs, double inForceMs) {}
 
-  public record Moment(double atMs, long memoryMiB, @JsonUnwrapped @Nullable TableUse tables) {}
+  public record Moment(
+      double atMs,
+      long memoryMiB,
+      Map<String, Long> memoryOfMiB,
+      Map<String, Long> diskMiB,
+      @JsonUnwrapped @Nullable TableUse tables) {}
 
   /** Known only of switches that report the changes to their tables, as is what was rewritten. */
   public record TableUse(

@@ -9,6 +9,7 @@ import dev.hitless.checker.verdict.Verdict;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.fault.FaultLog.Occurrence;
+import dev.hitless.lab.fault.Span;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.observe.Gauges;
 import dev.hitless.lab.observe.Tally;
@@ -22,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /** Makes a run's report of what was measured and what the checker found. */
@@ -29,6 +31,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
   /** Repair that a fault causes may come this long after it. */
   private static final Duration AFTERMATH = Duration.ofSeconds(5);
 
+  private static final Duration LONGEST_REFILL = Duration.ofSeconds(30);
   private static final int SLOWEST_LISTED = 100;
   private static final int NAMES_LISTED = 5;
 
@@ -42,6 +45,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
         inForce(),
         Spread.of(commits(CommitTiming::wasInForce).mapToDouble(CommitTiming::collectionMs)),
         Spread.of(commits(CommitTiming::wasRefused).mapToDouble(c -> c.answeredMs() - c.atMs())),
+        Spread.of(commits(CommitTiming::wasSent).mapToDouble(c -> c.sentMs() - c.atMs())),
         run.floors(),
         new Report.Probes(
             verdict.probesSent(), verdict.probesExcused(), (long) (verdict.probesSent() / seconds)),
@@ -86,6 +90,8 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
     commits.put("committed", verdict.committed());
     commits.put("refused", verdict.refused());
     commits.putAll(counts(false));
+    commits.put("unsent", commits(one -> !one.wasSent()).count());
+    commits.put("forgotten", run.forgotten());
     return commits;
   }
 
@@ -123,7 +129,32 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
         fromMs,
         untilMs,
         during.max(),
+        fault.restart().map(restart -> recovery(fault.fault(), restart)).orElse(Map.of()),
         repair(fault.span().fromNanos(), fault.span().untilNanos() + AFTERMATH.toNanos()));
+  }
+
+  private Map<String, Double> recovery(Fault fault, Span restart) {
+    long from = restart.fromNanos();
+    double fromMs = run.ms(from);
+    Map<String, Double> times = new TreeMap<>();
+    if (fault instanceof Fault.KillController kill) {
+      times.put("voting", run.ms(restart.untilNanos()));
+      if (kill.target() == Fault.Target.ALL) {
+        DoubleStream later =
+            commits(one -> one.inForceMs() > fromMs).mapToDouble(CommitTiming::inForceMs);
+        later.min().ifPresent(first -> times.put("commitsFlow", first));
+      }
+    } else if (sawTables()) {
+      long limit =
+          run.faults().stream()
+              .filter(next -> next.fault() instanceof Fault.RebootSwitches)
+              .mapToLong(next -> next.span().fromNanos())
+              .filter(nanos -> nanos > from)
+              .reduce(from + LONGEST_REFILL.toNanos(), Math::min);
+      times.put("refilled", run.ms(run.tables().rewritten().lastBetween(from, limit)));
+    }
+    times.replaceAll((_, atMs) -> Spread.round(atMs - fromMs));
+    return times;
   }
 
   private Report.Repair repair(long fromNanos, long untilNanos) {
@@ -155,7 +186,12 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
                 Spread.round(sample.tables().fullest()),
                 uncollected.between(0, sample.nanos()));
         moments.add(
-            new Report.Moment(run.ms(sample.nanos()), sample.totalMiB(), sawTables() ? use : null));
+            new Report.Moment(
+                run.ms(sample.nanos()),
+                sample.totalMiB(),
+                sample.partsMiB(),
+                sample.disksMiB(),
+                sawTables() ? use : null));
       }
     }
     return moments;

@@ -9,6 +9,9 @@ import dev.hitless.checker.history.Event.Expectation;
 import dev.hitless.lab.JsonFiles;
 import dev.hitless.wire.api.CommitRequest;
 import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param label its class, under which its latency is reported; empty if it has none
  * @param switches how many its change names
+ * @param large whether its request takes milliseconds to build. It is then kept compressed, as an
+ *     hour of such requests would fill a gigabyte
  * @param flaw why no request can be made of it, so that the client itself refuses it
  */
 public record CommitLine(
@@ -24,8 +29,11 @@ public record CommitLine(
     String label,
     Expectation expectation,
     int switches,
+    boolean large,
     ByteString packed,
     @Nullable String flaw) {
+
+  private static final int LARGE_BYTES = 8 << 10;
 
   static CommitLine parse(String text) throws IOException {
     if (!(JsonFiles.MAPPER.readTree(text) instanceof ObjectNode line)) {
@@ -43,20 +51,34 @@ public record CommitLine(
       JsonFormat.Parser strict = JsonFormat.parser();
       (expectation == Expectation.REFUSE ? strict : strict.ignoringUnknownFields())
           .merge(line.toString(), request);
+      ByteString bytes = request.build().toByteString();
+      boolean large = bytes.size() > LARGE_BYTES;
       return new CommitLine(
-          atMs, tenant, label, expectation, switches, request.build().toByteString(), null);
+          atMs, tenant, label, expectation, switches, large, large ? compress(bytes) : bytes, null);
     } catch (InvalidProtocolBufferException flaw) {
       return new CommitLine(
-          atMs, tenant, label, expectation, switches, ByteString.EMPTY, flaw.toString());
+          atMs, tenant, label, expectation, switches, false, ByteString.EMPTY, flaw.toString());
     }
   }
 
   public CommitRequest request(String requestId) {
-    try {
-      return CommitRequest.newBuilder().mergeFrom(packed).setRequestId(requestId).build();
-    } catch (InvalidProtocolBufferException e) {
+    try (InputStream bytes =
+        large ? new InflaterInputStream(packed.newInput()) : packed.newInput()) {
+      return CommitRequest.newBuilder()
+          .mergeFrom(bytes.readAllBytes())
+          .setRequestId(requestId)
+          .build();
+    } catch (IOException e) {
       throw new IllegalStateException("it was packed here", e);
     }
+  }
+
+  private static ByteString compress(ByteString bytes) throws IOException {
+    ByteString.Output compressed = ByteString.newOutput();
+    try (var out = new DeflaterOutputStream(compressed)) {
+      bytes.writeTo(out);
+    }
+    return compressed.toByteString();
   }
 
   private static Expectation expectation(String word) {

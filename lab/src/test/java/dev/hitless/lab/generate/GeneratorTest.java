@@ -165,6 +165,28 @@ class GeneratorTest {
   }
 
   @Test
+  void aSoakRestartsEveryControllerOnceAndCommitsSentMeanwhileMustCommit() {
+    Generated workload = generate(Recipe.of(Scenario.SOAK, 0.0005, 11).atRate(0.2));
+    assertThat(workload.faults())
+        .filteredOn(fault -> fault.path("target").asText().equals("all"))
+        .hasSize(1);
+    assertThat(workload.faults()).filteredOn(fault -> fault.has("disk")).hasSize(1);
+    assertThat(workload.commits())
+        .filteredOn(commit -> commit.path("class").asText().equals("outage"))
+        .last()
+        .matches(commit -> commit.path("expect").asText().equals("commit"));
+  }
+
+  @Test
+  void aRampLabelsEachStepUpToTheGivenRate() {
+    Generated workload = generate(Recipe.of(Scenario.RAMP, 0.0005, 12).lasting(0.1).atRate(700));
+    assertThat(
+            workload.commits().stream()
+                .collect(groupingBy(commit -> commit.path("class").asText(), counting())))
+        .isEqualTo(Map.of("rate-0250", 25L, "rate-0500", 50L, "rate-0700", 70L));
+  }
+
+  @Test
   void classesCanBeChosen() {
     Recipe recipe =
         Recipe.of(Scenario.STEADY, 0.0005, 10).lasting(2).only(Set.of(CommitClass.PATH));

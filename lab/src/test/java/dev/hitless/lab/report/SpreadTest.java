@@ -17,8 +17,8 @@ class SpreadTest {
 
   @Test
   void latencyRunsFromTheScheduleAndARefusalIsInfinitelyLate() {
-    var inForce = new CommitTiming("r-1", "", Expectation.COMMIT, 100, 130, 130, 640);
-    var refused = new CommitTiming("r-2", "", Expectation.COMMIT, 100, 105, NEVER, NEVER);
+    var inForce = new CommitTiming("r-1", "", Expectation.COMMIT, 100, 101, 130, 130, 640);
+    var refused = new CommitTiming("r-2", "", Expectation.COMMIT, 100, 101, 105, NEVER, NEVER);
 
     assertThat(inForce.latencyMs()).isEqualTo(30);
     assertThat(inForce.collectionMs()).isEqualTo(510);

@@ -9,6 +9,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.Step;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,11 +22,9 @@ import java.util.function.Function;
  * history. Any thread may read it.
  */
 public final class Archive {
-  /** Outcomes and history are kept this long: the promised day, and slack for clocks. */
-  public static final long KEPT_FOR_MS = 25 * 3_600_000L;
-
-  /** A tenant's latest versions are kept however old they are. */
-  public static final int KEPT_VERSIONS = 100;
+  /** The promised day, and slack for clocks. */
+  public static final Retention USUAL_RETENTION =
+      Retention.newBuilder().setMs(25 * 3_600_000L).setVersions(100).build();
 
   private static final long TRIM_EVERY_MS = 100;
   private static final int MOST_TRIMMED_AT_ONCE = 2_000;
@@ -114,14 +113,14 @@ public final class Archive {
   }
 
   /** Forgets a bounded amount of what has expired, by the records' clock so that replicas agree. */
-  void trim(long timeMs, Function<TenantId, Tenant> tenants) {
-    if (Math.abs(timeMs - lastTrimMs) < TRIM_EVERY_MS || timeMs - KEPT_FOR_MS <= trimmedUntilMs) {
+  void trim(long timeMs, Retention kept, Function<TenantId, Tenant> tenants) {
+    if (Math.abs(timeMs - lastTrimMs) < TRIM_EVERY_MS || timeMs - kept.getMs() <= trimmedUntilMs) {
       return;
     }
     var expired = new ArrayList<Map.Entry<byte[], byte[]>>();
     store.scan(
         Keys.expiry(trimmedUntilMs, new byte[0]),
-        Keys.expiry(timeMs - KEPT_FOR_MS, new byte[0]),
+        Keys.expiry(timeMs - kept.getMs(), new byte[0]),
         (key, value) ->
             expired.add(Map.entry(key, value)) && expired.size() < MOST_TRIMMED_AT_ONCE);
     for (var each : expired) {
@@ -131,7 +130,8 @@ public final class Archive {
       String name = Keys.rest(outcome);
       trimHistory(
           tenants.apply(new TenantId(name.substring(0, name.indexOf(' ')))),
-          new Version(ByteBuffer.wrap(each.getValue()).getInt()));
+          new Version(ByteBuffer.wrap(each.getValue()).getInt()),
+          kept.getVersions());
       trimmedUntilMs = ByteBuffer.wrap(each.getKey()).getLong(1);
     }
     lastTrimMs = timeMs;
@@ -141,10 +141,10 @@ public final class Archive {
   }
 
   /** Live versions are rebuilt from the history, and so is a rollback, so their steps must stay. */
-  private void trimHistory(Tenant tenant, Version expired) {
+  private void trimHistory(Tenant tenant, Version expired, int keptVersions) {
     Version version =
         expired
-            .min(tenant.version().plus(-KEPT_VERSIONS))
+            .min(tenant.version().plus(-keptVersions))
             .min(tenant.live().getFirst().version())
             .min(tenant.rollback().map(Tenant.Rollback::to).orElse(expired));
     for (;

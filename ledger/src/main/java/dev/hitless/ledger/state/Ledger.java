@@ -103,7 +103,11 @@ public final class Ledger {
     if (tenant.revision() > 0 || record.hasBegin()) {
       tenants.save(next);
     }
-    archive.trim(envelope.getTimeMs(), this::tenantOrUnborn);
+    boolean unusual = envelope.hasRetention() && ownership.level() >= FormatLevel.RETENTION;
+    archive.trim(
+        envelope.getTimeMs(),
+        unusual ? envelope.getRetention() : Archive.USUAL_RETENTION,
+        this::tenantOrUnborn);
     return new Applied.Advanced(id, transition.outcomes());
   }
 

@@ -29,6 +29,7 @@ import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.ledger.Progress;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
 import dev.hitless.wire.ledger.Verdict;
@@ -197,7 +198,7 @@ class LedgerTest {
     commit(ACME, "r1", rules(1, 2).with(Slice.of(HOST)));
     IntStream.range(0, 8).forEach(each -> commit(new TenantId("t" + each), "r1", rules(1, 2)));
     assertThat(obstacleTo(BOLT, rules(1, 2))).as("while older releases may be replicas").isEmpty();
-    raiseLevel();
+    raiseLevel(2);
 
     assertThat(obstacleTo(BOLT, rules(1, 2))).map(Obstacle::passing).hasValue(false);
     assertThat(putFabric(new Fabric.Builder().add(LEAF, 9, false))).isPresent();
@@ -206,7 +207,7 @@ class LedgerTest {
 
   @Test
   void tenantsOfOneRuleEachMayTakeEveryRow() {
-    raiseLevel();
+    raiseLevel(2);
     IntStream.range(0, 9).forEach(each -> commit(new TenantId("t" + each), "r1", rules(1, 2)));
     assertThat(obstacleTo(ACME, rules(1, 2).with(Slice.of(HOST)))).isPresent();
     commit(ACME, "r1", rules(1, 2));
@@ -276,15 +277,36 @@ class LedgerTest {
         .containsExactlyElementsOf(rules(50, 51));
   }
 
-  private void raiseLevel() {
+  @Test
+  void aShorterRetentionCountsOnceEveryReplicaUnderstandsIt() {
+    for (int version = 1; version <= 10; version++) {
+      commit(ACME, "r" + version, rules(version, version + 1));
+      collect(ACME, version - 1);
+    }
+    var brief = Retention.newBuilder().setMs(60_000).setVersions(3);
+    nowMs += 61_000;
+    ledger.apply(record(BOLT, record -> record).toBuilder().setRetention(brief).build());
+    assertThat(ledger.archive().outcome(ACME, "r1")).isPresent();
+
+    raiseLevel(FormatLevel.RETENTION);
+    nowMs += 1_000;
+    ledger.apply(record(BOLT, record -> record).toBuilder().setRetention(brief).build());
+
+    Tenant acme = ledger.tenantOrUnborn(ACME);
+    assertThat(ledger.archive().outcome(ACME, "r10")).isEmpty();
+    assertThat(ledger.archive().policyAt(acme, new Version(6))).isEmpty();
+    assertThat(ledger.archive().policyAt(acme, new Version(7))).isPresent();
+  }
+
+  private void raiseLevel(int level) {
     OwnershipRecord.Builder raised = ledger.ownership().again(2);
-    raised.getMembersBuilder(0).setLevel(2);
+    raised.getMembersBuilder(0).setLevel(level);
     ledger.apply(LedgerRecord.newBuilder().setOwnership(raised).build());
   }
 
   @Test
   void aRaisedLevelShutsOlderReleasesOut() {
-    raiseLevel();
+    raiseLevel(2);
 
     giveAllTo("older");
 

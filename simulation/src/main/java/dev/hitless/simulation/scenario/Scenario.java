@@ -77,7 +77,8 @@ public record Scenario(
         // No tenant here has many edges, so rule 12 is reached by lowering its threshold.
         shardCount == 2 || shardCount == 7 ? 0 : Tuning.DEFAULT.fewEdges(),
         // Likewise, this makes every wave a wide one.
-        shardCount % 2 == 1 ? 4 : Tuning.DEFAULT.writeWindow());
+        shardCount % 2 == 1 ? 4 : Tuning.DEFAULT.writeWindow(),
+        Tuning.DEFAULT.retention());
   }
 
   public boolean isCalm() {
