@@ -16,8 +16,8 @@ The lab looks up every request id at the end, and a missing one is a lost commit
 retention that the controllers were given, and counts it. Versions and final tables are checked as before. In a run of 220 s on 10
 switches, keeping 60 s, 3,218 of 4,400 ids were gone at the end and no promise was broken.
 
-**The lab's own growth**, found by reading and not measured. An hour at full size has 2,160 `wide` commits of 10,000 rules. The driver held their
-requests, about a gigabyte, and now compresses them. The checker held a copy of each rule for each mention of it, and now shares equal ones.
+**The lab's own growth**, found by reading. An hour at full size has 2,160 `wide` commits of 10,000 rules. The driver held their
+requests, 802 MB, and now compresses them to 98. The checker held a copy of each rule for each mention of it, and now shares equal ones; that gain was not measured.
 
 **The ramp.** We expected the 503 to keep an overloaded cluster from refusing anything. On six starved cores, 9 of 11,151 commits were let in and then
-missed their 10 s. So the ramp's deadline is 100 s. Marking them `either` would have left them out of the latencies.
+missed their 10 s. So the ramp's deadline is 100 s, and then none of 11,325 was refused. Marking them `either` would have left them out of the latencies.
