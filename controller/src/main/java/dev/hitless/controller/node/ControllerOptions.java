@@ -2,6 +2,7 @@ package dev.hitless.controller.node;
 
 import dev.hitless.controller.event.Tuning;
 import dev.hitless.controller.link.ControllerAddresses;
+import dev.hitless.ledger.log.LogTuning;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.wire.ledger.Retention;
 import java.net.InetSocketAddress;
@@ -75,8 +76,7 @@ final class ControllerOptions {
       names = "--election-timeout-ms",
       paramLabel = "MS",
       description = "The leader's silence that causes an election (default: ${DEFAULT-VALUE}).")
-  private long electionTimeoutMs =
-      dev.hitless.ledger.log.Tuning.DEFAULT.electionTimeout().toMillis();
+  private long electionTimeoutMs = LogTuning.DEFAULT.electionTimeout().toMillis();
 
   @Option(
       names = "--silence-ms",

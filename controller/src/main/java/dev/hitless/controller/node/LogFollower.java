@@ -7,7 +7,7 @@ import dev.hitless.controller.event.Event;
 import dev.hitless.controller.link.AgentPort;
 import dev.hitless.controller.service.Health;
 import dev.hitless.controller.service.Restoration;
-import dev.hitless.ledger.log.Replica;
+import dev.hitless.ledger.log.ReplicatedState;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 
 /** Hands what the log delivers to the core, and keeps up what other threads need of the ledger. */
-final class LogFollower implements Replica {
+final class LogFollower implements ReplicatedState {
   private final Decider decider;
   private final Tokens tokens;
   private final AgentPort agents;

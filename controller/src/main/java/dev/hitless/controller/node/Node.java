@@ -155,12 +155,12 @@ public final class Node implements AutoCloseable {
     }
     scrapes.includeCore();
     parts.peers().listen(settings.listening().peers(), parts.own());
-    var roster = new Roster(decider, parts, settings.members());
-    roster.check();
+    var members = new MemberWatch(decider, parts, settings.members());
+    members.check();
     every(
         PeerPort.CHECK_PERIOD,
         () -> {
-          roster.check();
+          members.check();
           parts.peers().check();
         });
     // An answer that is sent before the others have dialled back is lost, and costs a retry.

@@ -3,6 +3,7 @@ package dev.hitless.controller.node;
 import dev.hitless.controller.event.Tuning;
 import dev.hitless.controller.link.ControllerAddresses;
 import dev.hitless.ledger.log.LogSettings;
+import dev.hitless.ledger.log.LogTuning;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.trust.Credentials;
 import java.net.InetSocketAddress;
@@ -47,6 +48,6 @@ public record NodeSettings(
         members.stream().map(ControllerAddresses::toMember).toList(),
         joining,
         Optional.of(credentials),
-        dev.hitless.ledger.log.Tuning.DEFAULT.withElectionTimeout(electionTimeout));
+        LogTuning.DEFAULT.withElectionTimeout(electionTimeout));
   }
 }

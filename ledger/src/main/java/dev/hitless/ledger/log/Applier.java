@@ -34,8 +34,8 @@ final class Applier extends BaseStateMachine {
   private static final int POLL_MILLIS = 10;
 
   private final Shelf shelf;
-  private final Decider decider;
-  private final Outbox outbox;
+  private final StateDriver driver;
+  private final Packer packer;
   private final Standing standing;
   private final Snapshotter snapshotter;
   private final Alarm alarm;
@@ -49,14 +49,14 @@ final class Applier extends BaseStateMachine {
 
   Applier(
       Shelf shelf,
-      Decider decider,
-      Outbox outbox,
+      StateDriver driver,
+      Packer packer,
       Standing standing,
       Snapshotter snapshotter,
       Alarm alarm) {
     this.shelf = shelf;
-    this.decider = decider;
-    this.outbox = outbox;
+    this.driver = driver;
+    this.packer = packer;
     this.standing = standing;
     this.snapshotter = snapshotter;
     this.alarm = alarm;
@@ -95,7 +95,7 @@ final class Applier extends BaseStateMachine {
     if (snapshot != null) {
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
-    decider.restore(store);
+    driver.restore(store);
     state = LifeCycle.State.RUNNING;
   }
 
@@ -112,14 +112,14 @@ final class Applier extends BaseStateMachine {
     Parcel parcel = Parcel.parseFrom(content.asReadOnlyByteBuffer());
     int cost = content.size() + ENTRY_OVERHEAD_BYTES;
     if (awaitRoom(cost)) {
-      decider.apply(
+      driver.apply(
           new LogPosition(entry.getTerm(), entry.getIndex()),
           parcel,
           () -> {
             room.release(cost);
             snapshotter.countApplied(cost);
           });
-      if (outbox.packed(parcel.getOrigin(), parcel.getIncarnation())) {
+      if (packer.packed(parcel.getOrigin(), parcel.getIncarnation())) {
         standing.onOwnParcelCommitted(parcel.getSequence());
       }
     }
@@ -129,7 +129,7 @@ final class Applier extends BaseStateMachine {
   private boolean awaitRoom(int cost) throws InterruptedIOException {
     try {
       bytesSinceCongestionCheck += cost;
-      if (bytesSinceCongestionCheck >= Outbox.PARCEL_BYTES) {
+      if (bytesSinceCongestionCheck >= Packer.PARCEL_BYTES) {
         bytesSinceCongestionCheck = 0;
         while (!alarm.isStopped() && stores.getLast().isCongested()) {
           Thread.sleep(POLL_MILLIS);
@@ -155,7 +155,7 @@ final class Applier extends BaseStateMachine {
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
     standing.signal();
-    decider.setLeader(Optional.of(leader.toString()));
+    driver.setLeader(Optional.of(leader.toString()));
   }
 
   @Override

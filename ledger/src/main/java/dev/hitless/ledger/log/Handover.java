@@ -21,9 +21,9 @@ final class Handover {
   private final LocalRaft raft;
   private final RollCall rollCall;
   private final Standing standing;
-  private final Tuning tuning;
+  private final LogTuning tuning;
 
-  Handover(LocalRaft raft, RollCall rollCall, Standing standing, Tuning tuning) {
+  Handover(LocalRaft raft, RollCall rollCall, Standing standing, LogTuning tuning) {
     this.raft = raft;
     this.rollCall = rollCall;
     this.standing = standing;

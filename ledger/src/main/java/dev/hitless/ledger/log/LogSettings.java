@@ -21,7 +21,7 @@ public record LogSettings(
     List<Member> members,
     boolean joining,
     Optional<Credentials> tls,
-    Tuning tuning) {
+    LogTuning tuning) {
 
   public LogSettings {
     directory = directory.toAbsolutePath();

@@ -9,20 +9,20 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Carries parcels from the outbox to the leader, one at a time, and sends each again until it is
- * committed. It never waits on a leader that has been replaced.
+ * Carries parcels from the {@link Packer} to the leader, one at a time, and sends each again until
+ * it is committed. It never waits on a leader that has been replaced.
  */
 final class Proposer implements Runnable {
   private static final Duration DEADLINE = Duration.ofSeconds(2);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(5);
 
-  private final Outbox outbox;
+  private final Packer packer;
   private final Standing standing;
   private final LocalRaft raft;
   private final Transport transport;
 
-  Proposer(Outbox outbox, Standing standing, LocalRaft raft, Transport transport) {
-    this.outbox = outbox;
+  Proposer(Packer packer, Standing standing, LocalRaft raft, Transport transport) {
+    this.packer = packer;
     this.standing = standing;
     this.raft = raft;
     this.transport = transport;
@@ -37,7 +37,7 @@ final class Proposer implements Runnable {
   public void run() {
     try {
       while (true) {
-        deliver(outbox.takeParcel());
+        deliver(packer.takeParcel());
       }
     } catch (InterruptedException _) {
       // The log is closing.
@@ -60,7 +60,7 @@ final class Proposer implements Runnable {
   private boolean sendTo(String leader, Parcel parcel) throws InterruptedException {
     long term = raft.term();
     CompletableFuture<?> reply =
-        leader.equals(outbox.origin())
+        leader.equals(packer.origin())
             ? raft.append(parcel)
             : transport.call(leader, Calls.PROPOSE, parcel, DEADLINE);
     reply.whenComplete((_, _) -> standing.signal());

@@ -54,7 +54,7 @@ final class RatisSettings {
     return properties;
   }
 
-  private static void setTimeouts(RaftProperties properties, Tuning tuning) {
+  private static void setTimeouts(RaftProperties properties, LogTuning tuning) {
     Rpc.setTimeoutMin(properties, time(tuning.electionTimeout()));
     Rpc.setTimeoutMax(properties, time(tuning.longestElectionTimeout()));
     // A follower that overslept was held up itself, so it listens again before blaming the leader.
@@ -68,7 +68,7 @@ final class RatisSettings {
     RaftServerConfigKeys.setStagingTimeout(properties, time(Duration.ofSeconds(30)));
   }
 
-  private static void setLog(RaftProperties properties, Tuning tuning) {
+  private static void setLog(RaftProperties properties, LogTuning tuning) {
     long segmentBytes = Math.min(LARGEST_SEGMENT_BYTES, tuning.retainedBytes() / 4);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
     Log.setPreallocatedSize(

@@ -31,15 +31,19 @@ public final class ReplicatedLog implements AutoCloseable {
   /**
    * Opens the disk and begins to listen. The start gate is still shut when this returns.
    *
-   * @param decider runs tasks one at a time, in order, and accepts them until the log is closed
+   * @param decidingThread runs tasks one at a time, in order, and accepts them until the log is
+   *     closed
    * @param onFatal told, once and on any thread, why the member has stopped taking part. It should
    *     end the process
    */
   public static ReplicatedLog start(
-      LogSettings settings, Replica replica, Executor decider, Consumer<LogFailure> onFatal)
+      LogSettings settings,
+      ReplicatedState state,
+      Executor decidingThread,
+      Consumer<LogFailure> onFatal)
       throws LogFailure {
     try {
-      var parts = new Replication(settings, replica, decider, onFatal);
+      var parts = new Replication(settings, state, decidingThread, onFatal);
       parts.start();
       return new ReplicatedLog(parts);
     } catch (IOException e) {
@@ -58,20 +62,20 @@ public final class ReplicatedLog implements AutoCloseable {
   /**
    * Proposes a record of up to 64 MiB, which the caller must not change afterwards. While this
    * process lives, its records are applied in order and once, whatever happens to leaders. The
-   * caller learns of it only through {@link Replica#apply}.
+   * caller learns of it only through {@link ReplicatedState#apply}.
    *
    * @return false if too much is waiting already, and the record was dropped
    */
   public boolean append(byte[] record) {
-    return parts.outbox.offer(record);
+    return parts.packer.offer(record);
   }
 
   /**
-   * Runs the callback on the deciding thread once the replica holds everything that was committed
+   * Runs the callback on the deciding thread once the state holds everything that was committed
    * before this call. That takes for ever without a majority, so callers bound their own reads.
    */
   public void read(Runnable callback) {
-    parts.outbox.offerRead(callback);
+    parts.packer.offerRead(callback);
   }
 
   /** The port that it listens on, which the settings may have left to the system. */
@@ -93,7 +97,7 @@ public final class ReplicatedLog implements AutoCloseable {
         raft.leader(),
         raft.term(),
         raft.commitIndex(),
-        parts.decider.appliedIndex(),
+        parts.driver.appliedIndex(),
         raft.voters(),
         raft.listeners());
   }
@@ -136,7 +140,7 @@ public final class ReplicatedLog implements AutoCloseable {
     parts.standing.updateGate(StartGate::override);
   }
 
-  /** No call reaches the replica after this returns. Not to be called on the deciding thread. */
+  /** No call reaches the state after this returns. Not to be called on the deciding thread. */
   @Override
   public void close() {
     if (!closed.getAndSet(true)) {

@@ -25,10 +25,10 @@ final class Replication {
   private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
 
   final Alarm alarm;
-  final Outbox outbox;
+  final Packer packer;
   final Standing standing;
   final Snapshotter snapshotter;
-  final Decider decider;
+  final StateDriver driver;
   final LocalRaft raft;
   final RollCall rollCall;
   final Handover handover;
@@ -43,17 +43,20 @@ final class Replication {
   private final List<Thread> threads = new ArrayList<>();
 
   Replication(
-      LogSettings settings, Replica replica, Executor decidingThread, Consumer<LogFailure> onFatal)
+      LogSettings settings,
+      ReplicatedState state,
+      Executor decidingThread,
+      Consumer<LogFailure> onFatal)
       throws IOException {
     this.settings = settings;
     String name = settings.name();
     alarm = new Alarm(settings.directory(), onFatal);
-    outbox = new Outbox(name, ThreadLocalRandom.current().nextLong());
-    standing = new Standing(name, settings.tuning().heartbeat(), replica::canLead);
+    packer = new Packer(name, ThreadLocalRandom.current().nextLong());
+    standing = new Standing(name, settings.tuning().heartbeat(), state::canLead);
     shelf = new Shelf(settings.directory());
     snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
-    decider = new Decider(decidingThread, replica, outbox, standing, snapshotter, alarm);
-    applier = new Applier(shelf, decider, outbox, standing, snapshotter, alarm);
+    driver = new StateDriver(decidingThread, state, packer, standing, snapshotter, alarm);
+    applier = new Applier(shelf, driver, packer, standing, snapshotter, alarm);
     var addresses = settings.members().stream().collect(toMap(Member::name, Member::address));
     transport = new Transport(name, addresses, tls(settings));
     var plugin = new RatisPlugin.Factory(settings, transport, standing, snapshotter, alarm);
@@ -86,7 +89,7 @@ final class Replication {
       throw abandon(alarm.describeDisk(e), e);
     }
     refuseOutgrownDisk();
-    var proposer = new Proposer(outbox, standing, raft, transport);
+    var proposer = new Proposer(packer, standing, raft, transport);
     new Doorkeeper(raft, standing, alarm).serveOn(transport);
     try {
       port = transport.listen(settings.listen());
@@ -94,8 +97,8 @@ final class Replication {
       throw abandon("the ledger can't listen on " + settings.listen() + ": " + e.getCause(), e);
     }
     spawn("proposer", proposer);
-    spawn("gate", new Gatekeeper(settings, rollCall, standing, raft, transport));
-    spawn("watchdog", new Watchdog(settings, standing, raft, decider, snapshotter, alarm));
+    spawn("gate", new GateOpener(settings, rollCall, standing, raft, transport));
+    spawn("watchdog", new Watchdog(settings, standing, raft, driver, snapshotter, alarm));
     spawn("succession", new Succession(raft, rollCall, standing, settings.tuning()));
     spawn("handover", handover::yieldWhileUnfit);
   }
@@ -144,7 +147,7 @@ final class Replication {
     threads.forEach(Thread::interrupt);
     transport.close();
     IOUtils.cleanup(LOG, raft.server());
-    decider.awaitQuiet();
+    driver.awaitQuiet();
     snapshotter.close(healthy);
     applier.closeStores();
   }

@@ -31,7 +31,7 @@ final class Snapshotter {
   private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_\\d+-(\\d+)");
 
   private final Shelf shelf;
-  private final Tuning tuning;
+  private final LogTuning tuning;
   private final Alarm alarm;
   private final ExecutorService thread;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
@@ -41,7 +41,7 @@ final class Snapshotter {
   /** Confined to the thread. */
   private @Nullable RocksStore live;
 
-  Snapshotter(String name, Shelf shelf, Tuning tuning, Alarm alarm) {
+  Snapshotter(String name, Shelf shelf, LogTuning tuning, Alarm alarm) {
     this.shelf = shelf;
     this.tuning = tuning;
     this.alarm = alarm;

@@ -14,7 +14,7 @@ final class Standing {
   private final Logger logger;
   private final CompletableFuture<Phase> admission = new CompletableFuture<>();
   private final Duration heartbeat;
-  private final BooleanSupplier replicaCanLead;
+  private final BooleanSupplier stateCanLead;
   private volatile StartGate gate;
   private volatile boolean restored;
   private volatile boolean serving;
@@ -24,9 +24,9 @@ final class Standing {
   private long committedSequence;
   private long changes;
 
-  Standing(String self, Duration heartbeat, BooleanSupplier replicaCanLead) {
+  Standing(String self, Duration heartbeat, BooleanSupplier stateCanLead) {
     this.heartbeat = heartbeat;
-    this.replicaCanLead = replicaCanLead;
+    this.stateCanLead = stateCanLead;
     logger = LoggerFactory.getLogger("ledger." + self);
     gate = StartGate.shut(self);
   }
@@ -84,7 +84,7 @@ final class Standing {
 
   /** Whether the cluster would be well served by this member as its leader. */
   boolean isFitToLead() {
-    return serving && !diskHangs && mayStand() && replicaCanLead.getAsBoolean();
+    return serving && !diskHangs && mayStand() && stateCanLead.getAsBoolean();
   }
 
   /** While the state loads, entries pile up unapplied, and a leader would soon take no more. */

@@ -24,7 +24,7 @@ final class Succession implements Runnable {
   private final Standing standing;
   private final Duration interval;
 
-  Succession(LocalRaft raft, RollCall rollCall, Standing standing, Tuning tuning) {
+  Succession(LocalRaft raft, RollCall rollCall, Standing standing, LogTuning tuning) {
     this.raft = raft;
     this.rollCall = rollCall;
     this.standing = standing;

@@ -82,7 +82,7 @@ final class Unpacker {
       store.put(key(PART, origin, number), part.getContent().toByteArray());
       return number + 1;
     }
-    var record = new ByteArrayOutputStream(number * Outbox.PARCEL_BYTES + part.getContent().size());
+    var record = new ByteArrayOutputStream(number * Packer.PARCEL_BYTES + part.getContent().size());
     for (int earlier = 0; earlier < number; earlier++) {
       record.writeBytes(Objects.requireNonNull(store.get(key(PART, origin, earlier))));
     }

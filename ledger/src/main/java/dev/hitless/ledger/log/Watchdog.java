@@ -18,7 +18,7 @@ final class Watchdog implements Runnable {
   private final LogSettings settings;
   private final Standing standing;
   private final LocalRaft raft;
-  private final Decider decider;
+  private final StateDriver driver;
   private final Snapshotter snapshotter;
   private final Alarm alarm;
   private long flushed;
@@ -28,13 +28,13 @@ final class Watchdog implements Runnable {
       LogSettings settings,
       Standing standing,
       LocalRaft raft,
-      Decider decider,
+      StateDriver driver,
       Snapshotter snapshotter,
       Alarm alarm) {
     this.settings = settings;
     this.standing = standing;
     this.raft = raft;
-    this.decider = decider;
+    this.driver = driver;
     this.snapshotter = snapshotter;
     this.alarm = alarm;
   }
@@ -67,7 +67,7 @@ final class Watchdog implements Runnable {
     // Ratis announces a leader while it holds this lock, so the two can't cross.
     if (raft.leader().isEmpty()) {
       synchronized (division) {
-        decider.setLeader(raft.leader());
+        driver.setLeader(raft.leader());
       }
     }
     snapshotter.snapshotIfDue(division);

@@ -85,7 +85,8 @@ class BadDiskTest {
   @Test
   void aDiskWithoutRoomStopsTheStart() throws Exception {
     try (var cluster = new Cluster(root, "a")) {
-      cluster.tuning = new Tuning(Tuning.DEFAULT.electionTimeout(), 1 << 20, 1 << 20, 1L << 60);
+      cluster.tuning =
+          new LogTuning(LogTuning.DEFAULT.electionTimeout(), 1 << 20, 1 << 20, 1L << 60);
 
       assertThat(failureOfStart(cluster, "a")).contains(MESSAGE, "MiB are free");
     }

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One process of {@link LogBenchmark}. It answers each line of input with one line. */
-final class BenchmarkMember implements Replica {
+final class BenchmarkMember implements ReplicatedState {
   private static final int VALUE_BYTES = 320;
   private static final int HEADER_BYTES = 2 * Long.BYTES;
 
@@ -51,7 +51,7 @@ final class BenchmarkMember implements Replica {
             members,
             false,
             Optional.of(Credentials.load(root.resolve("certificates"), Identity.controller(name))),
-            Tuning.DEFAULT.withElectionTimeout(Duration.ofMillis(Long.parseLong(arguments[3]))));
+            LogTuning.DEFAULT.withElectionTimeout(Duration.ofMillis(Long.parseLong(arguments[3]))));
     var member = new BenchmarkMember();
     var log =
         ReplicatedLog.start(

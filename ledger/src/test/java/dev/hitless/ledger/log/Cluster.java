@@ -25,12 +25,12 @@ final class Cluster implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(90);
 
   /** Small enough for a few megabytes to bring snapshots and a purged log. */
-  static final Tuning FORGETFUL =
-      new Tuning(Tuning.DEFAULT.electionTimeout(), 256 << 10, 256 << 10, 0);
+  static final LogTuning FORGETFUL =
+      new LogTuning(LogTuning.DEFAULT.electionTimeout(), 256 << 10, 256 << 10, 0);
 
   private record Direction(String from, String to) {}
 
-  Tuning tuning = Tuning.DEFAULT;
+  LogTuning tuning = LogTuning.DEFAULT;
   List<String> laterMembers = List.of();
   Function<String, Optional<Credentials>> credentials = _ -> Optional.empty();
 

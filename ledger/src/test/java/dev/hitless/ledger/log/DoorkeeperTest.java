@@ -21,7 +21,7 @@ class DoorkeeperTest {
       Node follower = cluster.start("a");
       LocalRaft raft = follower.log.parts.raft;
       eventually("Ratis runs", () -> raft.division().getInfo().isFollower());
-      var open = new Standing("a", Tuning.DEFAULT.heartbeat(), () -> true);
+      var open = new Standing("a", LogTuning.DEFAULT.heartbeat(), () -> true);
       open.updateGate(StartGate::onCaughtUp);
       var door = new Doorkeeper(raft, open, follower.log.parts.alarm);
 

@@ -14,7 +14,7 @@ import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** A replica that keeps every record, in order. A record is a label, then perhaps padding. */
-final class Notebook implements Replica {
+final class Notebook implements ReplicatedState {
   private final List<String> labels = new ArrayList<>();
   private final CRC32 checksum = new CRC32();
   private @Nullable Store store;

@@ -11,12 +11,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** From an outbox to an unpacker, with all that a log can do to parcels in between. */
+/** From an packer to an unpacker, with all that a log can do to parcels in between. */
 class ParcelTest {
   private static final byte[] SMALL = Notebook.record("small", 10);
-  private static final byte[] THREE_PARTS = Notebook.record("large", 5 * Outbox.PARCEL_BYTES / 2);
+  private static final byte[] THREE_PARTS = Notebook.record("large", 5 * Packer.PARCEL_BYTES / 2);
 
-  private final Outbox outbox = new Outbox("a", 1);
+  private final Packer packer = new Packer("a", 1);
   private final List<byte[]> applied = new ArrayList<>();
   private MemoryStore store = new MemoryStore();
 
@@ -26,7 +26,7 @@ class ParcelTest {
     }
   }
 
-  private static Parcel parcelOf(Outbox from, byte[] record) throws InterruptedException {
+  private static Parcel parcelOf(Packer from, byte[] record) throws InterruptedException {
     from.offer(record);
     return from.takeParcel();
   }
@@ -35,11 +35,11 @@ class ParcelTest {
   @ValueSource(ints = {0, (1 << 20) - 33, (1 << 20) - 31, 1 << 20, (1 << 20) + 1, 2 << 20})
   void recordsOfAnySizeComeOutAsTheyWentIn(int size) throws Exception {
     byte[] record = new byte[size];
-    outbox.offer(record);
-    outbox.offer(SMALL);
+    packer.offer(record);
+    packer.offer(SMALL);
 
     while (applied.size() < 2) {
-      commit(outbox.takeParcel());
+      commit(packer.takeParcel());
     }
 
     assertThat(applied).containsExactly(record, SMALL);
@@ -47,27 +47,27 @@ class ParcelTest {
 
   @Test
   void aParcelThatWasSentTwiceAppliesOnce() throws Exception {
-    Parcel first = parcelOf(outbox, SMALL);
-    Parcel part = parcelOf(outbox, THREE_PARTS);
+    Parcel first = parcelOf(packer, SMALL);
+    Parcel part = parcelOf(packer, THREE_PARTS);
 
-    commit(first, first, part, first, part, outbox.takeParcel(), part, outbox.takeParcel());
+    commit(first, first, part, first, part, packer.takeParcel(), part, packer.takeParcel());
 
     assertThat(applied).containsExactly(SMALL, THREE_PARTS);
   }
 
   @Test
   void aLargeRecordSurvivesASnapshotAndOtherMembersRecordsBetweenItsParts() throws Exception {
-    commit(parcelOf(outbox, THREE_PARTS), parcelOf(new Outbox("b", 2), SMALL));
+    commit(parcelOf(packer, THREE_PARTS), parcelOf(new Packer("b", 2), SMALL));
     store = store.copy();
-    commit(outbox.takeParcel(), outbox.takeParcel());
+    commit(packer.takeParcel(), packer.takeParcel());
 
     assertThat(applied).containsExactly(SMALL, THREE_PARTS);
   }
 
   @Test
   void aRecordWhoseOriginDiedHalfwayIsDroppedAndLeavesNothingBehind() throws Exception {
-    commit(parcelOf(outbox, THREE_PARTS), parcelOf(new Outbox("a", 2), SMALL));
-    commit(outbox.takeParcel(), outbox.takeParcel());
+    commit(parcelOf(packer, THREE_PARTS), parcelOf(new Packer("a", 2), SMALL));
+    commit(packer.takeParcel(), packer.takeParcel());
 
     assertThat(applied).containsExactly(SMALL);
     List<byte[]> kept = new ArrayList<>();
@@ -77,22 +77,22 @@ class ParcelTest {
 
   @Test
   void aReadNeverRidesOnAParcelThatWasPackedBeforeIt() throws Exception {
-    Parcel earlier = parcelOf(outbox, SMALL);
+    Parcel earlier = parcelOf(packer, SMALL);
     Runnable read = () -> {};
-    outbox.offerRead(read);
-    Parcel later = outbox.takeParcel();
+    packer.offerRead(read);
+    Parcel later = packer.takeParcel();
 
-    assertThat(outbox.takeReads(earlier.getSequence())).isEmpty();
-    assertThat(outbox.takeReads(later.getSequence())).containsExactly(read);
+    assertThat(packer.takeReads(earlier.getSequence())).isEmpty();
+    assertThat(packer.takeReads(later.getSequence())).containsExactly(read);
   }
 
   @Test
-  void theOutboxIsBounded() {
-    byte[] largest = new byte[Outbox.LARGEST_RECORD_BYTES];
+  void whatWaitsToBePackedIsBounded() {
+    byte[] largest = new byte[Packer.LARGEST_RECORD_BYTES];
 
-    assertThat(List.of(1, 2, 3, 4).stream().map(_ -> outbox.offer(largest)))
+    assertThat(List.of(1, 2, 3, 4).stream().map(_ -> packer.offer(largest)))
         .containsExactly(true, true, true, false);
-    assertThatThrownBy(() -> outbox.offer(new byte[largest.length + 1]))
+    assertThatThrownBy(() -> packer.offer(new byte[largest.length + 1]))
         .hasMessageContaining("over the limit");
   }
 }

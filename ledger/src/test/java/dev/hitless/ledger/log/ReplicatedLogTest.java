@@ -48,7 +48,7 @@ class ReplicatedLogTest {
   void theLargestRecordArrivesWhole() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       Node follower = cluster.others(cluster.leader()).getFirst();
-      byte[] record = Notebook.record("large", Outbox.LARGEST_RECORD_BYTES - "large\n".length());
+      byte[] record = Notebook.record("large", Packer.LARGEST_RECORD_BYTES - "large\n".length());
       var expected = new CRC32();
       expected.update(record);
 
@@ -127,7 +127,7 @@ class ReplicatedLogTest {
       long before = node.log.status().commitIndex();
       var answered = new AtomicInteger();
 
-      synchronized (node.log.parts.outbox) {
+      synchronized (node.log.parts.packer) {
         IntStream.range(0, 2400).forEach(_ -> node.log.read(answered::incrementAndGet));
       }
 

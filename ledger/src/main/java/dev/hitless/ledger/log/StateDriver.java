@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * All that the log does on the deciding thread. None of it waits for a write to the disk. Other
  * threads call these methods, which only queue the work.
  */
-final class Decider {
+final class StateDriver {
   private final Executor thread;
-  private final Replica replica;
-  private final Outbox outbox;
+  private final ReplicatedState state;
+  private final Packer packer;
   private final Standing standing;
   private final Snapshotter snapshotter;
   private final Alarm alarm;
@@ -27,20 +27,20 @@ final class Decider {
   private boolean caughtUp;
   private Optional<String> leader = Optional.empty();
 
-  Decider(
+  StateDriver(
       Executor thread,
-      Replica replica,
-      Outbox outbox,
+      ReplicatedState state,
+      Packer packer,
       Standing standing,
       Snapshotter snapshotter,
       Alarm alarm) {
     this.thread = thread;
-    this.replica = replica;
-    this.outbox = outbox;
+    this.state = state;
+    this.packer = packer;
     this.standing = standing;
     this.snapshotter = snapshotter;
     this.alarm = alarm;
-    outbox.offerRead(this::onFirstRead);
+    packer.offerRead(this::onFirstRead);
   }
 
   long appliedIndex() {
@@ -53,14 +53,14 @@ final class Decider {
         "loading its state",
         () -> {
           store = restored;
-          replica.restore(restored);
+          state.restore(restored);
           snapshotter.adopt(restored);
           standing.setRestored(true);
           var unpacker = new Unpacker(restored);
           appliedIndex = unpacker.position().index();
           // A parcel of this process may have come inside a snapshot.
-          OriginProgress own = unpacker.progress(outbox.origin());
-          if (outbox.packed(outbox.origin(), own.getIncarnation())) {
+          OriginProgress own = unpacker.progress(packer.origin());
+          if (packer.packed(packer.origin(), own.getIncarnation())) {
             standing.onOwnParcelCommitted(own.getSequence());
             finishReads(own.getSequence());
           }
@@ -73,12 +73,12 @@ final class Decider {
         () -> {
           RocksStore live = Objects.requireNonNull(store);
           var unpacker = new Unpacker(live);
-          unpacker.unpack(parcel, replica::apply);
+          unpacker.unpack(parcel, state::apply);
           unpacker.setPosition(position);
           live.endBatch();
           appliedIndex = position.index();
           afterwards.run();
-          if (outbox.packed(parcel.getOrigin(), parcel.getIncarnation())) {
+          if (packer.packed(parcel.getOrigin(), parcel.getIncarnation())) {
             finishReads(parcel.getSequence());
           }
         });
@@ -89,26 +89,26 @@ final class Decider {
         "announcing the leader",
         () -> {
           if (caughtUp && !current.equals(leader)) {
-            replica.leaderChanged(current);
+            state.leaderChanged(current);
           }
           leader = current;
         });
   }
 
-  /** Once the alarm has stopped, returns when no call to the replica is under way. */
+  /** Once the alarm has stopped, returns when no call to the state is under way. */
   synchronized void awaitQuiet() {
     store = null;
   }
 
   private void finishReads(long sequence) {
-    outbox.takeReads(sequence).forEach(Runnable::run);
+    packer.takeReads(sequence).forEach(Runnable::run);
   }
 
   private void onFirstRead() {
     caughtUp = true;
     standing.startServing();
-    replica.caughtUp();
-    replica.leaderChanged(leader);
+    state.caughtUp();
+    state.leaderChanged(leader);
   }
 
   private void run(String doing, Alarm.Work work) {

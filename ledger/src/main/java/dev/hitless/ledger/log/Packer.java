@@ -16,7 +16,7 @@ import java.util.Objects;
  * <p>A read rides on the first parcel that is packed after it was asked for. That parcel enters the
  * log after everything that was committed by then, so once it is applied here, so is all of that.
  */
-final class Outbox {
+final class Packer {
   static final int LARGEST_RECORD_BYTES = 64 << 20;
   static final int PARCEL_BYTES = 1 << 20;
   static final long CAPACITY_BYTES = 256L << 20;
@@ -35,7 +35,7 @@ final class Outbox {
   private int partsSent;
   private long sequence;
 
-  Outbox(String origin, long incarnation) {
+  Packer(String origin, long incarnation) {
     this.origin = origin;
     this.incarnation = incarnation;
   }

@@ -7,7 +7,7 @@ import java.util.Optional;
  * The state that the log's records produce. Every call but {@link #canLead} comes on the deciding
  * thread, and an exception from any of them stops the member.
  */
-public interface Replica {
+public interface ReplicatedState {
   /**
    * Forgets everything and loads the state from this store. It is the first call, and comes again,
    * with a new store, after a snapshot was installed. Keys that start with 0xFF are the log's.

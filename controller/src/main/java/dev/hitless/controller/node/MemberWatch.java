@@ -14,13 +14,13 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Tells the core, the peer streams and the agents who the log's members are. */
-final class Roster {
+final class MemberWatch {
   private final Decider decider;
   private final Parts parts;
   private final List<ControllerAddresses> configured;
   private List<Member> known = List.of();
 
-  Roster(Decider decider, Parts parts, List<ControllerAddresses> configured) {
+  MemberWatch(Decider decider, Parts parts, List<ControllerAddresses> configured) {
     this.decider = decider;
     this.parts = parts;
     this.configured = configured;

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 
 /** Feeds the start gate with roll calls until it is open. */
-final class Gatekeeper implements Runnable {
+final class GateOpener implements Runnable {
   private static final Duration GATED_PAUSE = Duration.ofMillis(40);
   private static final Duration OPEN_PAUSE = Duration.ofSeconds(1);
   private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(10);
@@ -24,7 +24,7 @@ final class Gatekeeper implements Runnable {
   private final long electionsOverNanos;
   private final Set<String> known = new HashSet<>();
 
-  Gatekeeper(
+  GateOpener(
       LogSettings settings,
       RollCall rollCall,
       Standing standing,

@@ -11,13 +11,13 @@ import java.time.Duration;
  * @param retainedBytes this much log is kept for members that fall behind
  * @param reserveBytes the member stops when its disk has less room than this
  */
-public record Tuning(
+public record LogTuning(
     Duration electionTimeout, long snapshotBytes, long retainedBytes, long reserveBytes) {
-  public static final Tuning DEFAULT =
-      new Tuning(Duration.ofMillis(250), 32L << 20, 128L << 20, 64L << 20);
+  public static final LogTuning DEFAULT =
+      new LogTuning(Duration.ofMillis(250), 32L << 20, 128L << 20, 64L << 20);
 
-  public Tuning withElectionTimeout(Duration timeout) {
-    return new Tuning(timeout, snapshotBytes, retainedBytes, reserveBytes);
+  public LogTuning withElectionTimeout(Duration timeout) {
+    return new LogTuning(timeout, snapshotBytes, retainedBytes, reserveBytes);
   }
 
   Duration longestElectionTimeout() {
