@@ -23,7 +23,7 @@ final class Alarm {
     return stopped.get();
   }
 
-  /** Stops without a report. Returns false if there was one already. */
+  /** Stops without a report. Returns false if it had stopped already. */
   boolean silence() {
     return !stopped.getAndSet(true);
   }

@@ -15,6 +15,5 @@ public record LogStatus(
     Optional<String> leader,
     long term,
     long commitIndex,
-    long appliedIndex,
     List<Member> voters,
     List<Member> listeners) {}

@@ -26,11 +26,8 @@ final class Proposer implements Runnable {
     this.standing = standing;
     this.raft = raft;
     this.transport = transport;
-    transport.serve(Calls.PROPOSE, parcel -> raft.append(parcel).thenApply(_ -> done()));
-  }
-
-  private static Empty done() {
-    return Empty.getDefaultInstance();
+    transport.serve(
+        Calls.PROPOSE, parcel -> raft.append(parcel).thenApply(_ -> Empty.getDefaultInstance()));
   }
 
   @Override

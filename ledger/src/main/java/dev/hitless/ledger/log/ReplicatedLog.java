@@ -97,7 +97,6 @@ public final class ReplicatedLog implements AutoCloseable {
         raft.leader(),
         raft.term(),
         raft.commitIndex(),
-        parts.driver.appliedIndex(),
         raft.voters(),
         raft.listeners());
   }

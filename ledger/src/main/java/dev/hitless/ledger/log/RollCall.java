@@ -81,19 +81,21 @@ final class RollCall {
     if (member.equals(raft.name())) {
       return CompletableFuture.completedFuture(Optional.of(own()));
     }
-    return transport
-        .call(member, Calls.ROLL_CALL, Empty.getDefaultInstance(), DEADLINE)
+    return call(member)
         .handle((answer, _) -> Optional.ofNullable(answer).filter(a -> a.getName().equals(member)));
   }
 
   /** Whether a call fails at once, as when nothing listens, and not by taking too long. */
   CompletableFuture<Boolean> isRefusedBy(String member) {
-    return transport
-        .call(member, Calls.ROLL_CALL, Empty.getDefaultInstance(), DEADLINE)
+    return call(member)
         .handle(
             (_, failure) ->
                 failure != null
                     && Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE);
+  }
+
+  private CompletableFuture<RollCallAnswer> call(String member) {
+    return transport.call(member, Calls.ROLL_CALL, Empty.getDefaultInstance(), DEADLINE);
   }
 
   /** The answers by name. */

@@ -98,21 +98,18 @@ final class Shelf implements StateMachineStorage {
   }
 
   /** Makes a checkpoint the latest snapshot, unless there is a later one. */
-  void publish(Path checkpoint, LogPosition position) throws IOException {
-    List<Path> outdated;
-    synchronized (this) {
-      if (receiving || position.index() <= latestIndex()) {
-        return;
-      }
-      Files.createDirectories(snapshots);
-      outdated = Folders.list(snapshots);
-      Path folder = snapshots.resolve("%019d-%d".formatted(position.index(), position.term()));
-      Files.move(checkpoint, folder);
-      Folders.sync(snapshots);
-      latest = describe(folder, position.term(), position.index());
-      for (Path old : outdated) {
-        Folders.delete(old);
-      }
+  synchronized void publish(Path checkpoint, LogPosition position) throws IOException {
+    if (receiving || position.index() <= latestIndex()) {
+      return;
+    }
+    Files.createDirectories(snapshots);
+    List<Path> outdated = Folders.list(snapshots);
+    Path folder = snapshots.resolve("%019d-%d".formatted(position.index(), position.term()));
+    Files.move(checkpoint, folder);
+    Folders.sync(snapshots);
+    latest = describe(folder, position.term(), position.index());
+    for (Path old : outdated) {
+      Folders.delete(old);
     }
   }
 

@@ -20,7 +20,6 @@ final class StateDriver {
   private final Standing standing;
   private final Snapshotter snapshotter;
   private final Alarm alarm;
-  private volatile long appliedIndex = -1;
 
   // Confined to the deciding thread.
   private @Nullable RocksStore store;
@@ -43,10 +42,6 @@ final class StateDriver {
     packer.offerRead(this::onFirstRead);
   }
 
-  long appliedIndex() {
-    return appliedIndex;
-  }
-
   void restore(RocksStore restored) {
     standing.setRestored(false);
     run(
@@ -56,10 +51,9 @@ final class StateDriver {
           state.restore(restored);
           snapshotter.adopt(restored);
           standing.setRestored(true);
-          var unpacker = new Unpacker(restored);
-          appliedIndex = unpacker.position().index();
+
           // A parcel of this process may have come inside a snapshot.
-          OriginProgress own = unpacker.progress(packer.origin());
+          OriginProgress own = new Unpacker(restored).progress(packer.origin());
           if (packer.packed(packer.origin(), own.getIncarnation())) {
             standing.onOwnParcelCommitted(own.getSequence());
             finishReads(own.getSequence());
@@ -76,7 +70,6 @@ final class StateDriver {
           unpacker.unpack(parcel, state::apply);
           unpacker.setPosition(position);
           live.endBatch();
-          appliedIndex = position.index();
           afterwards.run();
           if (packer.packed(parcel.getOrigin(), parcel.getIncarnation())) {
             finishReads(parcel.getSequence());

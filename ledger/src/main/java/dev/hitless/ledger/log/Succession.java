@@ -51,7 +51,7 @@ final class Succession implements Runnable {
     if (!rollCall.isRefusedBy(leader).join()) {
       return;
     }
-    List<String> voters = List.copyOf(Roster.names(raft.voters()));
+    List<String> voters = Roster.names(raft.voters());
     List<RollCallAnswer> bereft =
         rollCall.askAll(voters).join().values().stream()
             .filter(RollCallAnswer::getMissesLeader)

@@ -74,16 +74,17 @@ record FabricChange(Fabric before, Fabric after, Tenants tenants, int level) {
     if (cut.isEmpty() && linked.isEmpty()) {
       return Optional.empty();
     }
-    linked.forEach(cut::add);
+    var changed = new TreeSet<>(cut);
+    changed.addAll(linked);
     return usedBy(
             id,
             slice ->
-                slice.sendsTo(cut::contains)
+                slice.sendsTo(changed::contains)
                     || slice.attachments().stream().anyMatch(each -> linked.contains(each.port())))
         .map(
             users ->
                 "ports "
-                    + cut
+                    + changed
                     + " of "
                     + id
                     + " are used by "

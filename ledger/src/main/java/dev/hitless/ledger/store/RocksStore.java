@@ -4,7 +4,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,6 +12,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ReadOptions;
@@ -81,9 +81,7 @@ public final class RocksStore implements Store, AutoCloseable {
     if (recent != null) {
       return recent == DELETED ? null : recent;
     }
-    byte[][] stored = new byte[1][];
-    use("read", () -> stored[0] = database.get(key));
-    return stored[0];
+    return query("read", () -> database.get(key));
   }
 
   @Override
@@ -171,15 +169,13 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** Whether the disk has fallen behind, so that more writes should wait. */
   public boolean isCongested() {
-    boolean[] congested = new boolean[1];
-    use(
+    return query(
         "inspect",
         () -> {
           long unflushed = database.getLongProperty("rocksdb.num-immutable-mem-table");
           long uncompacted = Long.parseLong(database.getProperty("rocksdb.num-files-at-level0"));
-          congested[0] = unflushed > MOST_UNFLUSHED_TABLES || uncompacted > MOST_UNCOMPACTED_FILES;
+          return unflushed > MOST_UNFLUSHED_TABLES || uncompacted > MOST_UNCOMPACTED_FILES;
         });
-    return congested[0];
   }
 
   /** Writes every ended batch, durably, to a new folder that opens as a store. Any thread. */
@@ -200,14 +196,9 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** The names of the table files that the manifest lists. */
   public Set<String> tableFiles() {
-    var names = new HashSet<String>();
-    use(
-        "inspect",
-        () ->
-            database
-                .getLiveFilesMetaData()
-                .forEach(file -> names.add(new File(file.fileName()).getName())));
-    return names;
+    return query("inspect", database::getLiveFilesMetaData).stream()
+        .map(file -> new File(file.fileName()).getName())
+        .collect(Collectors.toSet());
   }
 
   @Override
@@ -225,13 +216,26 @@ public final class RocksStore implements Store, AutoCloseable {
     void run() throws RocksDBException;
   }
 
+  private interface Query<T> {
+    T run() throws RocksDBException;
+  }
+
   private void use(String doing, Operation operation) {
+    query(
+        doing,
+        () -> {
+          operation.run();
+          return true;
+        });
+  }
+
+  private <T> T query(String doing, Query<T> query) {
     closing.readLock().lock();
     try {
       if (closed) {
         throw new IllegalStateException("the store in " + directory + " is closed");
       }
-      operation.run();
+      return query.run();
     } catch (RocksDBException e) {
       throw new StoreFailure(doing, directory, e);
     } finally {
