@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 public final class ApiServer implements AutoCloseable {
   private static final int THREADS = 4;
   private static final int MOST_CONNECTIONS = 10_000;
-  private static final int ANONYMOUS_BYTES = 64 << 10;
+  private static final int PAGE_REQUEST_BYTES = 64 << 10;
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
   private static final String WEB_PAGE = "/dev/hitless/controller/web";
 
@@ -58,7 +58,7 @@ public final class ApiServer implements AutoCloseable {
             .tls(credentials.keyFactory())
             .workerGroup(loops, false)
             .maxNumConnections(MOST_CONNECTIONS)
-            .maxRequestLength(ANONYMOUS_BYTES)
+            .maxRequestLength(PAGE_REQUEST_BYTES)
             .idleTimeout(Duration.ofMinutes(2))
             // Hedging clients cancel many calls, which would otherwise count as an attack.
             .http2MaxResetFramesPerWindow(100_000, 10)
@@ -112,8 +112,7 @@ public final class ApiServer implements AutoCloseable {
         (_, _) ->
             HttpResponse.of(
                 CompletableFuture.supplyAsync(
-                    () -> text(HttpStatus.OK, content.metrics().get()),
-                    task -> Gateway.THREADS.newThread(task).start()));
+                    () -> text(HttpStatus.OK, content.metrics().get()), Gateway.CALL_THREADS));
     HttpService readiness =
         (_, _) ->
             content

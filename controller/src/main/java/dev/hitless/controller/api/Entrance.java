@@ -94,7 +94,7 @@ final class Entrance {
         return turnAway(context, ProblemException.askLater("too many unknown tokens"));
       }
       return HttpResponse.of(
-          CompletableFuture.runAsync(catchUp, task -> Gateway.THREADS.newThread(task).start())
+          CompletableFuture.runAsync(catchUp, Gateway.CALL_THREADS)
               .handleAsync(
                   (_, failure) -> {
                     strangers.release();

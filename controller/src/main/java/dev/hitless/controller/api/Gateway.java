@@ -18,8 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,7 +31,10 @@ public final class Gateway {
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
   private static final int MOST_CALLS = 25_000;
   private static final List<String> SUBJECT_FIELDS = List.of("tenant", "requestId", "id", "name");
-  static final ThreadFactory THREADS = Thread.ofVirtual().name("call").factory();
+  private static final int LONGEST_AUDIT_TEXT = 1000;
+
+  /** Gives each task a thread of its own, on which it may block. */
+  static final Executor CALL_THREADS = task -> Thread.ofVirtual().name("call").start(task);
 
   /** Who is calling, and from which address. */
   record Caller(Principal principal, String address) {}
@@ -68,15 +71,14 @@ public final class Gateway {
     } else if (!places.tryAcquire()) {
       reply.accept(counted(endpoint, ProblemException.askLater("too many calls").problem()));
     } else {
-      Runnable call =
+      CALL_THREADS.execute(
           () -> {
             try {
               reply.accept(counted(endpoint, run(endpoint, caller, request)));
             } finally {
               places.release();
             }
-          };
-      THREADS.newThread(call).start();
+          });
     }
   }
 
@@ -152,7 +154,7 @@ public final class Gateway {
           case Problem problem -> problem.getMessage();
           case CommitStatus status -> "version " + status.getVersion();
           default ->
-              request.getSerializedSize() > 1000
+              request.getSerializedSize() > LONGEST_AUDIT_TEXT
                   ? ""
                   : new String(JsonWriter.write(request), UTF_8);
         };
@@ -166,7 +168,7 @@ public final class Gateway {
   }
 
   private static String shortened(String text) {
-    return text.substring(0, Math.min(text.length(), 1000));
+    return text.substring(0, Math.min(text.length(), LONGEST_AUDIT_TEXT));
   }
 
   private static String outcome(Message answer) {

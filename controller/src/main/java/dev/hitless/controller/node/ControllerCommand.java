@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
+/** {@code hitless controller}: one {@link Node} in a process, until it is told to stop. */
 @Command(
     name = "controller",
     mixinStandardHelpOptions = true,
@@ -55,10 +55,6 @@ public final class ControllerCommand implements Callable<Integer> {
   private @Nullable Path backup;
 
   @Mixin private ControllerOptions options;
-
-  public static void main(String[] args) {
-    System.exit(new CommandLine(new ControllerCommand()).execute(args));
-  }
 
   @Override
   public Integer call() throws InterruptedException {

@@ -106,7 +106,7 @@ public final class Node implements AutoCloseable {
   private static void addGauges(Scrapes scrapes, Parts parts, Credentials own, AuditLog audit) {
     Health health = parts.health();
     Optional<String> self = Optional.of(parts.self().value());
-    scrapes.flag("ready", "It should be sent requests", () -> health.whyNotReady().isEmpty());
+    scrapes.flag("ready", "It should be sent requests", health::isReady);
     scrapes.flag("has.leader", "It knows a leader of the ledger", health::hasLeader);
     scrapes.flag("is.leader", "It leads", () -> parts.log().status().leader().equals(self));
     scrapes.flag("restoring", "A restore waits to be confirmed", health::isRestoring);
@@ -196,7 +196,7 @@ public final class Node implements AutoCloseable {
   }
 
   public boolean isReady() {
-    return health.whyNotReady().isEmpty();
+    return health.isReady();
   }
 
   /** Hands over shards and leadership while it still serves, so that no commit need notice. */

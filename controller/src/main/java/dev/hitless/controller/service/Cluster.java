@@ -4,6 +4,7 @@ import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.AgentLink;
 import dev.hitless.controller.link.ControllerAddresses;
+import dev.hitless.ledger.log.LogStatus;
 import dev.hitless.ledger.log.MemberStatus;
 import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.ledger.state.ControllerId;
@@ -47,13 +48,14 @@ final class Cluster {
   ClusterStatus status() {
     var rollCall = parts.log().members();
     Ownership map = parts.desk().read(Ledger::ownership);
+    LogStatus log = parts.log().status();
     var status =
         ClusterStatus.newBuilder()
             .setEpoch((int) map.epoch().value())
-            .setLeader(parts.log().status().leader().orElse(""))
+            .setLeader(log.leader().orElse(""))
             .setAnsweredBy(parts.self().value())
             .setLevel(map.level())
-            .setTerm((int) parts.log().status().term())
+            .setTerm((int) log.term())
             .addAllAlarms(parts.health().alarms());
     map.owners().forEach(owner -> status.addShardOwners(owner.value()));
     Desk.await(rollCall, ROLL_CALL_PATIENCE).stream()
@@ -139,7 +141,7 @@ final class Cluster {
   }
 
   ClusterStatus raiseLevel() {
-    Maps.amend(parts, map -> map.level() >= FormatLevel.SUPPORTED, this::atNewestLevel);
+    OwnershipEdits.amend(parts, map -> map.level() >= FormatLevel.SUPPORTED, this::atNewestLevel);
     return status();
   }
 

@@ -74,7 +74,7 @@ final class Commits {
 
   private static CommitStatus committed(Call call, Answer answer) {
     if (!answer.hasCommitted()) {
-      throw about(call, Answers.problem(answer));
+      throw about(call, CoreAnswers.problem(answer));
     }
     Standing standing = answer.getCommitted();
     return status(call)

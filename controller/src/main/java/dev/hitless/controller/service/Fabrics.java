@@ -83,7 +83,7 @@ final class Fabrics {
 
   private FabricRevision replace(FabricSpec spec, int base) {
     var put = PutFabric.newBuilder().setFabric(spec).setBaseRevision(Integer.toUnsignedLong(base));
-    Answers.administer(desk, AdminRecord.newBuilder().setPutFabric(put));
+    CoreAnswers.administer(desk, AdminRecord.newBuilder().setPutFabric(put));
     return revision(spec, base + 1);
   }
 

@@ -22,8 +22,7 @@ public final class Health {
   private static final int KEPT_ALARMS = 10;
   private static final Optional<String> STOPPING = Optional.of("this controller is stopping");
 
-  private volatile Supplier<Optional<String>> starting =
-      () -> Optional.of("it has only just begun");
+  private volatile Supplier<String> whyStarting = () -> "it has only just begun";
   private volatile boolean started;
   private volatile boolean inTouch;
   private volatile boolean arrived;
@@ -35,11 +34,10 @@ public final class Health {
   private final Deque<String> alarms = new ArrayDeque<>();
 
   public void startingUp(Supplier<String> waitingFor) {
-    starting = () -> Optional.of(waitingFor.get());
+    whyStarting = waitingFor;
   }
 
   public void started() {
-    starting = Optional::empty;
     started = true;
   }
 
@@ -96,14 +94,16 @@ public final class Health {
     if (closed) {
       return STOPPING;
     }
-    return starting
-        .get()
-        .map(why -> "this controller is starting: " + why)
-        .or(
-            () ->
-                inTouch
-                    ? Optional.empty()
-                    : Optional.of("this controller is not in touch with a majority of the ledger"));
+    if (!started) {
+      return Optional.of("this controller is starting: " + whyStarting.get());
+    }
+    return inTouch
+        ? Optional.empty()
+        : Optional.of("this controller is not in touch with a majority of the ledger");
+  }
+
+  public boolean isReady() {
+    return whyNotReady().isEmpty();
   }
 
   public Optional<String> whyNotReady() {

@@ -40,7 +40,7 @@ public final class OperatorApi {
   private void addTenants() {
     var commits = new Commits(parts.desk(), parts.times());
     var policies = new Policies(parts.desk());
-    var watches = new Watches(parts.desk(), () -> parts.health().whyNotReady().isEmpty());
+    var watches = new Watches(parts.desk(), parts.health()::isReady);
     add(
         OperatorGrpc.getCommitMethod(),
         CHANGE_TENANT,
@@ -117,7 +117,7 @@ public final class OperatorApi {
   private Pong pong() {
     return Pong.newBuilder()
         .setName(parts.self().value())
-        .setReady(parts.health().whyNotReady().isEmpty())
+        .setReady(parts.health().isReady())
         .build();
   }
 

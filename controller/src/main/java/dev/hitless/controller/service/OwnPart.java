@@ -47,7 +47,7 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
     Answer shards = giveShardsAway(Long.MAX_VALUE);
     awaitMembership(log.handOverLeadership(), HANDOVER_PATIENCE);
     if (!shards.hasDone()) {
-      throw new ProblemException(Answers.problem(shards).build());
+      throw new ProblemException(CoreAnswers.problem(shards).build());
     }
   }
 

@@ -79,7 +79,7 @@ final class Policies {
       throw ProblemException.notFound("there is no tenant " + tenant);
     }
     if (!answer.hasCommitted()) {
-      throw new ProblemException(Answers.problem(answer).build());
+      throw new ProblemException(CoreAnswers.problem(answer).build());
     }
     return answer.getCommitted().getInForceVersion();
   }

@@ -112,8 +112,8 @@ public final class Restoration {
     if (request.getConfirm()) {
       withdraw(comparison, echoes);
       long target = Math.max(highest, epoch()) + EPOCH_MARGIN;
-      Maps.amend(parts, map -> map.epoch().value() >= target, map -> map.again(target));
-      Answers.administer(
+      OwnershipEdits.amend(parts, map -> map.epoch().value() >= target, map -> map.again(target));
+      CoreAnswers.administer(
           parts.desk(), AdminRecord.newBuilder().setSetting(Setting.newBuilder().setKey(HOLD)));
     }
     return plan.setLedgerEpoch((int) epoch()).setResumed(request.getConfirm()).build();

@@ -74,7 +74,7 @@ final class Switches {
 
   SwitchStatus evict(Principal caller, String name) {
     recorded(new SwitchId(name));
-    Answers.administer(desk, AdminRecord.newBuilder().setEvict(name));
+    CoreAnswers.administer(desk, AdminRecord.newBuilder().setEvict(name));
     return get(caller, name);
   }
 

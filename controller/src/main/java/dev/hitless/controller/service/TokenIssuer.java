@@ -97,7 +97,7 @@ final class TokenIssuer {
   }
 
   private void store(Setting.Builder setting) {
-    Answers.administer(desk, AdminRecord.newBuilder().setSetting(setting));
+    CoreAnswers.administer(desk, AdminRecord.newBuilder().setSetting(setting));
   }
 
   private static void require(boolean condition, String complaint) {

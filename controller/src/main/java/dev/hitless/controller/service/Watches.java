@@ -24,11 +24,11 @@ final class Watches {
   private record Look(List<Sighting> sightings, long through, boolean missedSome) {}
 
   private final Desk desk;
-  private final BooleanSupplier serving;
+  private final BooleanSupplier ready;
 
-  Watches(Desk desk, BooleanSupplier serving) {
+  Watches(Desk desk, BooleanSupplier ready) {
     this.desk = desk;
-    this.serving = serving;
+    this.ready = ready;
   }
 
   WatchBatch watch(Principal caller, WatchRequest request) {
@@ -54,7 +54,7 @@ final class Watches {
           || look.missedSome
           || batch.getCommitsCount() > 0
           || System.nanoTime() - deadline >= 0
-          || !serving.getAsBoolean()) {
+          || !ready.getAsBoolean()) {
         return batch.setCursor(Long.toString(cursor)).build();
       }
       LockSupport.parkNanos(POLL_PERIOD.toNanos());

@@ -10,10 +10,10 @@ import dev.hitless.wire.peer.Undecided;
 import java.time.Duration;
 
 /** Turns the core's answers into the API's. Only a recorded refusal ever becomes a refusal. */
-final class Answers {
+final class CoreAnswers {
   private static final Duration ADMIN_PATIENCE = Duration.ofSeconds(30);
 
-  private Answers() {}
+  private CoreAnswers() {}
 
   /** Returns once the change is in the ledger. */
   static void administer(Desk desk, AdminRecord.Builder change) {

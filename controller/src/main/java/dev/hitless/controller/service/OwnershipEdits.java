@@ -9,10 +9,10 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Changes the ownership map for an operator, in competition with the stewards. */
-final class Maps {
+final class OwnershipEdits {
   private static final int MOST_ATTEMPTS = 10;
 
-  private Maps() {}
+  private OwnershipEdits() {}
 
   /** Returns once the map in the ledger is as wanted. */
   static void amend(
