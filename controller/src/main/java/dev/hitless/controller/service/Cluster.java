@@ -2,7 +2,6 @@ package dev.hitless.controller.service;
 
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
-import dev.hitless.controller.link.AgentLink;
 import dev.hitless.controller.link.ControllerAddresses;
 import dev.hitless.ledger.log.LogStatus;
 import dev.hitless.ledger.log.MemberStatus;
@@ -10,9 +9,6 @@ import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Ownership;
-import dev.hitless.policy.Fabric;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.api.AddControllerRequest;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.ControllerStatus;
@@ -20,14 +16,10 @@ import dev.hitless.wire.api.ForceStartRequest;
 import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.Problem;
-import dev.hitless.wire.ledger.OwnershipRecord;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** The controllers: how they are, and adding, removing and handing over. */
 final class Cluster {
@@ -141,32 +133,8 @@ final class Cluster {
   }
 
   ClusterStatus raiseLevel() {
-    OwnershipEdits.amend(parts, map -> map.level() >= FormatLevel.SUPPORTED, this::atNewestLevel);
+    new LevelRaise(parts).raise();
     return status();
-  }
-
-  private OwnershipRecord.Builder atNewestLevel(Ownership map) {
-    int level = FormatLevel.SUPPORTED;
-    var older = new TreeSet<String>();
-    Stream.concat(map.members().keySet().stream(), parts.peers().others().stream())
-        .filter(id -> map.supportedBy(id) < level)
-        .forEach(id -> older.add(id.value()));
-    Set<SwitchId> evicted = parts.desk().read(Ledger::evicted);
-    for (Fabric.Switch each : parts.desk().read(Ledger::fabric).switches()) {
-      if (!evicted.contains(each.id())
-          && parts.agents().find(each.id()).map(AgentLink::level).orElse(0) < level) {
-        older.add("the agent of " + each.id());
-      }
-    }
-    if (!older.isEmpty()) {
-      throw new ProblemException(
-          Problem.Reason.CONFLICT,
-          "not known to understand format level %d: %.400s. Upgrade and start those, or remove or evict them"
-              .formatted(level, String.join(", ", older)));
-    }
-    OwnershipRecord.Builder raised = map.again(map.epoch().value() + 1);
-    raised.getMembersBuilderList().forEach(member -> member.setLevel(level));
-    return raised;
   }
 
   Notice forceStart(ForceStartRequest request) {

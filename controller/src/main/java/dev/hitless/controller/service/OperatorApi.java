@@ -61,6 +61,7 @@ public final class OperatorApi {
   private void addFabric() {
     var fabrics = new Fabrics(parts.desk());
     var switches = new Switches(parts.desk(), parts.agents());
+    var floor = new Floor(parts.desk(), parts.agents());
     add(OperatorGrpc.getGetFabricMethod(), READ, (_, _) -> fabrics.get());
     add(OperatorGrpc.getPutFabricMethod(), ADMINISTER, (_, request) -> fabrics.put(request));
     add(OperatorGrpc.getEditFabricMethod(), ADMINISTER, (_, request) -> fabrics.edit(request));
@@ -73,7 +74,7 @@ public final class OperatorApi {
         OperatorGrpc.getEvictSwitchMethod(),
         ADMINISTER,
         (caller, request) -> switches.evict(caller, request.getId()));
-    add(OperatorGrpc.getFloorMethod(), INSPECT, (_, request) -> switches.floor(request));
+    add(OperatorGrpc.getFloorMethod(), INSPECT, (_, request) -> floor.measure(request));
   }
 
   private void addCluster() {

@@ -12,16 +12,12 @@ import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
-import dev.hitless.wire.api.FloorRequest;
-import dev.hitless.wire.api.FloorTime;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.SwitchStatus;
 import dev.hitless.wire.api.TenantUse;
 import dev.hitless.wire.ledger.AdminRecord;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 final class Switches {
   private static final Duration ECHO_PATIENCE = Duration.ofSeconds(2);
   private static final int TOP_TENANTS = 10;
-  private static final double NANOS_PER_MS = 1e6;
 
   private final Desk desk;
   private final AgentPort agents;
@@ -129,28 +124,5 @@ final class Switches {
                 .filter(Report::hasEchoed)
                 .ifPresent(report -> echoes.put(id, report.getEchoed())));
     return echoes;
-  }
-
-  /** A linearizable read is an empty entry in the log, so it costs what an empty append does. */
-  FloorTime floor(FloorRequest request) {
-    var links = new ArrayList<>(agents.all());
-    Collections.shuffle(links);
-    long count = Math.min(links.size(), Integer.toUnsignedLong(request.getSwitchCount()));
-    long ledgerNanos = 0;
-    int answered = 0;
-    long began = System.nanoTime();
-    for (int round = 0; round < 2; round++) {
-      long appendBegan = System.nanoTime();
-      desk.read(Ledger::adminRevision);
-      ledgerNanos += System.nanoTime() - appendBegan;
-      answered = echo(links.subList(0, (int) count)).size();
-    }
-    long totalNanos = System.nanoTime() - began;
-    return FloorTime.newBuilder()
-        .setTotalMs(totalNanos / NANOS_PER_MS)
-        .setLedgerMs(ledgerNanos / NANOS_PER_MS)
-        .setSwitchesMs((totalNanos - ledgerNanos) / NANOS_PER_MS)
-        .setSwitchCount(answered)
-        .build();
   }
 }

@@ -1,0 +1,45 @@
+package dev.hitless.controller.service;
+
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.link.AgentLink;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.ledger.OwnershipRecord;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Moves the cluster to the newest format level, once every controller and agent understands it. */
+record LevelRaise(Parts parts) {
+  void raise() {
+    OwnershipEdits.amend(parts, map -> map.level() >= FormatLevel.SUPPORTED, this::atNewestLevel);
+  }
+
+  private OwnershipRecord.Builder atNewestLevel(Ownership map) {
+    int level = FormatLevel.SUPPORTED;
+    var older = new TreeSet<String>();
+    Stream.concat(map.members().keySet().stream(), parts.peers().others().stream())
+        .filter(id -> map.supportedBy(id) < level)
+        .forEach(id -> older.add(id.value()));
+    Set<SwitchId> evicted = parts.desk().read(Ledger::evicted);
+    for (Fabric.Switch each : parts.desk().read(Ledger::fabric).switches()) {
+      if (!evicted.contains(each.id())
+          && parts.agents().find(each.id()).map(AgentLink::level).orElse(0) < level) {
+        older.add("the agent of " + each.id());
+      }
+    }
+    if (!older.isEmpty()) {
+      throw new ProblemException(
+          Problem.Reason.CONFLICT,
+          "not known to understand format level %d: %.400s. Upgrade and start those, or remove or evict them"
+              .formatted(level, String.join(", ", older)));
+    }
+    OwnershipRecord.Builder raised = map.again(map.epoch().value() + 1);
+    raised.getMembersBuilderList().forEach(member -> member.setLevel(level));
+    return raised;
+  }
+}
