@@ -23,8 +23,8 @@ final class Holding {
     removed.forEach(flows::remove);
     flows.addAll(added);
     entriesByRow.clear();
-    rows = in(Layout.VERSIONS);
-    stamp = in(Layout.STAMPS).stream().mapToInt(Layout::stampOf).max().orElse(0);
+    rows = in(Flows.VERSIONS);
+    stamp = in(Flows.STAMPS).stream().mapToInt(Flows::stampOf).max().orElse(0);
   }
 
   void clear() {
@@ -50,10 +50,7 @@ final class Holding {
 
   SortedSet<Integer> admittedPlaces() {
     var places = new TreeSet<Integer>();
-    in(Layout.ATTACHMENTS).stream()
-        .filter(Layout::admits)
-        .map(Layout::placeOf)
-        .forEach(places::add);
+    in(Flows.ATTACHMENTS).stream().filter(Flows::admits).map(Flows::placeOf).forEach(places::add);
     return places;
   }
 
@@ -61,9 +58,9 @@ final class Holding {
   Optional<Set<Entry>> seenBy(int version) {
     Flow taken = null;
     for (Flow row : rows) {
-      if (Layout.isOpenEnded(row)
-          ? taken == null && Layout.versionOf(row) <= version
-          : Layout.versionOf(row) == version) {
+      if (Flows.isOpenEnded(row)
+          ? taken == null && Flows.versionOf(row) <= version
+          : Flows.versionOf(row) == version) {
         taken = row;
       }
     }
@@ -73,9 +70,9 @@ final class Holding {
   private Set<Entry> shownBy(Flow row) {
     var entries = new LinkedHashSet<Entry>();
     for (Flow flow : flows) {
-      boolean isEntry = flow.table() == Layout.RULES || flow.table() == Layout.DELIVERY;
-      if (isEntry && Layout.shows(row, flow)) {
-        entries.add(Layout.entryOf(flow));
+      boolean isEntry = flow.table() == Flows.RULES || flow.table() == Flows.DELIVERY;
+      if (isEntry && Flows.shows(row, flow)) {
+        entries.add(Flows.entryOf(flow));
       }
     }
     return entries;
@@ -84,6 +81,6 @@ final class Holding {
   @Override
   public String toString() {
     return "rows %s, stamp %d, %d flows"
-        .formatted(rows.stream().map(Layout::versionOf).sorted().toList(), stamp, flows.size());
+        .formatted(rows.stream().map(Flows::versionOf).sorted().toList(), stamp, flows.size());
   }
 }

@@ -34,7 +34,7 @@ public final class Journey {
   public boolean judge(SwitchId on, Packet packet, Verdict verdict) {
     for (Flow hit : verdict.hits()) {
       Check.TENANT_ISOLATION.require(
-          Layout.tenantOf(hit) == 0 || referee.ownerOf(hit) == tenant,
+          Flows.tenantOf(hit) == 0 || referee.ownerOf(hit) == tenant,
           () -> this + " met another tenant's flow on " + on + ": " + hit);
     }
     if (tenant.on(on).isCorrupted()) {
@@ -81,7 +81,7 @@ public final class Journey {
     engine.reach(RarePath.PACKET_DELIVERED);
     return headers.get(Field.VLAN_VID) == (Field.VLAN_PRESENT | exit.vlan())
         && headers.get(Field.ETH_DST)
-            == (exit.mac() == Attachment.NO_MAC ? Layout.NO_MAC : exit.mac());
+            == (exit.mac() == Attachment.NO_MAC ? Flows.NO_MAC : exit.mac());
   }
 
   @Override

@@ -88,7 +88,7 @@ public final class Referee implements Observer {
 
   TenantWatch ownerOf(Flow flow) {
     return ledger()
-        .tenant(new TenantNumber(Layout.tenantOf(flow)))
+        .tenant(new TenantNumber(Flows.tenantOf(flow)))
         .map(tenant -> watch(tenant.id()))
         .orElseThrow(() -> new Violation(Check.TENANT_ISOLATION, "no tenant owns " + flow));
   }
@@ -131,7 +131,7 @@ public final class Referee implements Observer {
     rest.bundleApplied(on, removed, added);
     List<TenantWatch> owners =
         Stream.concat(removed.stream(), added.stream())
-            .filter(flow -> Layout.tenantOf(flow) != 0)
+            .filter(flow -> Flows.tenantOf(flow) != 0)
             .map(this::ownerOf)
             .distinct()
             .toList();
@@ -140,7 +140,7 @@ public final class Referee implements Observer {
 
   private List<Flow> of(TenantWatch owner, Collection<Flow> flows) {
     return flows.stream()
-        .filter(flow -> Layout.tenantOf(flow) != 0 && ownerOf(flow) == owner)
+        .filter(flow -> Flows.tenantOf(flow) != 0 && ownerOf(flow) == owner)
         .toList();
   }
 

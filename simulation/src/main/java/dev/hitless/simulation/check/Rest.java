@@ -79,7 +79,7 @@ public final class Rest {
 
   /** A switch's tables in a form that doesn't depend on how they came about. */
   public static List<String> canonical(List<Flow> flows) {
-    return flows.stream().map(Layout::withoutGeneration).sorted().toList();
+    return flows.stream().map(Flows::withoutGeneration).sorted().toList();
   }
 
   void recorded() {

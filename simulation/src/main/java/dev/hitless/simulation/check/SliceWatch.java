@@ -173,7 +173,7 @@ final class SliceWatch {
     }
     for (Flow row : holding.rows()) {
       Check.COLLECTED_IS_TRUE.require(
-          Layout.versionOf(row) >= version || (Layout.isOpenEnded(row) && isStillWantedAt(version)),
+          Flows.versionOf(row) >= version || (Flows.isOpenEnded(row) && isStillWantedAt(version)),
           () -> "version " + version + " was answered to be collected, yet " + this);
     }
   }

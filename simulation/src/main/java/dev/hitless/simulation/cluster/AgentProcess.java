@@ -20,7 +20,7 @@ import java.util.Queue;
 
 /** One start of an agent. It may die or freeze between any two of its core's effects. */
 public final class AgentProcess {
-  private final Map<Stream, Long> streams = new LinkedHashMap<>();
+  private final Map<AgentStream, Long> streams = new LinkedHashMap<>();
   private final Queue<Runnable> effects = new ArrayDeque<>();
   private final Cluster cluster;
   private final Engine engine;
@@ -75,7 +75,7 @@ public final class AgentProcess {
 
   private void hangUp() {
     effects.clear();
-    streams.keySet().forEach(Stream::closeAtAgent);
+    streams.keySet().forEach(AgentStream::closeAtAgent);
     streams.clear();
     connection.close();
   }
@@ -126,19 +126,19 @@ public final class AgentProcess {
         && process.isPresent()
         && network.carries(site.host(), controller.host())
         && network.carries(controller.host(), site.host())) {
-      streams.put(new Stream(cluster, this, process.get()), ++lastStream);
+      streams.put(new AgentStream(cluster, this, process.get()), ++lastStream);
       deliver(new Event.StreamOpened(lastStream, controller.id().value()), engine.nowMicros());
     }
   }
 
-  void receive(Stream stream, Order order) {
+  void receive(AgentStream stream, Order order) {
     Long id = streams.get(stream);
     if (id != null) {
       deliver(new Event.Received(id, List.of(order)), engine.nowMicros());
     }
   }
 
-  void lose(Stream stream) {
+  void lose(AgentStream stream) {
     Long id = streams.remove(stream);
     if (id != null) {
       deliver(new Event.StreamEnded(id), engine.nowMicros());
@@ -175,13 +175,13 @@ public final class AgentProcess {
     }
   }
 
-  private void end(Stream stream) {
+  private void end(AgentStream stream) {
     engine.reach(RarePath.STREAM_SUPERSEDED);
     streams.remove(stream);
     stream.closeAtAgent();
   }
 
-  private Optional<Stream> find(long id) {
+  private Optional<AgentStream> find(long id) {
     return streams.entrySet().stream()
         .filter(each -> each.getValue() == id)
         .map(Map.Entry::getKey)

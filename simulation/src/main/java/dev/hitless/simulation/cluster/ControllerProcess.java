@@ -27,14 +27,14 @@ public final class ControllerProcess {
   private static final long TICK_MICROS = 10 * MILLISECOND;
   private static final long WALL_CLOCK_MS = 1_800_000_000_000L;
 
-  private final Map<Long, Stream> streams = new TreeMap<>();
+  private final Map<Long, AgentStream> streams = new TreeMap<>();
   private final Map<CallId, Consumer<Answer>> callers = new HashMap<>();
   private final Queue<Effect> effects = new ArrayDeque<>();
   private final Cluster cluster;
   private final Engine engine;
   private final ControllerNode node;
   private final Controller core;
-  private final Replica replica;
+  private final StandInReplica replica;
   private final Pipe requests;
   private final long clockAtZeroMs;
   private long lastId;
@@ -46,7 +46,7 @@ public final class ControllerProcess {
     this.engine = cluster.engine();
     this.node = node;
     core = new Controller(node.id(), engine.dice().anyLong(), cluster.scenario().tuning());
-    replica = new Replica(cluster, node, disk, this::deliver);
+    replica = new StandInReplica(cluster, node, disk, this::deliver);
     requests = new Pipe(engine, cluster.network()::latencyMicros, this::isRunning);
     int skewMs = cluster.isStormy() ? engine.dice().oneOf(0, 20, 3_000) : 0;
     clockAtZeroMs = WALL_CLOCK_MS + engine.dice().between(-skewMs, skewMs);
@@ -56,7 +56,7 @@ public final class ControllerProcess {
     return core;
   }
 
-  Replica replica() {
+  StandInReplica replica() {
     return replica;
   }
 
@@ -102,7 +102,7 @@ public final class ControllerProcess {
         });
   }
 
-  StreamId accept(Stream stream) {
+  StreamId accept(AgentStream stream) {
     streams.put(++lastId, stream);
     return new StreamId(lastId);
   }
@@ -148,7 +148,7 @@ public final class ControllerProcess {
       case Effect.Append(var record) -> propose(record);
       case Effect.ReadLedger(long id) -> replica.read(id);
       case Effect.TellAgent(var id, var order) -> withStream(id, stream -> stream.order(order));
-      case Effect.CloseStream(var id) -> withStream(id, Stream::closeAtController);
+      case Effect.CloseStream(var id) -> withStream(id, AgentStream::closeAtController);
       case Effect.TellPeer tell -> tell(tell);
       case Effect.Reply(var id, var answer) -> reply(id, answer);
       case Effect.Alarm(String message) -> {
@@ -159,8 +159,8 @@ public final class ControllerProcess {
     }
   }
 
-  private void withStream(StreamId id, Consumer<Stream> action) {
-    Stream stream = streams.get(id.value());
+  private void withStream(StreamId id, Consumer<AgentStream> action) {
+    AgentStream stream = streams.get(id.value());
     if (stream != null) {
       action.accept(stream);
     }

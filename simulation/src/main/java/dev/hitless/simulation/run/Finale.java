@@ -141,14 +141,14 @@ record Finale(
     site.killAgents();
     engine.runFor(SECOND / 10);
     TenantHistory tenant = engine.dice().oneOf(referee.histories());
-    requireCommitted(operators.submit(tenant, Amendment.NOTHING, Stage.COMMITTED));
+    requireCommittedUnlessFull(operators.submit(tenant, Amendment.NOTHING, Stage.COMMITTED));
     Conversation move = operators.moveOff(tenant, site.id());
     boolean waitsForEviction = onlyThePinLeavesNoRow(tenant, site.id());
     if (!waitsForEviction) {
-      requireCommitted(move);
+      requireCommittedUnlessFull(move);
     }
     administrator.evict(site.id());
-    requireCommitted(move);
+    requireCommittedUnlessFull(move);
     Check.RIGHT_VERDICT.require(
         !waitsForEviction || move.answer().orElseThrow().hasCommitted(),
         () -> move + " fits once " + site + " is evicted, and was answered with " + move.answer());
@@ -186,7 +186,7 @@ record Finale(
   }
 
   /** Even a deletion needs a row in the table of versions, which may be full. */
-  private void requireCommitted(Conversation commit) {
+  private void requireCommittedUnlessFull(Conversation commit) {
     cluster.engine().runUntil(() -> commit.answer().isPresent(), 2 * SECOND);
     Check.RIGHT_VERDICT.require(
         commit.answer().filter(answer -> answer.hasCommitted() || isTableFull(answer)).isPresent(),

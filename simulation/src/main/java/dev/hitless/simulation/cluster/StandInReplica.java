@@ -13,7 +13,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** One running controller's end of the log: it lags, and is sometimes sent a snapshot instead. */
-final class Replica {
+final class StandInReplica {
   private static final int SNAPSHOT_LAG = 4;
 
   private final Cluster cluster;
@@ -26,7 +26,7 @@ final class Replica {
   private Optional<ControllerId> leaderHint = Optional.empty();
   private List<ControllerNode> members = List.of();
 
-  Replica(Cluster cluster, ControllerNode node, Disk disk, Consumer<Event> core) {
+  StandInReplica(Cluster cluster, ControllerNode node, Disk disk, Consumer<Event> core) {
     this.cluster = cluster;
     this.engine = cluster.engine();
     this.node = node;

@@ -20,7 +20,7 @@ import java.util.Map;
  * A stream between an agent and a controller. Each end gives it up by itself after a silence, so an
  * order may arrive long after its sender has moved on to a newer stream.
  */
-final class Stream {
+final class AgentStream {
   private final Map<Long, Order> unanswered = new HashMap<>();
   private final Cluster cluster;
   private final Engine engine;
@@ -38,7 +38,7 @@ final class Stream {
   private boolean openAtAgent = true;
   private boolean openAtController = true;
 
-  Stream(Cluster cluster, AgentProcess agent, ControllerProcess controller) {
+  AgentStream(Cluster cluster, AgentProcess agent, ControllerProcess controller) {
     this.cluster = cluster;
     this.engine = cluster.engine();
     this.agent = agent;

@@ -12,7 +12,7 @@ import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 
 /** All that the checks know of the agent's tables, read apart from the agent's own decoder. */
-final class Layout {
+final class Flows {
   static final int ATTACHMENTS = 1;
   static final int STAMPS = 2;
   static final int VERSIONS = 3;
@@ -20,7 +20,7 @@ final class Layout {
   static final int DELIVERY = 6;
   static final long NO_MAC = 0xffffffffffffL;
 
-  private Layout() {}
+  private Flows() {}
 
   /** 0 for the entries that belong to the switch as a whole. */
   static int tenantOf(Flow flow) {
