@@ -93,6 +93,13 @@ public final class Intent {
         : Optional.empty();
   }
 
+  /** What is on that switch, and the rules that send to it. */
+  public List<Item> dependingOn(SwitchId id, Fabric fabric) {
+    return items.stream()
+        .filter(item -> item.on().equals(id) || nextHop(item, fabric).equals(Optional.of(id)))
+        .toList();
+  }
+
   /** The first item that makes this an invalid policy for that fabric. */
   public Optional<Item> flaw(Fabric fabric) {
     return items.stream().filter(item -> !isValid(item, fabric)).findFirst();

@@ -3,7 +3,6 @@ package dev.hitless.simulation.run;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.agent.pipeline.Layout;
-import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.check.Referee;
@@ -24,8 +23,6 @@ import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
 
 /** One last trial of a settled cluster. */
 record Finale(
@@ -164,15 +161,19 @@ record Finale(
    * needs a row for each live version in place of its one, and another unless it is emptied.
    */
   private boolean onlyThePinLeavesNoRow(TenantHistory history, SwitchId dead) {
+    Intent before = history.at(history.latest());
+    // Only an edge pins. Any other old version is collected within the time that the move is given.
+    if (!before.isEdge(dead)) {
+      return false;
+    }
     int live = referee.ledger().tenantOrUnborn(history.id()).live().size();
-    Fabric fabric = referee.ledger().fabric();
-    List<Item> items = List.copyOf(history.at(history.latest()).items());
-    Predicate<Item> goes =
-        item -> item.on().equals(dead) || Intent.nextHop(item, fabric).equals(Optional.of(dead));
+    List<Item> gone = before.dependingOn(dead, referee.ledger().fabric());
+    Intent after = before.after(Amendment.deleting(gone));
+
     boolean fitsNow = true;
     boolean fitsUnpinned = true;
-    for (SwitchId id : items.stream().filter(goes).map(Item::on).distinct().toList()) {
-      int fresh = items.stream().filter(item -> item.on().equals(id)).allMatch(goes) ? 0 : 1;
+    for (SwitchId id : gone.stream().map(Item::on).distinct().toList()) {
+      int fresh = after.on(id).isEmpty() ? 0 : 1;
       long free = freeRows(cluster.site(id));
       fitsNow &= live - 1 + fresh <= free;
       fitsUnpinned &= fresh <= free;

@@ -155,12 +155,7 @@ final class Amendments {
   }
 
   Amendment leave(SwitchId id) {
-    return Amendment.deleting(
-        current.items().stream()
-            .filter(
-                item ->
-                    item.on().equals(id) || Intent.nextHop(item, fabric).equals(Optional.of(id)))
-            .toList());
+    return Amendment.deleting(current.dependingOn(id, fabric));
   }
 
   /** Swaps the rules that only take up room for a fair part of the table. */
