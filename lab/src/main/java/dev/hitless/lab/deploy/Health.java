@@ -22,6 +22,7 @@ import javax.net.ssl.TrustManagerFactory;
 public final class Health {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final int OK = 200;
+  private static final String HAS_LEADER = "hitless_has_leader 1.0";
 
   private final HttpClient http;
 
@@ -42,24 +43,23 @@ public final class Health {
     return fetch(url + "/readyz").isPresent();
   }
 
-  /** One that warms up has caught up with the ledger and votes, but takes no requests yet. */
+  /**
+   * A controller knows of a leader once it has caught up with the ledger, even while it warms up.
+   */
   public boolean votes(String url) {
-    return get(url + "/readyz")
-        .filter(page -> page.statusCode() == OK || page.body().contains("warming up"))
-        .isPresent();
+    return fetch(url + "/metrics").stream().flatMap(String::lines).anyMatch(HAS_LEADER::equals);
   }
 
   /** The page, if it comes promptly and with status 200. */
   public Optional<String> fetch(String url) {
-    return get(url).filter(page -> page.statusCode() == OK).map(HttpResponse::body);
-  }
 
-  private Optional<HttpResponse<String>> get(String url) {
     var request = HttpRequest.newBuilder(URI.create(url)).timeout(PATIENCE).build();
     return http.sendAsync(request, BodyHandlers.ofString())
         .thenApply(Optional::of)
         .exceptionally(_ -> Optional.empty())
-        .join();
+        .join()
+        .filter(page -> page.statusCode() == OK)
+        .map(HttpResponse::body);
   }
 
   private static SSLContext trusting(Path ca) {
