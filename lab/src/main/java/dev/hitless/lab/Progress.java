@@ -43,10 +43,6 @@ public final class Progress implements AutoCloseable {
     bar.stepBy(steps);
   }
 
-  public void reach(long done) {
-    bar.stepTo(done);
-  }
-
   @Override
   public void close() {
     bar.close();

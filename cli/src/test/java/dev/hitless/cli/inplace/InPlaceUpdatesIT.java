@@ -9,7 +9,7 @@ import dev.hitless.checker.verdict.Breach;
 import dev.hitless.checker.verdict.Verdict;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Waiting;
-import dev.hitless.lab.check.CheckCommand;
+import dev.hitless.lab.command.CheckCommand;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.dataplane.Tap;
 import dev.hitless.lab.deploy.Lab;

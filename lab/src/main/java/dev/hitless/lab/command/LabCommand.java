@@ -1,6 +1,5 @@
 package dev.hitless.lab.command;
 
-import dev.hitless.lab.check.CheckCommand;
 import dev.hitless.lab.generate.GenerateCommand;
 import picocli.CommandLine.Command;
 

@@ -3,7 +3,6 @@ package dev.hitless.lab.command;
 import dev.hitless.checker.verdict.Verdict;
 import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.LabException;
-import dev.hitless.lab.check.CheckCommand;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.deploy.Lab;
 import dev.hitless.lab.deploy.Preparation;
@@ -18,7 +17,7 @@ import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Site;
 import dev.hitless.lab.process.Build;
-import dev.hitless.lab.process.Scratch;
+import dev.hitless.lab.process.Folders;
 import dev.hitless.lab.process.Supervisor;
 import dev.hitless.lab.process.Supervisor.Lifetime;
 import dev.hitless.lab.report.HtmlReport;
@@ -126,7 +125,7 @@ final class RunCommand extends LabStep {
     var dir = new LabDir(root == null ? besideReport(".lab") : root);
     boolean passed = judge(dir, driveOwn(dir, traffic));
     if (root == null && !stayUp) {
-      Scratch.delete(passed ? dir.root() : dir.state());
+      Folders.delete(passed ? dir.root() : dir.state());
     }
     if (stayUp) {
       UpCommand.welcome(dir);

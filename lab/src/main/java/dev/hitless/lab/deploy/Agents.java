@@ -8,10 +8,10 @@ import dev.hitless.lab.Waiting;
 import dev.hitless.lab.dataplane.Switches;
 import dev.hitless.lab.layout.Layout.SwitchGroup;
 import dev.hitless.lab.layout.Site;
+import dev.hitless.lab.process.Folders;
 import dev.hitless.lab.process.Jvm;
 import dev.hitless.lab.process.Pid;
 import dev.hitless.lab.process.Role;
-import dev.hitless.lab.process.Scratch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,7 +78,7 @@ public final class Agents {
   }
 
   public void emptyDisk(String switchId) {
-    Scratch.delete(site.dir().agentDisks().resolve(switchId));
+    Folders.delete(site.dir().agentDisks().resolve(switchId));
   }
 
   /** Starts killed agents again, and doesn't wait for them. */

@@ -4,10 +4,10 @@ import dev.hitless.lab.Waiting;
 import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Layout.ControllerSite;
 import dev.hitless.lab.layout.Site;
+import dev.hitless.lab.process.Folders;
 import dev.hitless.lab.process.Jvm;
 import dev.hitless.lab.process.Pid;
 import dev.hitless.lab.process.Role;
-import dev.hitless.lab.process.Scratch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,19 +86,19 @@ public final class Controllers {
       Pid pid = site.supervisor().get(name);
       pid.pause();
       Waiting.require(READY_LIMIT, pid::isPaused, () -> name + " hasn't stopped");
-      Scratch.copy(site.dir().controllerDisk(name), site.dir().oldControllerDisk(name));
+      Folders.copy(site.dir().controllerDisk(name), site.dir().oldControllerDisk(name));
       pid.resume();
       awaitReady(name);
     }
   }
 
   public void emptyDisk(String name) {
-    Scratch.delete(site.dir().controllerDisk(name));
+    Folders.delete(site.dir().controllerDisk(name));
   }
 
   public void restoreOldDisk(String name) {
     emptyDisk(name);
-    Scratch.copy(site.dir().oldControllerDisk(name), site.dir().controllerDisk(name));
+    Folders.copy(site.dir().oldControllerDisk(name), site.dir().controllerDisk(name));
   }
 
   private ControllerSite siteOf(String name) {

@@ -4,7 +4,7 @@ import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.LabException;
 import dev.hitless.lab.layout.LabDir;
 import dev.hitless.lab.layout.Layout;
-import dev.hitless.lab.process.Scratch;
+import dev.hitless.lab.process.Folders;
 import dev.hitless.lab.process.Supervisor;
 import dev.hitless.lab.process.Supervisor.Lifetime;
 import dev.hitless.lab.workload.Workload;
@@ -31,7 +31,7 @@ public final class Preparation {
     Authority authority = Authority.in(dir.certificates());
     layout.controllers().forEach(one -> authority.issueController(one.name(), List.of(one.host())));
     authority.issueAgents(layout.switchIds());
-    Scratch.copy(Authority.certificateFile(dir.certificates()), dir.ca());
+    Folders.copy(Authority.certificateFile(dir.certificates()), dir.ca());
   }
 
   public static void requireDown(LabDir dir) {

@@ -17,6 +17,7 @@ import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Shape;
 import dev.hitless.lab.layout.Site;
 import dev.hitless.lab.process.Build;
+import dev.hitless.lab.process.Folders;
 import dev.hitless.lab.process.Jvm;
 import dev.hitless.lab.process.Pid;
 import dev.hitless.lab.process.Role;
@@ -61,7 +62,7 @@ public final class Training {
 
   private static void train(Build build, Path folder) {
     try {
-      Scratch.delete(folder);
+      Folders.delete(folder);
       Generator.write(Recipe.of(Scenario.STEADY, SCALE, 1).lasting(1), folder.resolve("workload"));
       Workload workload = Workload.in(folder.resolve("workload"));
       Site site = site(build, new LabDir(folder), workload);
@@ -79,7 +80,7 @@ public final class Training {
           Files.move(written, build.cache(Role.of(name)), StandardCopyOption.ATOMIC_MOVE);
         }
       }
-      Scratch.delete(folder);
+      Folders.delete(folder);
     } catch (IOException e) {
       throw new LabException("can't train in " + folder + ", so use --no-aot", e);
     }

@@ -3,6 +3,7 @@ package dev.hitless.lab.layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hitless.lab.LabException;
+import dev.hitless.lab.process.Folders;
 import dev.hitless.lab.process.Scratch;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -97,7 +98,7 @@ public record LabDir(Path root) {
   }
 
   public void deleteSockets() {
-    Scratch.delete(Scratch.folder(spareSockets()));
+    Folders.delete(Scratch.folder(spareSockets()));
     try (DirectoryStream<Path> named = Files.newDirectoryStream(root, "*.{sock,frames,control}")) {
       for (Path path : named) {
         if (Files.readAttributes(path, BasicFileAttributes.class).isOther()) {
@@ -116,7 +117,7 @@ public record LabDir(Path root) {
         throw new LabException(root + " isn't a lab's folder, and its " + name + " is in the way");
       }
     }
-    CONTENTS.forEach(name -> Scratch.delete(root.resolve(name)));
+    CONTENTS.forEach(name -> Folders.delete(root.resolve(name)));
   }
 
   private String spareSockets() {

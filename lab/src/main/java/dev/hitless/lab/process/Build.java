@@ -57,7 +57,7 @@ public record Build(Path dir) {
       if (!Files.exists(dir)) {
         deleteUnused(builds);
         Path draft = builds.resolve("draft");
-        Scratch.delete(draft);
+        Folders.delete(draft);
         for (int place = 0; place < entries.size(); place++) {
           Path entry = entries.get(place);
           keep(entry, draft.resolve("lib/%03d-%s".formatted(place, entry.getFileName())));
@@ -77,7 +77,7 @@ public record Build(Path dir) {
     try {
       Files.createLink(kept, entry.toRealPath());
     } catch (FileSystemException folderOrOtherDisk) {
-      Scratch.copy(entry, kept);
+      Folders.copy(entry, kept);
     }
   }
 
@@ -105,7 +105,7 @@ public record Build(Path dir) {
       if (Files.isDirectory(dir)
           && Files.getLastModifiedTime(dir).toInstant().isBefore(stale)
           && commandLines.stream().noneMatch(line -> line.contains(dir.toString()))) {
-        Scratch.delete(dir);
+        Folders.delete(dir);
       }
     }
   }

@@ -59,8 +59,7 @@ public record Jvm(
         });
     if (cached) {
       command.add("-XX:AOTCache=" + build.cache(role));
-      // Mapped at a random address, the cache is patched, and so no longer shared between
-      // processes.
+      // Mapped at a random address, the cache is patched, and processes no longer share it.
       command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
       if (role == Role.AGENT && load.switches() > FEW_AGENTS) {
         // Trained under the quick compiler, the cache would keep the hottest code from the other.

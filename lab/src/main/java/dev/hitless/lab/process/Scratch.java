@@ -5,16 +5,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
-/** The folder that all of one user's labs on this machine share, and chores on folders. */
+/** The folder that all of one user's labs on this machine share, and its locks. */
 public final class Scratch {
   // The JVM refuses a second lock on a file instead of waiting, so our own threads queue here.
   private static final Map<Path, Object> MONITORS = new ConcurrentHashMap<>();
@@ -48,30 +45,6 @@ public final class Scratch {
       } catch (IOException e) {
         throw new LabException("can't lock " + lockFile, e);
       }
-    }
-  }
-
-  public static void delete(Path tree) {
-    if (!Files.exists(tree)) {
-      return;
-    }
-    try (Stream<Path> paths = Files.walk(tree)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.deleteIfExists(path);
-      }
-    } catch (IOException e) {
-      throw new LabException("can't delete " + tree, e);
-    }
-  }
-
-  public static void copy(Path tree, Path copy) {
-    try (Stream<Path> paths = Files.walk(tree)) {
-      Files.createDirectories(copy.getParent());
-      for (Path path : paths.toList()) {
-        Files.copy(path, copy.resolve(tree.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
-      }
-    } catch (IOException e) {
-      throw new LabException("can't copy " + tree + " to " + copy, e);
     }
   }
 }

@@ -1,4 +1,4 @@
-package dev.hitless.lab.check;
+package dev.hitless.lab.command;
 
 import dev.hitless.checker.Checker;
 import dev.hitless.checker.history.DiskHistory;

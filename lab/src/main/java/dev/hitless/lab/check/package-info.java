@@ -1,2 +1,0 @@
-/** Checks a kept history again. */
-package dev.hitless.lab.check;
