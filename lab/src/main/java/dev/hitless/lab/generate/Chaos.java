@@ -42,13 +42,18 @@ final class Chaos {
 
   private final Recipe recipe;
   private final RandomGenerator random;
-  private final Faults faults;
+  private final FaultSchedule faults;
   private final Hindrances hindrances;
   private final List<Fabric.Link> links;
   private final List<String> switches;
   private final Map<String, Long> troubledUntilMs = new HashMap<>();
 
-  Chaos(Recipe recipe, Clos clos, Faults faults, Hindrances hindrances, RandomGenerator random) {
+  Chaos(
+      Recipe recipe,
+      Clos clos,
+      FaultSchedule faults,
+      Hindrances hindrances,
+      RandomGenerator random) {
     this.recipe = recipe;
     this.random = random;
     this.faults = faults;

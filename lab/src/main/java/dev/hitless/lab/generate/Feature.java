@@ -43,7 +43,7 @@ record Feature(IntFunction<List<Entry>> atStep, List<Route.Probe> probes) {
   static Feature firewall(Route route, int denials) {
     return new Feature(
         step -> {
-          Site end = step % 2 == 0 ? route.from() : route.to();
+          TenantSite end = step % 2 == 0 ? route.from() : route.to();
           return joined(route.rules(NONE), route.denials(end.leaf(), 0, denials));
         },
         List.of(route.deniedProbe()));
@@ -63,8 +63,8 @@ record Feature(IntFunction<List<Entry>> atStep, List<Route.Probe> probes) {
   }
 
   /** Attachments come and go, with the routes that use them. They are absent at first. */
-  static Feature visit(List<Site> sites, Route there, Route back) {
-    List<Entry> attachments = sites.stream().<Entry>map(Site::attachment).toList();
+  static Feature visit(List<TenantSite> sites, Route there, Route back) {
+    List<Entry> attachments = sites.stream().<Entry>map(TenantSite::attachment).toList();
     return new Feature(
         step ->
             step % 2 == 0

@@ -17,8 +17,8 @@ record OrdinaryTenant(
     long seed,
     int size,
     Clos clos,
-    List<Site> sites,
-    Site visitor,
+    List<TenantSite> sites,
+    TenantSite visitor,
     List<Clos.Lane> lanes,
     Clos.Lane detour)
     implements Tenant {
@@ -46,7 +46,7 @@ record OrdinaryTenant(
         IntStream.range(0, Math.clamp(size / 16, 2, MOST_MOVING_ROUTES))
             .mapToObj(index -> route(FIRST_MOVING_ROUTE + index))
             .toList();
-    Site home = sites.getFirst();
+    TenantSite home = sites.getFirst();
     return List.of(
         Feature.move(moving, moving.stream().map(this::onDetour).toList()),
         Feature.remark(route(0)),
@@ -62,7 +62,7 @@ record OrdinaryTenant(
   /** The whole policy of a tenant that commits create, empty and fill again. */
   Feature asNewcomer() {
     RandomGenerator random = randomFor(-1);
-    Site home = sites.getFirst();
+    TenantSite home = sites.getFirst();
     return Feature.visit(
         List.of(home, visitor),
         between(visitor, home, 0, random),
@@ -84,7 +84,7 @@ record OrdinaryTenant(
     return ids;
   }
 
-  Route between(Site from, Site to, int number, RandomGenerator random) {
+  Route between(TenantSite from, TenantSite to, int number, RandomGenerator random) {
     var path = clos.path(from.leaf(), to.leaf(), Draw.one(lanes, random));
     return Route.draw(number, from, to, path, random);
   }

@@ -63,7 +63,7 @@ final class Population {
         leaves.add(leaf);
       }
     }
-    List<Site> sites = sitesOn(List.copyOf(leaves));
+    List<TenantSite> sites = sitesOn(List.copyOf(leaves));
     List<Clos.Lane> lanes =
         IntStream.range(0, Math.min(MOST_LANES, 1 + size / 400))
             .mapToObj(_ -> clos.anyLane(random))
@@ -88,14 +88,14 @@ final class Population {
         name, random.nextLong(), width * WIDE_RULES_PER_SWITCH, clos, tree, sitesOn(leaves));
   }
 
-  private List<Site> sitesOn(List<Node> leaves) {
-    var sites = new ArrayList<Site>();
+  private List<TenantSite> sitesOn(List<Node> leaves) {
+    var sites = new ArrayList<TenantSite>();
     for (Node leaf : leaves) {
       int used = attachmentsUsed.merge(leaf, 1, Integer::sum) - 1;
       long mac = used % 2 == 0 ? Attachment.BROADCAST : FIRST_MAC + used;
       var attachment =
           new Attachment(leaf.id(), 1 + used % Clos.EDGE_PORTS, 100 + used / Clos.EDGE_PORTS, mac);
-      sites.add(new Site(leaf, attachment, Site.subnetOf(sites.size())));
+      sites.add(new TenantSite(leaf, attachment, TenantSite.subnetOf(sites.size())));
     }
     return sites;
   }

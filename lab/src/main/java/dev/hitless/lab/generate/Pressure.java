@@ -57,9 +57,9 @@ final class Pressure {
 
   void draw() {
     WideTenant wide = population.wide().getFirst();
-    List<Site> tight = Draw.some(wide.sites(), recipe.scaled(24, 2), random);
+    List<TenantSite> tight = Draw.some(wide.sites(), recipe.scaled(24, 2), random);
     var blockSizes = new ArrayList<Integer>();
-    for (Site site : tight) {
+    for (TenantSite site : tight) {
       String id = site.leaf().id();
       int spare = (int) (room.load(id) * (1 / TIGHT_FILL - 1)) - room.reserve(id);
       blockSizes.add(Math.max(SMALLEST_BLOCK, spare));
@@ -108,7 +108,7 @@ final class Pressure {
   }
 
   /** A wide change that fits on every switch but one. */
-  private void addOverflows(WideTenant wide, List<Site> tight) {
+  private void addOverflows(WideTenant wide, List<TenantSite> tight) {
     Feature services = wide.features().get(WideTenant.SERVICES_FEATURE);
     operators.watch(wide, services.probes());
     for (long atMs : rounds()) {

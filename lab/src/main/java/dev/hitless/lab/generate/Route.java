@@ -22,8 +22,8 @@ import java.util.random.RandomGenerator;
  * @param packet one that takes this route
  */
 record Route(
-    Site from,
-    Site to,
+    TenantSite from,
+    TenantSite to,
     List<Clos.Node> path,
     int priority,
     Match match,
@@ -39,7 +39,8 @@ record Route(
   /** A packet, and where it enters. */
   record Probe(Attachment entry, Packet packet) {}
 
-  static Route draw(int number, Site from, Site to, List<Clos.Node> path, RandomGenerator random) {
+  static Route draw(
+      int number, TenantSite from, TenantSite to, List<Clos.Node> path, RandomGenerator random) {
     int block = 0x0A00_0000 + (number + 1 << 8);
     var packet =
         new Packet(
@@ -59,7 +60,8 @@ record Route(
         packet);
   }
 
-  private static Match drawMatch(int block, Site from, Packet packet, RandomGenerator random) {
+  private static Match drawMatch(
+      int block, TenantSite from, Packet packet, RandomGenerator random) {
     Prefix destination =
         switch (random.nextInt(4)) {
           case 0 -> Prefix.host(packet.ipDst());

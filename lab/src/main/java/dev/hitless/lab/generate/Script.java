@@ -31,7 +31,7 @@ final class Script {
   private final Room room;
   private final RandomGenerator random;
   private final Operators operators;
-  private final Faults faults = new Faults();
+  private final FaultSchedule faults = new FaultSchedule();
   private final Hindrances hindrances = new Hindrances();
   private final List<Slot> slots = new ArrayList<>();
   private final List<Commit> commits = new ArrayList<>();

@@ -16,12 +16,17 @@ final class Soak {
 
   private final Recipe recipe;
   private final List<String> switches;
-  private final Faults faults;
+  private final FaultSchedule faults;
   private final Hindrances hindrances;
   private final RandomGenerator random;
   private long recoveredMs;
 
-  Soak(Recipe recipe, Clos clos, Faults faults, Hindrances hindrances, RandomGenerator random) {
+  Soak(
+      Recipe recipe,
+      Clos clos,
+      FaultSchedule faults,
+      Hindrances hindrances,
+      RandomGenerator random) {
     this.recipe = recipe;
     this.faults = faults;
     this.hindrances = hindrances;

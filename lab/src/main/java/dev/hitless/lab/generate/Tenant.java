@@ -25,7 +25,7 @@ sealed interface Tenant permits OrdinaryTenant, WideTenant {
   /** About how many rules it starts with. */
   int size();
 
-  List<Site> sites();
+  List<TenantSite> sites();
 
   Route route(int number);
 

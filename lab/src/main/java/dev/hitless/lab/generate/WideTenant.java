@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
  * A tenant on 500 switches, or on all of a smaller fabric. Ten services at its first site are
  * reached along a tree, which takes ten rules on every one of those switches.
  */
-record WideTenant(String name, long seed, int size, Clos clos, Tree tree, List<Site> sites)
+record WideTenant(String name, long seed, int size, Clos clos, Tree tree, List<TenantSite> sites)
     implements Tenant {
   static final int SWITCHES = 500;
   static final int SERVICES_FEATURE = 0;
@@ -37,10 +37,10 @@ record WideTenant(String name, long seed, int size, Clos clos, Tree tree, List<S
   @Override
   public Route route(int number) {
     RandomGenerator random = randomFor(number);
-    Site from = sites.get(random.nextInt(1, sites.size()));
+    TenantSite from = sites.get(random.nextInt(1, sites.size()));
     List<Node> toRoot = tree.pathToRoot(from.leaf());
     for (int tries = 0; tries < TRIES_FOR_A_PEER && toRoot.size() == 5; tries++) {
-      Site to = Draw.one(sites, random);
+      TenantSite to = Draw.one(sites, random);
       List<Node> path = clos.path(from.leaf(), to.leaf(), new Clos.Lane(toRoot.get(2)));
       if (!to.equals(from) && tree.nodes().containsAll(path)) {
         return Route.draw(number, from, to, path, random);
@@ -87,7 +87,7 @@ record WideTenant(String name, long seed, int size, Clos clos, Tree tree, List<S
   private List<Route.Probe> serviceProbes() {
     var probes = new ArrayList<Route.Probe>();
     for (int index = 1; index < Math.min(sites.size(), PROBED_SITES); index++) {
-      Site site = sites.get(index);
+      TenantSite site = sites.get(index);
       int port = FIRST_SERVICE_PORT + index % SERVICES;
       var packet = new Packet(site.subnet() + 1, SERVERS.address() + 1, Route.TCP, 40_000, port);
       probes.add(new Route.Probe(site.attachment(), packet));

@@ -35,7 +35,7 @@ public final class Gauges implements AutoCloseable {
       Map<String, Long> partsMiB,
       Map<String, Long> disksMiB) {}
 
-  private static final int BYTES_TO_MEBIBYTES = 20;
+  private static final int MEBIBYTE_SHIFT = 20;
 
   private final Supplier<Map<Pid, String>> processes;
   private final Function<String, Path> disks;
@@ -69,20 +69,19 @@ public final class Gauges implements AutoCloseable {
 
   private void sample() {
     Map<String, Long> now = new HashMap<>();
-    now.put("lab", Pid.current().residentBytes() >> BYTES_TO_MEBIBYTES);
+    now.put("lab", Pid.current().residentBytes() >> MEBIBYTE_SHIFT);
     Map<String, Long> parts = new TreeMap<>(now);
     Map<String, Long> disksMiB = new TreeMap<>();
     processes
         .get()
         .forEach(
             (pid, name) -> {
-              long used = pid.residentBytes() >> BYTES_TO_MEBIBYTES;
+              long used = pid.residentBytes() >> MEBIBYTE_SHIFT;
               Role role = Role.of(name);
               now.merge(role.plural(), used, Long::sum);
               parts.merge(role == Role.CONTROLLER ? name : role.plural(), used, Long::sum);
               if (role == Role.CONTROLLER) {
-                disksMiB.put(
-                    name, bytesIn(disks.apply(name), new HashSet<>()) >> BYTES_TO_MEBIBYTES);
+                disksMiB.put(name, bytesIn(disks.apply(name), new HashSet<>()) >> MEBIBYTE_SHIFT);
                 peakMiB.merge("oneController", used, Math::max);
               }
             });

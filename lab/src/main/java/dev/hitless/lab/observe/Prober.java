@@ -35,8 +35,7 @@ public final class Prober {
   /** The latest probes, by id. One that is overwritten before it has ended is lost. */
   private final AtomicReferenceArray<Sent> recent;
 
-  // Starts anywhere, so that the traces of another run on the same switches are never taken as
-  // ours.
+  // Starts anywhere, so that another run's traces on the same switches are never taken as ours.
   private long nextId = ThreadLocalRandom.current().nextLong(1L << 62);
 
   private volatile boolean stopping;

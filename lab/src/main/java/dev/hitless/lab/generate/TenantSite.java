@@ -7,7 +7,7 @@ import dev.hitless.checker.model.Attachment;
  *
  * @param subnet the first address of their /24, which other tenants use too
  */
-record Site(Clos.Node leaf, Attachment attachment, int subnet) {
+record TenantSite(Clos.Node leaf, Attachment attachment, int subnet) {
   static int subnetOf(int siteNumber) {
     return 0xAC10_0000 + (siteNumber << 8);
   }

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** The faults of a run. */
-final class Faults {
+final class FaultSchedule {
   private record Timed(long atMs, Map<String, Object> line) {}
 
   private final List<Timed> faults = new ArrayList<>();
