@@ -10,7 +10,7 @@ public record Edit(Slice delete, Slice put) {
   }
 
   public Slice applyTo(Slice slice) {
-    return slice.withoutIdentities(delete).with(put);
+    return slice.edited(delete, put);
   }
 
   public Edit inverse() {

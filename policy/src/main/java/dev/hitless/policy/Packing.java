@@ -17,6 +17,7 @@ final class Packing {
   static final int WORDS = 3;
   private static final int ACTION_BITS = 35;
   private static final int LENGTHS = 33;
+  private static final long HIGH_HALF = -1L << 32;
 
   private Packing() {}
 
@@ -83,6 +84,35 @@ final class Packing {
             ? Action.DROP
             : new Action.Output(output, (int) (third >>> 7) & 0xfff, (int) (third & 0x7f) - 1);
     return new Rule(priorityOf(first), match, action);
+  }
+
+  /** The addresses are in the high word; the ports, the protocol and the DSCP in the low. */
+  static Ternary ternary(long[] words, int index) {
+    long first = words[index * WORDS];
+    long second = words[index * WORDS + 1];
+    long third = words[index * WORDS + 2];
+    int shape = (int) (third >>> ACTION_BITS);
+    long inPort = first >>> 32 & 0xffff;
+    int protoAndDscp = shape >>> 2 & 0xffff;
+    return new Ternary(
+        index,
+        (second & HIGH_HALF) | (first & ~HIGH_HALF),
+        inPort << 48 | (second & ~HIGH_HALF) << 16 | protoAndDscp,
+        prefixMask((shape >>> 18) / LENGTHS) << 32 | prefixMask((shape >>> 18) % LENGTHS),
+        caredIf(inPort, 0xffffL << 48)
+            | caredIf(shape & 2, 0xffffL << 32)
+            | caredIf(shape & 1, 0xffffL << 16)
+            | caredIf(protoAndDscp >>> 7, 0xff80)
+            | caredIf(protoAndDscp & 0x7f, 0x7f),
+        third & ((1L << ACTION_BITS) - 1));
+  }
+
+  private static long prefixMask(int length) {
+    return HIGH_HALF >>> length & ~HIGH_HALF;
+  }
+
+  private static long caredIf(long given, long mask) {
+    return given == 0 ? 0 : mask;
   }
 
   static boolean isAttachment(long first) {

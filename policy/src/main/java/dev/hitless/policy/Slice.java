@@ -4,6 +4,7 @@ import static dev.hitless.policy.Packing.WORDS;
 
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
@@ -146,11 +147,15 @@ public final class Slice implements Iterable<Entry> {
   public int indexOf(Entry entry) {
     long[] key = new long[WORDS];
     Packing.pack(entry, key, 0);
-    int low = 0;
+    return search(0, key, 0);
+  }
+
+  private int search(int fromWord, long[] keys, int key) {
+    int low = fromWord / WORDS;
     int high = size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int order = Packing.compareIdentity(words, middle * WORDS, key, 0);
+      int order = Packing.compareIdentity(words, middle * WORDS, keys, key);
       if (order == 0) {
         return middle;
       } else if (order < 0) {
@@ -177,9 +182,19 @@ public final class Slice implements Iterable<Entry> {
     return false;
   }
 
+  int priorityAt(int index) {
+    return Packing.priorityOf(words[index * WORDS]);
+  }
+
   /** The rules of one priority. */
-  List<Rule> rulesAt(int priority) {
-    return view(firstAt(priority), firstAt(priority + 1), Rule.class);
+  List<Ternary> rulesAt(int priority) {
+    int from = firstAt(priority);
+    int until = firstAt(priority + 1);
+    var rules = new ArrayList<Ternary>(until - from);
+    for (int index = from; index < until; index++) {
+      rules.add(Packing.ternary(words, index));
+    }
+    return rules;
   }
 
   private int firstAt(int priority) {
@@ -198,36 +213,24 @@ public final class Slice implements Iterable<Entry> {
 
   /** The entries here that the other slice doesn't hold exactly. */
   public Slice minus(Slice other) {
-    return this == other ? EMPTY : filter(other, true);
-  }
-
-  /** The entries here whose identity the other slice doesn't have. */
-  public Slice withoutIdentities(Slice other) {
-    return filter(other, false);
-  }
-
-  private Slice filter(Slice other, boolean exact) {
-    if (isEmpty() || other.isEmpty()) {
-      return this;
+    if (this == other || isEmpty() || other.isEmpty()) {
+      return this == other ? EMPTY : this;
     }
-    var kept = new Appender(exact ? 0 : words.length);
+    var kept = new Appender(0);
     int mine = 0;
     int theirs = 0;
     while (mine < words.length && theirs < other.words.length) {
-      int order = Packing.compareIdentity(words, mine, other.words, theirs);
-      if (order == 0 && Packing.same(words, mine, other.words, theirs)) {
+      if (Packing.same(words, mine, other.words, theirs)) {
         // Versions of a slice are mostly alike, so a run of equal entries is skipped at once.
         int run =
             Arrays.mismatch(words, mine, words.length, other.words, theirs, other.words.length);
         run = run < 0 ? words.length - mine : run - run % WORDS;
         mine += run;
         theirs += run;
-      } else if (order > 0) {
+      } else if (Packing.compareIdentity(words, mine, other.words, theirs) > 0) {
         theirs += WORDS;
       } else {
-        if (order < 0 || exact) {
-          kept.add(words, mine, WORDS);
-        }
+        kept.add(words, mine, WORDS);
         mine += WORDS;
       }
     }
@@ -235,26 +238,44 @@ public final class Slice implements Iterable<Entry> {
     return kept.length == words.length ? this : kept.slice();
   }
 
+  /** The entries here whose identity the other slice doesn't have. */
+  public Slice withoutIdentities(Slice other) {
+    return edited(other, EMPTY);
+  }
+
   /** This slice with those entries put in, replacing any of the same identity. */
   public Slice with(Slice put) {
-    if (isEmpty() || put.isEmpty()) {
+    return edited(EMPTY, put);
+  }
+
+  /** Edits are mostly far smaller than their slice, so what lies between them is copied in runs. */
+  Slice edited(Slice delete, Slice put) {
+    if (isEmpty() || (delete.isEmpty() && put.isEmpty())) {
       return isEmpty() ? put : this;
     }
-    var merged = new Appender(words.length + put.words.length);
+    // Exactly the length if the edit is exact, which spares a second copy.
+    var result = new Appender(Math.max(0, words.length + put.words.length - delete.words.length));
     int mine = 0;
-    for (int theirs = 0; theirs < put.words.length; theirs += WORDS) {
-      int order;
-      while (mine < words.length
-          && (order = Packing.compareIdentity(words, mine, put.words, theirs)) <= 0) {
-        if (order < 0) {
-          merged.add(words, mine, WORDS);
-        }
-        mine += WORDS;
+    int deleted = 0;
+    int added = 0;
+    while (deleted < delete.words.length || added < put.words.length) {
+      boolean puts =
+          deleted == delete.words.length
+              || (added < put.words.length
+                  && Packing.compareIdentity(put.words, added, delete.words, deleted) < 0);
+      int found = puts ? search(mine, put.words, added) : search(mine, delete.words, deleted);
+      int until = (found < 0 ? -1 - found : found) * WORDS;
+      result.add(words, mine, until - mine);
+      mine = found < 0 ? until : until + WORDS;
+      if (puts) {
+        result.add(put.words, added, WORDS);
+        added += WORDS;
+      } else {
+        deleted += WORDS;
       }
-      merged.add(put.words, theirs, WORDS);
     }
-    merged.add(words, mine, words.length - mine);
-    return merged.slice();
+    result.add(words, mine, words.length - mine);
+    return result.slice();
   }
 
   private <T> List<T> view(int from, int until, Class<T> kind) {

@@ -4,6 +4,7 @@ import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.reach.Resending;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
@@ -20,8 +21,6 @@ import java.util.Map;
  * shard and again whenever that changes. The request id makes it safe to send twice.
  */
 public final class Reception {
-  private static final long RESEND_MS = 500;
-  private static final long BYTES_PER_MS = 5_000;
   private static final long SCAN_EVERY_MS = 50;
   private static final long MOST_BYTES = 256L << 20;
 
@@ -120,10 +119,7 @@ public final class Reception {
       around.out().count(Counters.Name.CALLS_FORWARDED_AGAIN);
     }
     open.ownerSince = ownership.since(shard);
-    open.resendMs =
-        nowMs
-            + (RESEND_MS << Math.min(open.sendings++, 2))
-            + open.call.getSerializedSize() / BYTES_PER_MS;
+    open.resendMs = nowMs + Resending.waitMs(++open.sendings, open.call.getSerializedSize());
     around
         .post()
         .send(

@@ -173,10 +173,6 @@ public final class Controller {
     return switches.reaches(switchId);
   }
 
-  public Optional<StreamId> streamOf(SwitchId switchId) {
-    return switches.streamOf(switchId);
-  }
-
   public Counters counters() {
     return out.counters();
   }

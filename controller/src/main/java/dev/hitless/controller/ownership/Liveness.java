@@ -17,6 +17,11 @@ final class Liveness {
   /** How long a controller that was slow is given more time. */
   private static final long MEMORY_MS = 20_000;
 
+  /** Shares of the switches that the best connected controller reaches. */
+  private static final double FIT_SHARE = 0.95;
+
+  private static final double FAILING_SHARE = 0.5;
+
   private static final class Peer {
     long slowMs;
     long slowUntilMs;
@@ -66,7 +71,8 @@ final class Liveness {
 
   /** Whether it could take shards now: it is willing, and reaches about as many switches as any. */
   boolean isFit(ControllerId id, long nowMs) {
-    return isWilling(id, nowMs) && peer(id, nowMs).said.getSwitches() >= 0.95 * mostSwitches(nowMs);
+    return isWilling(id, nowMs)
+        && peer(id, nowMs).said.getSwitches() >= FIT_SHARE * mostSwitches(nowMs);
   }
 
   boolean isSteady(ControllerId id, long nowMs) {
@@ -84,7 +90,7 @@ final class Liveness {
       return Optional.of("has been silent for " + (nowMs - peer.heardMs) + " ms");
     } else if (peer.heardAtAll && !peer.said.getWilling()) {
       return Optional.of("has gone, is leaving, or is out of touch with the ledger");
-    } else if (peer.heardAtAll && peer.said.getSwitches() < 0.5 * mostSwitches(nowMs)) {
+    } else if (peer.heardAtAll && peer.said.getSwitches() < FAILING_SHARE * mostSwitches(nowMs)) {
       return Optional.of("reaches only " + peer.said.getSwitches() + " switches");
     }
     return Optional.empty();

@@ -99,7 +99,7 @@ public final class Steward {
       decide(around.ledger().ownership());
     }
     handovers.removeIf(this::answerIfOver);
-    arrived = arrived || isArriving(nowMs);
+    arrived = arrived || countsAsThere(nowMs);
   }
 
   /** Whether, since it started, the agents have found this controller, so that another may stop. */
@@ -107,7 +107,7 @@ public final class Steward {
     return arrived;
   }
 
-  private boolean isArriving(long nowMs) {
+  private boolean countsAsThere(long nowMs) {
     return joinedMs.isPresent()
         && (liveness.isSteady(self, nowMs)
             || !around.replica().ownedShards().isEmpty()

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** This controller's view of the ledger: what it has applied, and what it has asked of the log. */
 public final class Replica {
-  private static final long RETRY_MS = 500;
-  private static final long BYTES_PER_MS = 5_000;
+  private static final long SCAN_EVERY_MS = 50;
+  private static final long READ_AGAIN_MS = 1_000;
   private static final long PROBE_EVERY_MS = 500;
   private static final long OUT_OF_TOUCH_MS = 2_500;
 
@@ -55,8 +55,7 @@ public final class Replica {
 
     /** While earlier records are still landing the log is only busy, and a copy would add to it. */
     private boolean isOverdue() {
-      long waitMs =
-          (RETRY_MS << Math.min(attempts - 1, 2)) + record.getSerializedSize() / BYTES_PER_MS;
+      long waitMs = Resending.waitMs(attempts, record.getSerializedSize());
       boolean passed = lastLanded > record.getSequence();
       return out.nowMs() - (passed ? sentMs : Math.max(sentMs, lastLandedMs)) > waitMs + lagMs();
     }
@@ -205,11 +204,11 @@ public final class Replica {
       readId++;
       readBegunMs = nowMs;
       sendRead();
-    } else if (readers != null && nowMs - readSentMs > 2 * RETRY_MS + lagMs()) {
+    } else if (readers != null && nowMs - readSentMs > READ_AGAIN_MS + lagMs()) {
       sendRead();
     }
     if (nowMs >= nextRetryScanMs) {
-      nextRetryScanMs = nowMs + RETRY_MS / 10;
+      nextRetryScanMs = nowMs + SCAN_EVERY_MS;
       for (Proposal proposal : proposals.values()) {
         if (proposal.isOverdue()) {
           out.count(Counters.Name.RECORDS_PROPOSED_AGAIN);

@@ -33,11 +33,13 @@ public final class Switchboard {
    */
   private static final int SURVEYS_PER_MS = 2;
 
+  private static final int LONGEST_BURST_MS = 20;
+
   /** A switch that declines a survey is set up wrongly, and will be until somebody fixes it. */
   private static final int DECLINED_RETRY_MS = 1_000;
 
-  /** A switch's digests by shard, as they were when it accepted that epoch and fabric. */
-  public record Findings(SwitchId switchId, Epoch epoch, long fabricRevision, List<Long> digests) {}
+  /** A switch's digests by shard, as they were when it accepted that revision of the fabric. */
+  public record Findings(SwitchId switchId, long fabricRevision, List<Long> digests) {}
 
   private static final class Line {
     final StreamId stream;
@@ -91,10 +93,6 @@ public final class Switchboard {
 
   public int unsurveyedCount() {
     return toSurvey.size();
-  }
-
-  public Optional<StreamId> streamOf(SwitchId switchId) {
-    return Optional.ofNullable(lines.get(switchId)).map(line -> line.stream);
   }
 
   /** Rises whenever some switch becomes reachable or unreachable. */
@@ -263,7 +261,7 @@ public final class Switchboard {
       declined.forEach(this::surveyAgain);
       declined.clear();
     }
-    long allowed = Math.min(out.nowMs() - lastFlushMs, 20) * SURVEYS_PER_MS;
+    long allowed = Math.min(out.nowMs() - lastFlushMs, LONGEST_BURST_MS) * SURVEYS_PER_MS;
     lastFlushMs = out.nowMs();
     for (; allowed > 0 && !toSurvey.isEmpty() && !isAlarmed(); allowed--) {
       surveyIfStale(toSurvey.removeFirst());
@@ -291,8 +289,7 @@ public final class Switchboard {
           if (answer.isPresent()
               && answer.get().getSurveyed().getDigestsCount() == survey.getShardCount()) {
             onFindings.accept(
-                new Findings(
-                    line.switchId, epoch, revision, answer.get().getSurveyed().getDigestsList()));
+                new Findings(line.switchId, revision, answer.get().getSurveyed().getDigestsList()));
           } else if (answer.isPresent()) {
             line.surveyedEpoch = Epoch.NONE;
             declined.add(line.switchId);

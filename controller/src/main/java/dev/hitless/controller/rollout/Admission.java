@@ -57,8 +57,7 @@ final class Admission {
     if (obstacle.isPresent()) {
       return new Stop(obstacle.get());
     }
-    // Rule 2 makes a leftover of every switch that a begin names, so a dead one is waited for
-    // first.
+    // A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones.
     List<SwitchId> unreachable = unreachable(tenant, difference, result);
     return unreachable.isEmpty()
         ? judgement

@@ -48,6 +48,7 @@ public final class Rollouts {
     window = new Window(around);
   }
 
+  /** A call that there is no room to keep is dropped, and whoever took it sends it again. */
   public void take(Caller caller, Call call) {
     var id = new TenantId(call.getTenant());
     int most = around.tuning().mostCalls();

@@ -117,7 +117,7 @@ final class Administration {
       }
       evicted.removeAll(removed);
       unready.removeAll(removed);
-      if (!tenants.byName().isEmpty()) {
+      if (!tenants.all().isEmpty()) {
         unready.addAll(change.rewired());
       }
       fabric = change.after();

@@ -98,7 +98,7 @@ record FabricChange(Fabric before, Fabric after, Tenants tenants, int level) {
 
   private Optional<String> usedBy(SwitchId id, Predicate<Slice> uses) {
     List<String> users =
-        tenants.byName().values().stream()
+        tenants.all().stream()
             .filter(
                 tenant ->
                     tenant.sliceOn(id).rows().stream().anyMatch(row -> uses.test(row.slice())))

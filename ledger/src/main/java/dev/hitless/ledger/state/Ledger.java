@@ -178,12 +178,12 @@ public final class Ledger {
 
   /** A live view, in the order of their names. */
   public Collection<Tenant> tenants() {
-    return tenants.byName().values();
+    return tenants.all();
   }
 
   /** A live view, in the order of their names. */
   public Collection<Tenant> tenantsAfter(TenantId id) {
-    return tenants.byName().tailMap(id, false).values();
+    return tenants.after(id);
   }
 
   /** The tenants that should have a slice on a switch, in order. */

@@ -10,21 +10,27 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.StoredTenant;
 import java.nio.ByteBuffer;
+import java.util.AbstractCollection;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Every tenant, in memory and in the store, and what they add up to on each switch. */
 final class Tenants {
   private final Store store;
-  private final NavigableMap<TenantId, Tenant> byName = new TreeMap<>();
+  // A commit looks its tenant up a dozen times, and a sorted map of all would miss the cache at
+  // each step.
+  private final Map<TenantId, Tenant> byName = new HashMap<>();
+  private final NavigableSet<TenantId> names = new TreeSet<>();
   private final SortedMap<TenantId, Tenant> unfinished = new TreeMap<>();
   private final List<Map<TenantNumber, Tenant>> byShard = new ArrayList<>();
   private final Map<SwitchId, Holdings> holdings = new HashMap<>();
@@ -41,8 +47,26 @@ final class Tenants {
     }
   }
 
-  NavigableMap<TenantId, Tenant> byName() {
-    return Collections.unmodifiableNavigableMap(byName);
+  Collection<Tenant> all() {
+    return named(names);
+  }
+
+  Collection<Tenant> after(TenantId id) {
+    return named(names.tailSet(id, false));
+  }
+
+  private Collection<Tenant> named(Collection<TenantId> some) {
+    return new AbstractCollection<>() {
+      @Override
+      public Iterator<Tenant> iterator() {
+        return some.stream().map(name -> find(name).orElseThrow()).iterator();
+      }
+
+      @Override
+      public int size() {
+        return some.size();
+      }
+    };
   }
 
   Collection<Tenant> unfinished() {
@@ -106,7 +130,9 @@ final class Tenants {
   }
 
   private void index(Tenant tenant) {
-    byName.put(tenant.id(), tenant);
+    if (byName.put(tenant.id(), tenant) == null) {
+      names.add(tenant.id());
+    }
     byShard.get(tenant.number().shard(byShard.size())).put(tenant.number(), tenant);
     if (tenant.isUnfinished()) {
       unfinished.put(tenant.id(), tenant);
