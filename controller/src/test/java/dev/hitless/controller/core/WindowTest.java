@@ -1,0 +1,89 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Tuning;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.PackedChanges;
+import java.util.List;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Tenants of one owner, whose wide changes each fill its window. */
+class WindowTest {
+  private static final List<SwitchId> SWITCHES =
+      IntStream.range(0, Tuning.DEFAULT.writeWindow())
+          .mapToObj(number -> new SwitchId("leaf-" + number))
+          .toList();
+
+  private final Bench bench = new Bench(fabric());
+  private final Ownership map = bench.ledger().ownership();
+  private final List<TenantId> tenants =
+      IntStream.range(0, 1_000)
+          .mapToObj(number -> new TenantId("tenant-" + number))
+          .filter(id -> map.shardOf(id) == 0)
+          .toList();
+  private int requests;
+
+  private static Fabric fabric() {
+    var fabric = new Fabric.Builder();
+    SWITCHES.forEach(id -> fabric.add(id, 100, false));
+    return fabric.build();
+  }
+
+  private CallId submit(int tenant, List<SwitchId> switches) {
+    var change = new Change.Builder();
+    var rule = new Rule(++requests, Match.ALL, Action.DROP);
+    switches.forEach(id -> change.put(id, rule));
+    return bench.call(
+        map.owners().getFirst(),
+        Call.newBuilder()
+            .setTenant(tenants.get(tenant).value())
+            .setRequestId("r" + requests)
+            .setTimeoutMs(10_000)
+            .setWait(Stage.IN_FORCE)
+            .setChange(PackedChanges.pack(change.build(false))));
+  }
+
+  @Test
+  void aSmallCommitPassesTheWideOnesThatWait() {
+    submit(0, SWITCHES);
+    CallId waiting = submit(1, SWITCHES);
+    CallId small = submit(2, SWITCHES.subList(0, 1));
+
+    assertThat(bench.await(small).hasCommitted()).isTrue();
+    assertThat(bench.isAnswered(waiting)).isFalse();
+    assertThat(bench.await(waiting).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void aWaveThatWaitsForOneSilentSwitchHoldsUpNobody() {
+    bench.agent(SWITCHES.getFirst()).connected = false;
+    submit(0, SWITCHES);
+    CallId other = submit(1, SWITCHES.subList(1, SWITCHES.size()));
+    bench.run(50);
+
+    assertThat(bench.isAnswered(other)).isTrue();
+    assertThat(bench.total(Counters.Name.WAVES_QUEUED)).isOne();
+  }
+
+  @Test
+  void aWindowThatStaysFullDelaysACommitButDoesNotRefuseIt() {
+    SWITCHES.subList(100, SWITCHES.size()).forEach(id -> bench.agent(id).connected = false);
+    submit(0, SWITCHES);
+    submit(1, SWITCHES);
+
+    assertThat(bench.await(submit(2, SWITCHES.subList(0, 100))).hasCommitted()).isTrue();
+  }
+}
