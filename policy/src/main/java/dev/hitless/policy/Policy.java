@@ -16,6 +16,9 @@ public final class Policy {
   private final Slice[] slices;
   private final int[] changedAt;
 
+  /** Only a guess at the next search, so threads may overwrite each other's. */
+  private int lastFound;
+
   private Policy(Version version, SwitchId[] switches, Slice[] slices, int[] changedAt) {
     this.version = version;
     this.switches = switches;
@@ -44,13 +47,29 @@ public final class Policy {
   }
 
   public Slice sliceOn(SwitchId switchId) {
-    int index = Arrays.binarySearch(switches, switchId);
+    int index = indexOf(switchId);
     return index < 0 ? Slice.EMPTY : slices[index];
   }
 
   /** The version since which a slice that is not empty has been as it is. */
   public Version changedAt(SwitchId switchId) {
-    return new Version(changedAt[Arrays.binarySearch(switches, switchId)]);
+    return new Version(changedAt[indexOf(switchId)]);
+  }
+
+  /**
+   * Work on a wide change goes through the switches in order, and asks about each several times.
+   */
+  private int indexOf(SwitchId switchId) {
+    int guess = lastFound;
+    for (int index = guess; index <= guess + 1 && index < switches.length; index++) {
+      if (switches[index].equals(switchId)) {
+        lastFound = index;
+        return index;
+      }
+    }
+    int index = Arrays.binarySearch(switches, switchId);
+    lastFound = Math.max(index, 0);
+    return index;
   }
 
   public int ruleCount() {

@@ -16,7 +16,7 @@ public record SwitchId(String value) implements Comparable<SwitchId> {
   // Written out, as the generated ones are slow until fully compiled and these key most maps.
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof SwitchId id && value.equals(id.value);
+    return this == other || (other instanceof SwitchId id && value.equals(id.value));
   }
 
   @Override

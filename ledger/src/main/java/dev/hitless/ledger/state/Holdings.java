@@ -8,6 +8,7 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,34 +23,43 @@ final class Holdings {
     digestByShard = new long[shardCount];
   }
 
-  /** Adds a tenant's share, or with a sign of -1 takes it away. */
-  void count(Tenant tenant, SwitchId switchId, int sign) {
-    LiveSlice all = tenant.sliceOn(switchId);
-    if (all.isAbsent()) {
+  /** Takes away a tenant's share as it was, and adds it as it is. */
+  void recount(SwitchId switchId, Tenant before, Tenant after) {
+    TenantNumber number = after.number();
+    LiveSlice was = before.sliceOn(switchId);
+    LiveSlice is = after.sliceOn(switchId);
+    digestByShard[number.shard(digestByShard.length)] += is.digest(number) - was.digest(number);
+    room.expect(was.at(before.version()), nextOf(before, was), -1);
+    room.expect(is.at(after.version()), nextOf(after, is), 1);
+    // A commit changes only the stamp, and what follows is most of the work.
+    if (was.rows().equals(is.rows())) {
       return;
     }
-    if (sign > 0) {
-      tenants.add(tenant.number().value());
-    } else {
-      tenants.remove(tenant.number().value());
+    room.hold(was, -1);
+    room.hold(is, 1);
+    if (was.isAbsent()) {
+      tenants.add(number.value());
+    } else if (is.isAbsent()) {
+      tenants.remove(number.value());
     }
-    Slice current = all.at(tenant.version());
-    room.count(
-        all,
-        current,
-        tenant.open().isEmpty() ? current : all.at(tenant.open().get().result().version()),
-        sign);
-    digestByShard[tenant.number().shard(digestByShard.length)] +=
-        sign * all.digest(tenant.number());
-    for (Slice generation : all.generations()) {
-      for (Attachment attachment : generation.attachments()) {
-        if (sign > 0) {
-          tenantByPlace.put(attachment.place(), tenant.number().value());
-        } else {
-          tenantByPlace.remove(attachment.place());
-        }
-      }
+    IntSet claimed = placesOf(was);
+    IntSet claims = placesOf(is);
+    if (!claimed.equals(claims)) {
+      claimed.forEach((int place) -> tenantByPlace.remove(place));
+      claims.forEach((int place) -> tenantByPlace.put(place, number.value()));
     }
+  }
+
+  private static Slice nextOf(Tenant tenant, LiveSlice all) {
+    return all.at(tenant.open().map(wave -> wave.result().version()).orElse(tenant.version()));
+  }
+
+  private static IntSet placesOf(LiveSlice all) {
+    var places = new IntOpenHashSet(0);
+    for (LiveSlice.Row row : all.rows()) {
+      row.slice().attachments().forEach(attachment -> places.add(attachment.place()));
+    }
+    return places;
   }
 
   /** An edge that a commit only flips: nothing moves but its digest. */

@@ -53,14 +53,19 @@ public final class Room {
   // What is left after collection if each open wave ends in the way that needs less.
   private final int[] least = new int[TABLES.size()];
 
-  /** Adds a tenant's share, or with a sign of -1 takes it away. */
-  void count(LiveSlice all, Slice current, Slice next, int sign) {
+  /** Adds all that a tenant has on the switch, or with a sign of -1 takes it away. */
+  void hold(LiveSlice all, int sign) {
     int[] sizes = Table.in(all);
-    for (Table table : TABLES) {
-      int index = table.ordinal();
+    for (int index = 0; index < sizes.length; index++) {
       held[index] += sign * sizes[index];
-      committed[index] += sign * table.in(current);
-      least[index] += sign * Math.min(table.in(current), table.in(next));
+    }
+  }
+
+  /** Likewise for its committed slice, and the one that its open wave would make of that. */
+  void expect(Slice current, Slice next, int sign) {
+    for (Table table : TABLES) {
+      committed[table.ordinal()] += sign * table.in(current);
+      least[table.ordinal()] += sign * Math.min(table.in(current), table.in(next));
     }
   }
 

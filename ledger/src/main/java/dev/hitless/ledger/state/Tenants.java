@@ -98,11 +98,7 @@ final class Tenants {
 
   /** Moves the switches' sums from one state of a tenant to the next, which differ only there. */
   Tenant recount(Tenant before, Tenant after, Collection<SwitchId> switches) {
-    for (SwitchId each : switches) {
-      Holdings sums = on(each);
-      sums.count(before, each, -1);
-      sums.count(after, each, 1);
-    }
+    switches.forEach(each -> on(each).recount(each, before, after));
     return after;
   }
 
@@ -186,11 +182,8 @@ final class Tenants {
     }
     Tenant tenant = Tenant.restored(id, stored, live, fabric);
     index(tenant);
-    tenant.untidy().forEach(each -> on(each).count(tenant, each, 1));
-    for (SwitchId each : tenant.committed().switches()) {
-      if (!tenant.untidy().contains(each)) {
-        on(each).count(tenant, each, 1);
-      }
-    }
+    var switches = new TreeSet<>(tenant.untidy());
+    switches.addAll(tenant.committed().switches());
+    recount(Tenant.unborn(id), tenant, switches);
   }
 }
