@@ -95,6 +95,8 @@ public final class ControllerCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(node), "shutdown"));
     Duration limit = options.warmUp();
     if (limit.isPositive() && node.isDispensable()) {
+      // Until it has caught up the cluster can't lose another, so that gets the processor first.
+      node.awaitCaughtUp();
       Path folder = settings.dataDirectory().resolve("rehearsal");
       // A starved rehearsal can overrun while it starts or stops. It then finishes by itself.
       Thread.ofPlatform()

@@ -142,6 +142,11 @@ public final class Node implements AutoCloseable {
     return parts.log().admission().join() == Phase.CATCHING_UP;
   }
 
+  /** From then on it counts towards the ledger's majority. */
+  public void awaitCaughtUp() {
+    follower.whenCaughtUp().join();
+  }
+
   /** Once it has caught up with the log, it takes its place in the cluster. Returns at once. */
   public void joinWhenCaughtUp() {
     follower
