@@ -20,4 +20,5 @@ switches, keeping 60 s, 3,218 of 4,400 ids were gone at the end and no promise w
 requests, 802 MB, and now compresses them to 98. The checker held a copy of each rule for each mention of it, and now shares equal ones; that gain was not measured.
 
 **The ramp.** We expected the 503 to keep an overloaded cluster from refusing anything. On six starved cores, 9 of 11,151 commits were let in and then
-missed their 10 s. So the ramp's deadline is 100 s, and then none of 11,325 was refused. Marking them `either` would have left them out of the latencies.
+missed their 10 s. With a deadline of 100 s, none of 11,325 was refused. But that hid the finding rather than mending it, so the ramp has the usual
+deadline again, and fails when this happens. Marking them `either` would have left them out of the latencies.

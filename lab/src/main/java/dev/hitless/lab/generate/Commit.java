@@ -6,25 +6,12 @@ import java.util.function.Supplier;
 
 /** A scheduled change, whose rules are computed only when it is written. */
 record Commit(
-    long atMs,
-    Tenant tenant,
-    String label,
-    Expectation expectation,
-    Supplier<Change> change,
-    int timeoutMs) {
-  Commit(long atMs, Tenant tenant, String label, Expectation expectation, Supplier<Change> change) {
-    this(atMs, tenant, label, expectation, change, Hindrances.TIMEOUT_MS);
-  }
-
-  Commit within(int otherTimeoutMs) {
-    return new Commit(atMs, tenant, label, expectation, change, otherTimeoutMs);
-  }
-
+    long atMs, Tenant tenant, String label, Expectation expectation, Supplier<Change> change) {
   Commit labelled(String otherLabel) {
-    return new Commit(atMs, tenant, otherLabel, expectation, change, timeoutMs);
+    return new Commit(atMs, tenant, otherLabel, expectation, change);
   }
 
   Commit expecting(Expectation otherExpectation) {
-    return new Commit(atMs, tenant, label, otherExpectation, change, timeoutMs);
+    return new Commit(atMs, tenant, label, otherExpectation, change);
   }
 }

@@ -55,9 +55,6 @@ final class LineWriter implements Closeable {
     json.writeNumberField("atMs", commit.atMs());
     json.writeStringField("class", commit.label());
     json.writeStringField("expect", commit.expectation().name().toLowerCase(Locale.ROOT));
-    if (commit.timeoutMs() != Hindrances.TIMEOUT_MS) {
-      json.writeNumberField("timeoutMs", commit.timeoutMs());
-    }
     fields(commit.change().get());
     endLine();
   }

@@ -19,7 +19,6 @@ final class Script {
   private static final int RUNAWAY_PER_SECOND = 50;
   private static final int FLOOD_FACTOR = 300;
   private static final int CHAOS_BURST_EVERY_MS = 60_000;
-  private static final int RAMP_TIMEOUT_MS = 100_000;
   private static final List<Integer> RAMP_STEPS = List.of(250, 500, 1_000, 1_500, 2_000, 3_000);
 
   /** A commit that is yet to be drawn, because they are drawn in time order. */
@@ -196,20 +195,14 @@ final class Script {
         });
   }
 
-  /**
-   * Past the capacity, commits are to be late rather than refused, so their deadline is far off.
-   */
+  /** Past the capacity, commits are to be told to wait, and not let in and then refused. */
   private void ramp() {
     int top = (int) recipe.commitsPerSecond();
     long fromMs = 0;
     for (int rate :
         Stream.concat(RAMP_STEPS.stream().filter(step -> step < top), Stream.of(top)).toList()) {
       String label = String.format(Locale.ROOT, "rate-%04d", rate);
-      schedule(
-          fromMs,
-          recipe.lengthMs(),
-          rate,
-          atMs -> operators.small(atMs).labelled(label).within(RAMP_TIMEOUT_MS));
+      schedule(fromMs, recipe.lengthMs(), rate, atMs -> operators.small(atMs).labelled(label));
       fromMs += recipe.lengthMs();
     }
   }
