@@ -1,6 +1,7 @@
 """Checks hitless's promises from outside. Exits with 0 only if all held."""
 
 import argparse
+import functools
 import json
 import shutil
 import signal
@@ -18,23 +19,36 @@ from .lab import Lab, hitless
 from .probes import Probes
 from .record import AuditError, Record
 from .tampering import tamper
+from .wide import WideRun, network
+from .wide import checks as wide_checks
 
 _NEEDED = ["requests committed", "reads", "probes arrived", "table dumps"]
 
 
 def run(options):
+    flags = "--dataplane", options.dataplane, "--switches-per-process", 1
+    audit = functools.partial(_audit, is_long=options.long)
+    passed = _in_a_lab(policy.write_workload, flags, audit, options.keep)
+    if options.long and options.dataplane == "builtin":
+        passed &= wide(options)
+    return passed
+
+
+def wide(options):
+    flags = "--switches-per-process", network.SWITCHES_PER_PROCESS, "--no-aot"
+    return _in_a_lab(network.write_workload, flags, _audit_wide, options.keep)
+
+
+def _in_a_lab(write_workload, flags, audit, keep):
     folder = Path(tempfile.mkdtemp(prefix="audit-"))
-    policy.write_workload(folder / "workload")
+    write_workload(folder / "workload")
     record, passed = Record(), False
     try:
-        hitless(
-            *("lab", "up", "--dir", folder, "--workload", folder / "workload"),
-            *("--dataplane", options.dataplane, "--switches-per-process", 1),
-        )
-        passed = _audit(Lab(folder / "lab.json"), record, options.long)
+        hitless("lab", "up", "--dir", folder, "--workload", folder / "workload", *flags)
+        passed = audit(Lab(folder / "lab.json"), record)
     finally:
         hitless("lab", "down", "--dir", folder)
-        if passed and not options.keep:
+        if passed and not keep:
             shutil.rmtree(folder)
         else:
             record.save(folder / "record.jsonl")
@@ -49,14 +63,25 @@ def _audit(lab, record, is_long):
     probes = Probes(lab, record)
     try:
         drive(lab, record, probes, lambda: (schedules.long if is_long else schedules.short)(faults))
-        crashed = [f"{each.name} died" for each in faults.processes.all() if not each.runs()]
-        if not (_report("no_crash", crashed) & _judge(record, _NEEDED + ["stale orders rejected"])):
+        if not (_no_crash(faults.processes) & _judge(record, _NEEDED + ["stale orders rejected"])):
             return False
         tamper(lab, record, probes, faults.processes.agents)
         print("ok      a tampered table is noticed, and repaired")
         return _report("forged_records_are_noticed", forgeries.unnoticed(record)) and kept_contract
     finally:
         for each in faults.processes.all():
+            each.end_children()
+
+
+def _audit_wide(lab, record):
+    wide_run = WideRun(lab, record)
+    try:
+        wide_run.drive()
+        unnoticed = [] if wide_run.notices_a_false_answer() else ["every probe was as it should be"]
+        noticed = _report("a_false_in_force_is_noticed", unnoticed)
+        return _judge_wide(record) & _no_crash(wide_run.processes) & noticed
+    finally:
+        for each in wide_run.processes.all():
             each.end_children()
 
 
@@ -78,14 +103,32 @@ def attach(options):
     return _judge(record, _NEEDED)
 
 
+def check_again(options):
+    record = Record.load(options.record)
+    return _judge_wide(record) if record.of("sweep") else _judge(record, _NEEDED)
+
+
 def _judge(record, needed):
     history = History(record)
-    counts = evidence(history)
+    return _verdict(history, CHECKS, evidence(history), needed)
+
+
+def _judge_wide(record):
+    counts = wide_checks.evidence(record)
+    return _verdict(record, [wide_checks.in_force_at_every_edge], counts, needed=counts)
+
+
+def _verdict(subject, checks, counts, needed):
     for what, count in counts.items():
         print(f"{count:7} {what}")
-    results = [_report(check.__name__, check(history)) for check in CHECKS]
+    results = [_report(check.__name__, check(subject)) for check in checks]
     lacking = [f"no {what}" for what in needed if not counts.get(what)]
     return _report("enough_evidence", lacking) and all(results)
+
+
+def _no_crash(processes):
+    dead = [f"{each.name} died" for each in processes.all() if not each.runs()]
+    return _report("no_crash", dead)
 
 
 def _report(name, findings):
@@ -104,6 +147,9 @@ def _parser():
     command.add_argument("--dataplane", choices=["builtin", "ovs"], default="builtin")
     command.add_argument("--keep", action="store_true", help="keep the record even if it passes")
     command.set_defaults(do=run)
+    command = commands.add_parser("wide", help="only the long form's second lab, of 80 edges")
+    command.add_argument("--keep", action="store_true", help="keep the record even if it passes")
+    command.set_defaults(do=wide)
     command = commands.add_parser("workload", help="write the workload that a lab must start with")
     command.add_argument("folder", type=Path)
     command.set_defaults(do=lambda options: policy.write_workload(options.folder) or True)
@@ -115,7 +161,7 @@ def _parser():
     command.set_defaults(do=attach)
     command = commands.add_parser("check", help="judge a saved record again")
     command.add_argument("record", type=Path)
-    command.set_defaults(do=lambda options: _judge(Record.load(options.record), _NEEDED))
+    command.set_defaults(do=check_again)
     return parser
 
 

@@ -9,7 +9,7 @@ from . import policy
 from .record import now, wait_until
 
 # Longer than any fault, so that only a commit that is meant to be refused may be.
-_PATIENT_MS = 600_000
+PATIENT_MS = 600_000
 _INTENTS = {"replace": 45, "edit": 30, "hasty": 15, "invalid": 6, "too-big": 4}
 
 
@@ -72,7 +72,7 @@ class Clients:
         items = policy.items(tenant, colours)
         body = {
             "requestId": f"{tenant}-{colour}",
-            "timeoutMs": random.choice([1, 5, 20, 60, 500]) if intent == "hasty" else _PATIENT_MS,
+            "timeoutMs": random.choice([1, 5, 20, 60, 500]) if intent == "hasty" else PATIENT_MS,
             "wait": random.choice(["COMMITTED", "IN_FORCE", "IN_FORCE", "IN_FORCE", "COLLECTED"]),
         }
         if intent == "edit":
@@ -101,7 +101,7 @@ class Clients:
         if not is_decided(answer.status) and random.random() < 0.2:
             request["abandoned"] = True
             return answer
-        deadline = now() + _PATIENT_MS / 1000
+        deadline = now() + PATIENT_MS / 1000
         while not is_decided(answer.status) and now() < deadline:
             time.sleep(0.1)
             answer = self._ask(request, random.choice(self._lab.controllers), body)

@@ -36,10 +36,10 @@ def load(lab):
 def drive(lab, record, probes, trouble):
     clients = Clients(lab, record)
     stop_writing, stop_watching = threading.Event(), threading.Event()
-    watchers = [_start(probes.run, stop_watching, clients.busy_tenants)]
-    watchers += [_start(clients.read, stop_watching, each) for each in lab.controllers]
-    dumper = _start(_watch_tables, stop_writing, lab, record)
-    writers = [_start(clients.write, stop_writing, tenant) for tenant in _WRITERS]
+    watchers = [start(probes.run, stop_watching, clients.busy_tenants)]
+    watchers += [start(clients.read, stop_watching, each) for each in lab.controllers]
+    dumper = start(_watch_tables, stop_writing, lab, record)
+    writers = [start(clients.write, stop_writing, tenant) for tenant in _WRITERS]
     try:
         trouble()
         stop_writing.set()
@@ -60,7 +60,7 @@ def drive(lab, record, probes, trouble):
         record.add("witness", **entry)
 
 
-def _start(work, *args):
+def start(work, *args):
     """Unlike an executor's thread, this one doesn't keep a failed audit from exiting."""
     future = Future()
 

@@ -60,7 +60,7 @@ class Process:
 
 
 class Processes:
-    """Needs a lab with one switch to a process."""
+    """Switches that share a process each get a Process for it, so only one may restart it."""
 
     def __init__(self, lab):
         described = json.loads(lab.file.read_text())

@@ -13,6 +13,7 @@ class Reads(Case):
         body = self.get(self.path)
         self.assert_types(body, version=int, inForceVersion=int, attachments=list, rules=list)
         self.assertFalse(body.get("nextPageToken"))
+        self.assertNotIn("inForceVersion", self.get(f"{self.path}?policyOnly=true"))
 
     def test_earlier_versions_can_be_read(self):
         policies = [[rule()], [], [rule(action={"output": 49}), rule(priority=2)], [rule()]]
