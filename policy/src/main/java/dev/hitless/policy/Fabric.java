@@ -53,7 +53,8 @@ public final class Fabric {
     private final SortedMap<SwitchId, Switch> switches = new TreeMap<>();
 
     public Builder add(SwitchId id, int capacity, boolean draining) {
-      InvalidPolicyException.requireRange("the capacity of " + id, capacity, 1, Integer.MAX_VALUE);
+      InvalidPolicyException.requireRange(
+          "the capacity of " + id, Integer.toUnsignedLong(capacity), 1, Integer.MAX_VALUE);
       if (switches.put(id, new Switch(id, capacity, draining, new TreeMap<>())) != null) {
         throw new InvalidPolicyException("switch " + id + " is listed twice");
       }

@@ -2,6 +2,7 @@ package dev.hitless.controller.rollout;
 
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
@@ -13,6 +14,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.ledger.Refusal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -173,6 +175,38 @@ final class Delivery {
   boolean hasPrepared(SwitchId id, Wave wave) {
     Target target = targets.get(id);
     return target != null && target.proven().attempt() == wave.attempt();
+  }
+
+  /** For a wave whose deadline has passed. */
+  Refusal whyUnprepared(List<SwitchId> unprepared) {
+    List<SwitchId> unreachable =
+        unprepared.stream().filter(id -> !around.switches().reaches(id)).toList();
+    if (!unreachable.isEmpty()) {
+      return Admission.unreachableObstacle(unreachable).refusal();
+    }
+    for (SwitchId id : unprepared) {
+      Optional<Declined> declined = find(id).flatMap(Target::lastDecline);
+      if (declined.isPresent()) {
+        var reason =
+            declined.get().getCause() == Declined.Cause.FULL
+                ? Refusal.Reason.TABLE_FULL
+                : Refusal.Reason.TIMED_OUT;
+        return Obstacle.lasting(
+                reason,
+                id
+                    + " declined the change until its deadline: "
+                    + declined.get().getDetail()
+                    + ". See: hitless switch show "
+                    + id)
+            .refusal();
+      }
+    }
+    return Obstacle.lasting(
+            Refusal.Reason.TIMED_OUT,
+            "the deadline passed"
+                + (unprepared.isEmpty() ? "" : " while waiting for " + Admission.named(unprepared))
+                + ". Try again with a longer timeoutMs")
+        .refusal();
   }
 
   /** The switch stamps nothing older than this. */

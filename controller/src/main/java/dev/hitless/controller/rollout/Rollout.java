@@ -6,12 +6,10 @@ import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
-import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -92,7 +90,11 @@ final class Rollout {
       return;
     }
     if (isNew) {
-      OptionalInt delayMs = throttle.delayFor(tenant.id(), backlog.size() > 0, around.nowMs());
+      long lagMs = around.replica().lagMs();
+      OptionalInt delayMs =
+          throttle.isHopeless(call.getTimeoutMs(), lagMs)
+              ? OptionalInt.of((int) (4 * lagMs))
+              : throttle.delayFor(tenant.id(), backlog.size() > 0, around.nowMs());
       if (delayMs.isPresent()) {
         shed(caller, Answers.undecided("too many commits are under way", delayMs.getAsInt()));
         return;
@@ -229,7 +231,7 @@ final class Rollout {
   private void conclude(Wave wave, TenantRecord.Builder record) {
     if (timer.reached(wave.deadlineMs())) {
       record.setAbort(Abort.getDefaultInstance());
-      Refusal refusal = whyUnprepared(unprepared(wave));
+      Refusal refusal = delivery.whyUnprepared(unprepared(wave));
       wave.steps().stream()
           .filter(step -> step.getDeadlineMs() <= around.nowMs())
           .forEach(step -> backlog.refuse(record, tenant, step.getRequestId(), refusal));
@@ -244,37 +246,6 @@ final class Rollout {
 
   private List<SwitchId> unprepared(Wave wave) {
     return needed.stream().filter(id -> !delivery.hasPrepared(id, wave)).toList();
-  }
-
-  private Refusal whyUnprepared(List<SwitchId> unprepared) {
-    List<SwitchId> unreachable =
-        unprepared.stream().filter(id -> !around.switches().reaches(id)).toList();
-    if (!unreachable.isEmpty()) {
-      return Admission.unreachableObstacle(unreachable).refusal();
-    }
-    for (SwitchId id : unprepared) {
-      Optional<Declined> declined = delivery.find(id).flatMap(Target::lastDecline);
-      if (declined.isPresent()) {
-        var reason =
-            declined.get().getCause() == Declined.Cause.FULL
-                ? Refusal.Reason.TABLE_FULL
-                : Refusal.Reason.TIMED_OUT;
-        return Obstacle.lasting(
-                reason,
-                id
-                    + " declined the change until its deadline: "
-                    + declined.get().getDetail()
-                    + ". See: hitless switch show "
-                    + id)
-            .refusal();
-      }
-    }
-    return Obstacle.lasting(
-            Refusal.Reason.TIMED_OUT,
-            "the deadline passed"
-                + (unprepared.isEmpty() ? "" : " while waiting for " + Admission.named(unprepared))
-                + ". Try again with a longer timeoutMs")
-        .refusal();
   }
 
   private void rollBackIfDue(Tenant.Rollback rollback) {

@@ -17,10 +17,18 @@ final class Throttle {
   private static final int LONGEST_RETRY_MS = 10_000;
   private static final int WORK_OF_A_WAVE = 4;
 
+  private static final int STEP = WORK_OF_A_WAVE / 2;
+
   /** Enough for what arrives during an election, which says nothing of the machine's speed. */
   private static final int USUAL_ROOM = 400 * WORK_OF_A_WAVE;
 
   private static final int LEAST_ROOM = 32 * WORK_OF_A_WAVE;
+
+  /** With less than this under way, a lag is only the echo of a pause. */
+  private static final int BUSY_WORK = 8 * WORK_OF_A_WAVE;
+
+  /** It and the wave before it each wait for the deciding thread four times; the rest is slack. */
+  private static final int LAGS_OF_A_COMMIT = 12;
 
   /** So that no tenant fills the room by itself. */
   private static final int MOST_COUNTED_PER_TENANT = 32;
@@ -52,8 +60,19 @@ final class Throttle {
    * that is hardly used can't be what delays them.
    */
   void onDecided(long tookMs) {
-    int step = 2 * work < room ? Integer.signum(USUAL_ROOM - room) : tookMs <= PROMPT_MS ? 1 : -1;
-    room = Math.max(LEAST_ROOM, room + step * WORK_OF_A_WAVE / 2);
+    if (2 * work < room) {
+      room += Integer.signum(USUAL_ROOM - room) * STEP;
+    } else if (tookMs <= PROMPT_MS) {
+      room += STEP;
+    } else {
+      // The later they are, the nearer the next ones are to their deadlines.
+      room = (int) Math.max(LEAST_ROOM, room - STEP * (tookMs / PROMPT_MS));
+    }
+  }
+
+  /** Whether a commit with that much time left would only be let in to miss its deadline. */
+  boolean isHopeless(long timeoutMs, long lagMs) {
+    return work >= BUSY_WORK && lagMs > PROMPT_MS / 2 && timeoutMs < LAGS_OF_A_COMMIT * lagMs;
   }
 
   /** How long a new commit of that tenant must stay away, if it can't be let in now. */

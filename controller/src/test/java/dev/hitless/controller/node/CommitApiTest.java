@@ -76,6 +76,12 @@ class CommitApiTest {
   }
 
   @Test
+  void noClientCanPoseAsAnAutomaticRollback() {
+    one.commit("posing", "{'requestId': 'unconfirmed-1-1'}").problem(400, "INVALID");
+    one.commit("posing", "{'requestId': 'unconfirmed-1'}").ok();
+  }
+
+  @Test
   void eachRefusalHasItsReasonAndNamesTheItem() {
     one.commit("refused", "{}").ok();
     one.commit("refused", "{'baseVersion': 7}").problem(409, "CONFLICT");

@@ -50,6 +50,17 @@ class ThrottleTest {
     assertThat(delays(tenants, 200)).isEqualTo(turns);
   }
 
+  @Test
+  void aBusyOwnerThatLagsTurnsAwayWhatWouldMissItsDeadline() {
+    assertThat(throttle.isHopeless(10_000, 5_000)).as("just woken from a pause").isFalse();
+    for (int tenants = 0; tenants < 20; tenants++) {
+      throttle.count(1, 0, 1);
+    }
+    assertThat(throttle.isHopeless(10_000, 1_000)).isTrue();
+    assertThat(throttle.isHopeless(60_000, 1_000)).isFalse();
+    assertThat(throttle.isHopeless(1, 20)).isFalse();
+  }
+
   private List<Integer> delays(List<TenantId> tenants, long nowMs) {
     return tenants.stream().map(id -> throttle.delayFor(id, false, nowMs).orElseThrow()).toList();
   }

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class Tenant {
   /** An unconfirmed commit's undoing: go back to that version's policy at that time. */
   public record Rollback(Version to, long atMs) {}
+
+  private static final Pattern ROLLBACK_IDS = Pattern.compile("unconfirmed-\\d+-");
 
   private final TenantId id;
   private final TenantNumber number;
@@ -128,6 +131,11 @@ public final class Tenant {
   /** Whether the request is an attempt at the rollback that is pending. */
   public boolean isRollback(String requestId) {
     return rollback != null && requestId.startsWith(rollbackPrefix());
+  }
+
+  /** Whether it could be taken for some tenant's rollback, so that no client may use it. */
+  public static boolean isReserved(String requestId) {
+    return ROLLBACK_IDS.matcher(requestId).lookingAt();
   }
 
   private String rollbackPrefix() {
