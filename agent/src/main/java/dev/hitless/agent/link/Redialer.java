@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,13 +14,20 @@ import java.util.concurrent.TimeUnit;
  * period, and hundreds of agents cost no more than one meanwhile. Thread-safe.
  */
 public final class Redialer {
-  private static final long PERIOD_MS = 50;
+  private static final long SHORTEST_PERIOD_MS = 50;
+
+  /**
+   * For an agent that has a process to itself. A dial costs it milliseconds, and every agent in the
+   * fabric begins just when the other controllers need its prompt answers.
+   */
+  private static final long LONGEST_PERIOD_MS = 600;
 
   /** How many periods a dial may stay undecided before another agent tries too. */
   private static final int PATIENCE_PERIODS = 20;
 
   private final Map<ControllerAddress, Line> lines = new HashMap<>();
   private final EventLoopGroup timer;
+  private final long longestPeriodMs;
 
   /** Each link is in one line, once at most. */
   private static final class Line {
@@ -27,7 +35,8 @@ public final class Redialer {
     int patience;
   }
 
-  public Redialer(EventLoopGroup timer) {
+  public Redialer(EventLoopGroup timer, int agents) {
+    longestPeriodMs = Math.max(SHORTEST_PERIOD_MS, LONGEST_PERIOD_MS / agents);
     this.timer = timer;
   }
 
@@ -58,7 +67,8 @@ public final class Redialer {
   }
 
   private void scheduleNext(ControllerAddress address, Line line) {
-    timer.schedule(() -> letOneDial(address, line), PERIOD_MS, TimeUnit.MILLISECONDS);
+    long periodMs = ThreadLocalRandom.current().nextLong(SHORTEST_PERIOD_MS, longestPeriodMs + 1);
+    timer.schedule(() -> letOneDial(address, line), periodMs, TimeUnit.MILLISECONDS);
   }
 
   private synchronized void letOneDial(ControllerAddress address, Line line) {

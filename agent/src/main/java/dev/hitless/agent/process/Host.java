@@ -47,8 +47,8 @@ final class Host implements AutoCloseable {
             Math.min(MOST_DISK_THREADS, assignments.size()),
             new DefaultThreadFactory("disk", true));
     var rehearsed = CompletableFuture.runAsync(Rehearsal::run, disk);
-    facilities =
-        new Facilities(disk, linkLoops, new Redialer(linkLoops), witness, rereadPeriod, rehearsed);
+    var redialer = new Redialer(linkLoops, assignments.size());
+    facilities = new Facilities(disk, linkLoops, redialer, witness, rereadPeriod, rehearsed);
     List<Turnstile> turnstiles =
         Stream.generate(() -> new Turnstile(loops.next())).limit(threads).toList();
     for (Assignment assignment : assignments) {
