@@ -29,6 +29,20 @@ the flood shows by how much, so only large differences mean anything. Times are 
 - **Earlier turns for light tenants** were meant to cut the bystanders' tail. There were three times as many 503s and the shards
   moved again, probably because every tenant starts out light and the flood came back faster than the pace. It was taken out.
 
+## Commits that are let in too late
+
+The room reacts only once commits have been decided, and it starts at 400 waves. On a machine that is slow enough, that is too late. A `ramp` up to 5,000
+commits a second, with the whole lab on **three cores** (scale 0.003, seed 9402, steps of 4 s), had commits let in and then refused as `TIMED_OUT`.
+The API's threads were busy with 503s, the deciding threads got a tenth of a core each, and each step of a commit took up to 2 s. One run each:
+
+| | timed out, of about 11,400 sent |
+|---|---|
+| As it was (`b9b1ea9`) | 445 |
+| The later a commit, the more it narrows the room; and the least room while the deciding thread lags by half a second | 508. The second part was dropped, and never committed |
+| The first part; and a busy owner turns away a commit that has less time left than twelve times its lag | 0 |
+
+So the room was not the point. Probably a call could use up most of its time on the way to its owner, and was then let in because there happened to be room.
+
 ## What is still weak
 
 A bystander that is turned away twice, in the first seconds when the room is quite full, gets a turn among the flood's, up to 10 s

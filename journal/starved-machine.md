@@ -37,6 +37,19 @@ those were back. Nothing was mixed or lost. The two runs whose logs we read went
   log, and the shards weren't spread again for 16 s.
 - All 60 shards changed owner four times in 9 s. Each move throws away the queue of slices to refill.
 
-Probably an owner that is only overloaded looks silent or out of touch, and its whole load then overloads the next. **That is not fixed, nor proven:**
-the log doesn't say why shards moved. The things to try are to say so; to tell lagging from leaving in the heartbeat; to spread shards before taking
-commits after a cold start; and to refill blank switches ahead of the backlog.
+Reading the code showed two ways for that to happen, and `LagTest` reproduces both. Heartbeats and the ledger's reads wait in the same queue as work. So
+**a leader that lagged took the others for silent**, and gave itself their shards. And **an owner that lagged thought itself cut off** from the ledger, said so,
+and passed its whole load to the next.
+
+| option | |
+|---|---|
+| A queue of their own for heartbeats | Not built. They share a stream with calls, whose flow control would hold them up anyway, and a read must keep its place among the records |
+| **Allow for one's own lag** | Built: `Lag`. The deciding thread reports how long its events have waited, and that is added to every silence and to a read's age, up to 5 s, and for 30 s at a stretch |
+
+After an outage the leader also waits half a second for the others before it takes their shards, and it now logs why it moves any.
+
+We tried to repeat the failure: `chaos` at 0.1, seed 8102, with each lab confined to six cores. The old build (`7d940a1`) and the new one (`bb067d3`) ran side by side,
+and **both passed**, with 62 and 56 epochs and a median of 624 and 493 ms. So the faults in the code are shown and mended, but not that they caused those failures.
+
+What remains is that a restart on an empty disk costs about 13 s of CPU at 0.02, half of it compiling. With a core or two for each lab, `chaos`'s next fault is due before the last
+controller is back, and the lab [fails the run](../docs/runs.md#pressure-and-chaos) for that.
