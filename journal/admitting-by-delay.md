@@ -31,7 +31,7 @@ the flood shows by how much, so only large differences mean anything. Times are 
 
 ## Commits that are let in too late
 
-The room reacts only once commits have been decided, and it starts at 400 waves. On a machine that is slow enough, that is too late. A `ramp` up to 5,000
+The room reacts only once commits have been decided, and it started at 400 waves. On a machine that is slow enough, that is too late. A `ramp` up to 5,000
 commits a second, with the whole lab on **three cores** (scale 0.003, seed 9402, steps of 4 s), had commits let in and then refused as `TIMED_OUT`.
 The API's threads were busy with 503s, the deciding threads got a tenth of a core each, and each step of a commit took up to 2 s. One run each:
 
@@ -42,6 +42,9 @@ The API's threads were busy with 503s, the deciding threads got a tenth of a cor
 | The first part; and a busy owner turns away a commit that has less time left than twelve times its lag | 0 |
 
 So the room was not the point. Probably a call could use up most of its time on the way to its owner, and was then let in because there happened to be room.
+
+`chaos` then showed the same after a cold start (0.1, seed 9303, `b9b1ea9`): one controller was alone for 15 s with all that had waited, and 106 commits timed out.
+So a fresh controller now starts with room for 128 waves, and earns the rest. What that adds by itself was not measured.
 
 ## What is still weak
 

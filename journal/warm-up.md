@@ -33,7 +33,8 @@ waiting for an idle thread of the HTTP server, which we no longer do.
 
 **After catching up, not during.** At first the two ran side by side. On a starved machine they then starved each other: a controller took 13 or 14 s
 from its start gate's opening to being caught up, while its rehearsal made no commit at all. Until it has caught up the cluster can't afford another
-failure, so since `b9b1ea9` that comes first. At full size a restart is some seconds longer for it.
+failure, so since `b9b1ea9` that comes first. With the whole ten seconds after that, a starved `chaos` never found all controllers ready for its upgrade, so the time spent catching up
+now counts towards the limit, up to a half.
 
 **Cost.** A restart takes up to ten seconds longer, during which the controller already follows the log and votes, but
 owns no shard.

@@ -95,18 +95,26 @@ public final class ControllerCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(node), "shutdown"));
     Duration limit = options.warmUp();
     if (limit.isPositive() && node.isDispensable()) {
-      // Until it has caught up the cluster can't lose another, so that gets the processor first.
-      node.awaitCaughtUp();
-      Path folder = settings.dataDirectory().resolve("rehearsal");
-      // A starved rehearsal can overrun while it starts or stops. It then finishes by itself.
-      Thread.ofPlatform()
-          .name("warm-up")
-          .daemon()
-          .start(() -> Rehearsal.run(folder, limit))
-          .join(limit);
+      warmUp(node, settings.dataDirectory().resolve("rehearsal"), limit);
     }
     node.joinWhenCaughtUp();
     Thread.currentThread().join();
+  }
+
+  /**
+   * Until it has caught up the cluster can't lose another controller, so that comes first. The time
+   * that it takes is deducted from the limit, up to a half.
+   */
+  private static void warmUp(Node node, Path folder, Duration limit) throws InterruptedException {
+    long began = System.nanoTime();
+    node.awaitCaughtUp();
+    Duration left = limit.minusNanos(Math.min(System.nanoTime() - began, limit.toNanos() / 2));
+    // A starved rehearsal can overrun while it starts or stops. It then finishes by itself.
+    Thread.ofPlatform()
+        .name("warm-up")
+        .daemon()
+        .start(() -> Rehearsal.run(folder, left))
+        .join(left);
   }
 
   /** Two of the ports open only once it has caught up, which is late to hear of a clash. */

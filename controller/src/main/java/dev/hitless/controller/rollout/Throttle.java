@@ -22,6 +22,9 @@ final class Throttle {
   /** Enough for what arrives during an election, which says nothing of the machine's speed. */
   private static final int USUAL_ROOM = 400 * WORK_OF_A_WAVE;
 
+  /** After a cold start all that has waited comes at once, at a process with no compiled code. */
+  private static final int FIRST_ROOM = 128 * WORK_OF_A_WAVE;
+
   private static final int LEAST_ROOM = 32 * WORK_OF_A_WAVE;
 
   /** With less than this under way, a lag is only the echo of a pause. */
@@ -40,7 +43,7 @@ final class Throttle {
   private final LinkedHashMap<TenantId, Long> turnsMs = new LinkedHashMap<>();
   private int undecided;
   private int work;
-  private int room = USUAL_ROOM;
+  private int room = FIRST_ROOM;
   private double lastTurnMs;
 
   Throttle(int mostCalls) {

@@ -133,7 +133,7 @@ class ControllerTest {
         number -> submit(call(new Change.Builder(), Stage.COMMITTED).setTenant("t" + number));
     List<CallId> flood = IntStream.range(0, 3_000).boxed().map(send).toList();
 
-    assertThat(flood.stream().map(bench::await).filter(Answer::hasUndecided)).hasSize(1_800);
+    assertThat(flood.stream().map(bench::await).filter(Answer::hasUndecided)).hasSize(2_615);
     assertThat(bench.await(send.apply(2_999)).hasCommitted()).isTrue();
   }
 

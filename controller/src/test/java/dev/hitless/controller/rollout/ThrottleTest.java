@@ -61,6 +61,15 @@ class ThrottleTest {
     assertThat(throttle.isHopeless(1, 20)).isFalse();
   }
 
+  @Test
+  void aFreshOwnerLetsInLittleUntilItHasShownItsSpeed() {
+    IntStream.range(0, 200).forEach(_ -> throttle.count(1, 0, 1));
+    assertThat(throttle.delayFor(QUIET, false, 0)).isPresent();
+
+    IntStream.range(0, 1_000).forEach(_ -> throttle.onDecided(20));
+    assertThat(throttle.delayFor(QUIET, false, 0)).isEmpty();
+  }
+
   private List<Integer> delays(List<TenantId> tenants, long nowMs) {
     return tenants.stream().map(id -> throttle.delayFor(id, false, nowMs).orElseThrow()).toList();
   }
