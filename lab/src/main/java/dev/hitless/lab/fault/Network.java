@@ -109,7 +109,19 @@ public final class Network implements Routes, AutoCloseable {
   }
 
   private void relayAmongControllers(String callee, int port) {
-    var relay = new Relay(local(port), (from, to) -> wiresInto(callee, from, to));
+    var wiring =
+        new Relay.Wiring() {
+          @Override
+          public List<Wire> between(int callerPort, int relayPort) {
+            return wiresInto(callee, callerPort, relayPort);
+          }
+
+          @Override
+          public boolean isWhole() {
+            return controllerWires.values().stream().noneMatch(Wire::isCut);
+          }
+        };
+    var relay = new Relay(local(port), wiring);
     relays.add(relay);
     relayPorts.put(port, relay.port());
   }

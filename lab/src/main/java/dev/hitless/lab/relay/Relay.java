@@ -31,6 +31,11 @@ public final class Relay implements AutoCloseable {
   /** Says which wires a new connection runs over. */
   public interface Wiring {
     List<Wire> between(int callerPort, int relayPort);
+
+    /** True only if no wire that {@link #between} might name is cut. */
+    default boolean isWhole() {
+      return false;
+    }
   }
 
   /** An empty chunk is the end of the stream. */
@@ -88,9 +93,15 @@ public final class Relay implements AutoCloseable {
   private void connect(Socket caller) {
     try (caller;
         var callee = new Socket()) {
+      // Finding the wires can take tens of milliseconds, and a dead target is dialled very often.
+      if (wiring.isWhole()) {
+        callee.connect(target);
+      }
       List<Wire> wires = wiring.between(caller.getPort(), port());
       awaitWhole(wires);
-      callee.connect(target);
+      if (!callee.isConnected()) {
+        callee.connect(target);
+      }
       caller.setTcpNoDelay(true);
       callee.setTcpNoDelay(true);
       threads.execute(() -> carry(callee, caller, wires));
