@@ -51,5 +51,14 @@ After an outage the leader also waits half a second for the others before it tak
 We tried to repeat the failure: `chaos` at 0.1, seed 8102, with each lab confined to six cores. The old build (`7d940a1`) and the new one (`bb067d3`) ran side by side,
 and **both passed**, with 62 and 56 epochs and a median of 624 and 493 ms. So the faults in the code are shown and mended, but not that they caused those failures.
 
+## Beside a soak
+
+`chaos` then ran beside a full-size soak, and five of eight runs failed: four because faults began late, and one with 106 commits timed out after a cold start. There were three causes.
+
+- A restarted controller [rehearsed while it was still catching up](warm-up.md).
+- A fresh controller [let in more than it could do](admitting-by-delay.md#commits-that-are-let-in-too-late). With both mended (`b461091`), the two seeds that we ran again passed beside the same soak.
+- **The lab itself used two cores.** To isolate a controller, its relay looks up who made each connection in `/proc/net/tcp6`. That took 40 ms with the soak's 19,000 sockets, and dead controllers are
+  dialled dozens of times a second. Since `faf9bdc` it looks only if the target answers or a wire is cut. The six labs above will have done the same to each other. We first blamed the lab's polling of `/metrics`.
+
 What remains is that a restart on an empty disk costs about 13 s of CPU at 0.02, half of it compiling. With a core or two for each lab, `chaos`'s next fault is due before the last
 controller is back, and the lab [fails the run](../docs/runs.md#pressure-and-chaos) for that.
