@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Decider implements Executor, AutoCloseable {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** Under a flood, effects still go out this often. */
+  /**
+   * Under a flood effects still go out this often, unless that leaves events under half the time.
+   */
   private static final long LONGEST_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Carries out effects on the deciding thread, without blocking. */
@@ -36,6 +38,7 @@ public final class Decider implements Executor, AutoCloseable {
   private final Thread thread;
   private volatile boolean closed;
   private @Nullable Outside outside;
+  private long lastFlushNanos;
 
   /** After a failure the core's state can't be trusted, so {@code onFailure} ends the process. */
   public Decider(Controller core, Consumer<Throwable> onFailure) {
@@ -94,12 +97,15 @@ public final class Decider implements Executor, AutoCloseable {
     if (first != null && began - first.queuedNanos() > TICK_NANOS) {
       deliver(new Event.Lagged(TimeUnit.NANOSECONDS.toMillis(began - first.queuedNanos())));
     }
+    long longest = Math.max(LONGEST_BATCH_NANOS, lastFlushNanos);
     for (Task task = first; task != null; ) {
       task.work().run();
-      task = System.nanoTime() - began < LONGEST_BATCH_NANOS ? inbox.poll() : null;
+      task = System.nanoTime() - began < longest ? inbox.poll() : null;
     }
     if (outside != null) {
+      long flushing = System.nanoTime();
       outside.carryOut(core.flush(nowMs()), began);
+      lastFlushNanos = System.nanoTime() - flushing;
     }
   }
 

@@ -25,6 +25,8 @@ import java.util.stream.Collectors;
 /** The rollouts of the tenants that this controller owns and that have something under way. */
 public final class Rollouts {
   private static final long SCAN_EVERY_MS = 5;
+  private static final int ROLLOUTS_STIRRED_PER_MS = 2;
+  private static final long LONGEST_STIR_WAIT_MS = 500;
 
   /** A call may arrive just before the map that makes this controller its owner. */
   private static final long PARKED_MS = 400;
@@ -40,6 +42,7 @@ public final class Rollouts {
   private Map<Integer, Epoch> ownedSince = Map.of();
   private int reading;
   private long nextScanMs;
+  private long nextStirMs;
   private long seenSwitchChanges;
 
   public Rollouts(Surroundings around) {
@@ -147,7 +150,9 @@ public final class Rollouts {
 
   public void flush() {
     long nowMs = around.nowMs();
-    if (seenSwitchChanges != around.switches().changes()) {
+    if (seenSwitchChanges != around.switches().changes() && nowMs >= nextStirMs) {
+      // After a cold start thousands of switches arrive one by one, and hundreds of commits wait.
+      nextStirMs = nowMs + Math.min(active.size() / ROLLOUTS_STIRRED_PER_MS, LONGEST_STIR_WAIT_MS);
       seenSwitchChanges = around.switches().changes();
       stirAll();
     } else if (nowMs >= nextScanMs) {
