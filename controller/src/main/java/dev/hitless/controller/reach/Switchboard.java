@@ -65,6 +65,7 @@ public final class Switchboard {
   private final LinkedHashSet<Line> toSurvey = new LinkedHashSet<>();
   private final SortedSet<SwitchId> aheadOfLedger = new TreeSet<>();
   private final SortedSet<SwitchId> declined = new TreeSet<>();
+  private final Gathering gathering = new Gathering();
   private long nextRetryMs;
   private int openLines;
   private int unanswered;
@@ -85,6 +86,11 @@ public final class Switchboard {
 
   public int reachableCount() {
     return isAlarmed() ? 0 : openLines;
+  }
+
+  /** Whether this controller has just started, and agents are still arriving. */
+  public boolean isGathering() {
+    return !gathering.isOver();
   }
 
   public int unansweredCount() {
@@ -256,6 +262,10 @@ public final class Switchboard {
   }
 
   public void flush() {
+    if (isGathering() && replica.isInTouch()) {
+      gathering.observe(
+          openLines, replica.ledger().fabric().switches().size(), out.nowMs(), replica.lagMs());
+    }
     if (!declined.isEmpty() && out.nowMs() >= nextRetryMs) {
       nextRetryMs = out.nowMs() + DECLINED_RETRY_MS;
       declined.forEach(this::surveyAgain);

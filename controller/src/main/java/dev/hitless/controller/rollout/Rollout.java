@@ -89,6 +89,10 @@ final class Rollout {
       shed(caller, Answers.undecided("too many commits are under way for tenant " + tenant.id()));
       return;
     }
+    if (isNew && around.switches().isGathering()) {
+      shed(caller, Answers.undecided("the controllers have just started, and wait for the agents"));
+      return;
+    }
     if (isNew) {
       long lagMs = around.replica().lagMs();
       OptionalInt delayMs =

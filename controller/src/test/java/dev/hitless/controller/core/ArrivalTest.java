@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** When a restarted controller counts as there, so that an upgrade may stop the next. */
@@ -30,6 +33,30 @@ class ArrivalTest {
     bench.run(2_000);
 
     assertThat(restarted.hasArrived()).isTrue();
+  }
+
+  @Test
+  void afterAColdStartNoCommitsTimeRunsUntilTheAgentsAreBack() {
+    List.copyOf(bench.controllers.keySet()).forEach(bench::restart);
+    bench.run(2_000);
+    assertThat(commit().hasUndecided()).isTrue();
+
+    bench.connect(LEAF);
+    bench.run(100);
+    assertThat(commit().hasCommitted()).isTrue();
+  }
+
+  @Test
+  void agentsThatStayAwayHoldCommitsUpOnlyBriefly() {
+    List.copyOf(bench.controllers.keySet()).forEach(bench::restart);
+    bench.run(4_000);
+
+    assertThat(commit().hasCommitted()).isTrue();
+  }
+
+  private Answer commit() {
+    var call = Call.newBuilder().setTenant("acme").setRequestId("r").setTimeoutMs(1_000);
+    return bench.await(bench.call(bench.controllers.firstKey(), call));
   }
 
   @Test
