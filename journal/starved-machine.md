@@ -60,5 +60,17 @@ and **both passed**, with 62 and 56 epochs and a median of 624 and 493 ms. So th
 - **The lab itself used two cores.** To isolate a controller, its relay looks up who made each connection in `/proc/net/tcp6`. That took 40 ms with the soak's 19,000 sockets, and dead controllers are
   dialled dozens of times a second. Since `faf9bdc` it looks only if the target answers or a wire is cut. The six labs above will have done the same to each other. We first blamed the lab's polling of `/metrics`.
 
-What remains is that a restart on an empty disk costs about 13 s of CPU at 0.02, half of it compiling. With a core or two for each lab, `chaos`'s next fault is due before the last
+## A cold start at full size
+
+The soak itself (`df5adea`) timed out 292 commits after all its controllers were restarted. One of them owned every shard for 9 s, while 2,400 agents shook hands with all three.
+
+Our first guess was the cost of waiting: each agent that arrived had every waiting commit judged again, hundreds of them, between two batches of 2 ms of events. That is real, and since `5ee9665` it
+is done less often the more there are, and events get half of the thread's time. **It was not enough.** On a machine at a load average of 140, 578 of 1,200 commits timed out, many as `SWITCH_UNREACHABLE`.
+
+The controller was taking commits, and so starting their ten seconds, when the agents needed more than ten seconds to come back. Since `d3c850e` it answers 503 until they have (`Gathering`). Lengthening
+those commits' deadlines instead would have broken what `timeoutMs` promises. The same run then refused nothing, but on a quiet machine, where the old code might have passed too. `ArrivalTest` holds the behaviour.
+
+## What remains
+
+A restart on an empty disk costs about 13 s of CPU at 0.02, half of it compiling. With a core or two for each lab, `chaos`'s next fault is due before the last
 controller is back, and the lab [fails the run](../docs/runs.md#pressure-and-chaos) for that.
