@@ -68,7 +68,7 @@ Our first guess was the cost of waiting: each agent that arrived had every waiti
 is done less often the more there are, and events get half of the thread's time. **It was not enough.** On a machine at a load average of 140, 578 of 1,200 commits timed out, many as `SWITCH_UNREACHABLE`.
 
 The controller was taking commits, and so starting their ten seconds, when the agents needed more than ten seconds to come back. Since `d3c850e` it answers 503 until they have (`Gathering`). Lengthening
-those commits' deadlines instead would have broken what `timeoutMs` promises. The same run then refused nothing, but on a quiet machine, where the old code might have passed too. `ArrivalTest` holds the behaviour.
+those commits' deadlines instead would have broken what `timeoutMs` promises. The same run then refused nothing, on a quiet machine and again beside 64 busy loops. That starved it less than the failed run: the controllers voted after 26 s, and not 39. `ArrivalTest` holds the behaviour.
 
 ## What remains
 
