@@ -146,11 +146,6 @@
         <version>${project.version}</version>
       </dependency>
       <dependency>
-        <groupId>dev.hitless</groupId>
-        <artifactId>hitless-cli</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
         <groupId>org.apache.ratis</groupId>
         <artifactId>ratis-server</artifactId>
         <version>${ratis.version}</version>
@@ -205,11 +200,6 @@
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil</artifactId>
         <version>8.5.19</version>
-      </dependency>
-      <dependency>
-        <groupId>org.hdrhistogram</groupId>
-        <artifactId>HdrHistogram</artifactId>
-        <version>2.2.2</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>

@@ -3,7 +3,7 @@
 A dead or paused leader stops every commit until it is replaced, and a busy one must not be replaced at all. Ratis looks at its
 timer only once per time-out, so it notices a silence after one to two of them.
 
-The slowest append, in ms, of a follower that appends every 5 ms across the fault (`scripts/benchmark-log failover`): the
+The slowest append, in ms, of a follower that appends every 5 ms across the fault (`scripts/microbenchmark LogBenchmark failover`): the
 median and the worst of ten trials, on a **busy shared machine** of 32 cores.
 
 | shortest time-out | load average | leader paused | leader killed | planned handover |

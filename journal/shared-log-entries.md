@@ -1,7 +1,7 @@
 # How records get into the log
 
 Every commit waits for two appends, and loading a full fabric puts about a gigabyte through the log. All figures are from
-`scripts/benchmark-log`: three processes, TLS and fsync on, from `append` until the record is applied by the same process. They
+`scripts/microbenchmark LogBenchmark`: three processes, TLS and fsync on, from `append` until the record is applied by the same process. They
 are single runs on a **busy shared machine** of 32 cores, so only large differences mean anything. Times are p50 / p99 in ms.
 
 ## Shared entries against one per record

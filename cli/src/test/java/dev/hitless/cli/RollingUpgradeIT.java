@@ -39,7 +39,7 @@ class RollingUpgradeIT {
         inRepository("git", "cat-file", "-e", EARLIER).code() == 0,
         "this copy of the sources has no history from which to build " + EARLIER);
     String earlier = inRepository("scripts/build-commit", EARLIER).succeeded().strip();
-    Files.createSymbolicLink(scratch.resolve("earlier"), Path.of(earlier));
+    Files.createSymbolicLink(scratch.resolve("earlier"), Path.of(earlier, "cli/target/lib"));
     Files.createSymbolicLink(scratch.resolve("current"), TestLab.JARS);
 
     try (var lab = new TestLab(scratch, "lab")) {

@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * Times the log alone: three processes on loopback, with TLS and fsync. Run it with {@code
- * scripts/benchmark-log PART...}, where a part is latency, throughput, failover, pause or size.
+ * scripts/microbenchmark LogBenchmark PART...}, where a part is latency, throughput, failover,
+ * pause or size.
  */
 final class LogBenchmark {
   private static final int FIRST_PORT = Integer.getInteger("port", 7391);
