@@ -27,4 +27,4 @@ The [full lab](../docs/many-machines.md), seed 7301, one run each. The second ha
 | `caed377` | 30 | **272** | 718 | 55 to 70%; 22% |
 | `1288a5e` | 37 | **186** | 611 | 32 to 41%; 26% |
 
-The price is that an agent finds a controller that has come back up to 0.6 s later.
+The price is that an agent finds a controller that has come back up to 0.6 s later. `RedialerTest` holds both paces.
