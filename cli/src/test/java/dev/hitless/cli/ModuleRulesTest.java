@@ -29,9 +29,9 @@ class ModuleRulesTest {
           Map.entry("controller", List.of("policy", "trust", "protocol", "ledger")),
           Map.entry("agent", List.of("policy", "trust", "protocol", "openflow")),
           Map.entry("softswitch", List.of("openflow")),
-          Map.entry("client", List.of("policy", "protocol")),
+          Map.entry("client", List.of("protocol")),
           Map.entry("checker", List.of()),
-          Map.entry("lab", List.of("policy", "trust", "protocol", "openflow", "client", "checker")),
+          Map.entry("lab", List.of("trust", "protocol", "openflow", "client", "checker")),
           Map.entry(
               "simulation",
               List.of(
@@ -41,14 +41,14 @@ class ModuleRulesTest {
                   "ledger",
                   "controller",
                   "agent",
-                  "softswitch",
-                  "checker")));
+                  "softswitch")));
 
   private static final String[] CORES =
       packages(
           Stream.of(
               "policy",
               "ledger.state",
+              "ledger.gate",
               "controller.core",
               "controller.event",
               "controller.reach",

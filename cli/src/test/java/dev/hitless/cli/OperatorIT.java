@@ -9,7 +9,9 @@ import dev.hitless.protocol.Release;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -38,23 +40,43 @@ class OperatorIT {
     lab.close();
   }
 
+  /** But for the steps that start, kill and stop processes, since the lab is shared. */
+  @Test
+  void tourGoesAsItsPageSays() throws IOException {
+    List<String> blocks =
+        Guide.at(ExampleLab.EXAMPLES.resolveSibling("docs/getting-started.md")).blocks();
+
+    String printed =
+        blocks.stream()
+            .flatMap(String::lines)
+            .filter(line -> line.matches("(cp|sed|\\./hitless(?! lab)) .*"))
+            .map(line -> follow(line.replace("/tmp/", scratch + "/")))
+            .collect(Collectors.joining());
+
+    String table =
+        blocks.stream().filter(block -> block.startsWith("SWITCH")).findAny().orElseThrow();
+    assertThat(printed)
+        .contains("version 1 is in force", table, "Dropped by a rule on leaf-4", "no plain HTTP");
+    assertThat(route("shop --from web-1 --to db --port 5432")).endsWith("leaf-3");
+  }
+
   @Test
   void examplesDoWhatTheySayOnRealSwitches() {
-    for (String file : new String[] {"shop.yaml", "bank.yaml", "rules.json"}) {
+    for (String file : List.of("bank.yaml", "rules.json")) {
       assertThat(lab.run("apply -f " + ExampleLab.EXAMPLES.resolve(file) + PATIENTLY).succeeded())
           .contains("version 1 is in force");
     }
-    assertThat(route("shop --from web-1 --to db --port 5432")).endsWith("leaf-3");
+
     assertThat(route("bank --from teller --to accounts --port 8443"))
         .matches("leaf-1 spine-1 fw-. spine-1 leaf-3");
     assertThat(route("raw --from leaf-1:3:30 --to 10.0.2.9")).isEqualTo("leaf-1 spine-1 leaf-2");
-    assertThat(lab.run("probe shop --from office --to db").exitedWith(DROPPED)).contains("leaf-4");
+
     assertThat(lab.run("trace bank --from teller --to internet --port 25").exitedWith(DROPPED))
         .contains("Dropped by a rule on leaf-1");
 
     assertThat(lab.run("get").succeeded()).containsPattern("bank +1 ");
     assertThat(lab.run("get raw").succeeded()).contains("setDscp=12 output=49");
-    assertThat(lab.run("switch show leaf-1").succeeded()).contains("shop", "spine-1:1");
+    assertThat(lab.run("switch show leaf-1").succeeded()).contains("bank", "spine-1:1");
     assertThat(lab.run("status").succeeded())
         .contains("Fullest table", "agents on " + Release.NAME);
     assertThat(lab.run("fabric remove leaf-3").exitedWith(REFUSED)).contains("bank");
@@ -214,5 +236,20 @@ class OperatorIT {
     return ExampleLab.example("shop.yaml")
         .replace("tenant: shop", "tenant: " + tenant)
         .replace("vlan: 10", "vlan: " + vlan);
+  }
+
+  private static String follow(String line) {
+    if (!line.startsWith("./hitless")) {
+      var shell =
+          new ProcessBuilder("sh", "-c", line)
+              .directory(ExampleLab.EXAMPLES.resolve("..").toFile());
+      return Finished.run(shell, scratch).succeeded();
+    }
+    List<String> words = Guide.commandsIn(line).getFirst();
+    boolean commits = List.of("apply", "confirm", "rollback").contains(words.getFirst());
+    return lab.run(
+            words.getFirst() + (commits ? PATIENTLY : ""),
+            words.stream().skip(1).toArray(String[]::new))
+        .exitedWith(line.contains("--from office --to db") ? DROPPED : 0);
   }
 }

@@ -29,7 +29,6 @@ class ReleaseIT {
             ./hitless certs --dir pki --controller c1
             sed "s|/etc/hitless/||; s|/var/lib/||" opt/etc/controller.conf >controller.conf
             ./hitless controller --config controller.conf --check
-            ./hitless agent @opt/etc/agent.args --help
             ls opt/systemd
             """);
     script.environment().put("ROOT", System.getProperty("hitless.root"));

@@ -3,7 +3,6 @@ package dev.hitless.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.pipeline.Layout;
-import dev.hitless.cli.inplace.OwnLab;
 import dev.hitless.client.ClientSettings;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.client.Outcome;

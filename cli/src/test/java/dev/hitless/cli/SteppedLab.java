@@ -2,7 +2,6 @@ package dev.hitless.cli;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.hitless.cli.inplace.OwnLab;
 import dev.hitless.client.ClientSettings;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.lab.JsonFiles;

@@ -7,6 +7,7 @@ import dev.hitless.checker.model.Change;
 import dev.hitless.checker.model.Json;
 import dev.hitless.checker.verdict.Breach;
 import dev.hitless.checker.verdict.Verdict;
+import dev.hitless.cli.OwnLab;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.command.CheckCommand;

@@ -1,4 +1,4 @@
-package dev.hitless.cli.inplace;
+package dev.hitless.cli;
 
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.deploy.Lab;

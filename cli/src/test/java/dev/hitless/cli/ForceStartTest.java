@@ -1,0 +1,61 @@
+package dev.hitless.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.hitless.controller.node.Node;
+import dev.hitless.controller.node.NodeSettings;
+import dev.hitless.controller.rehearsal.PrivateCluster;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two real controllers in this JVM, whose third never comes. */
+class ForceStartTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+
+  @Test
+  void bothStartOnceOneIsToldThatTheRiskIsAccepted(@TempDir Path folder) throws Exception {
+    List<NodeSettings> founders = PrivateCluster.in(folder, List.of("c1", "c2", "c3"));
+    try (var told = new Node(founders.get(0), failures::add);
+        var other = new Node(founders.get(1), failures::add)) {
+      told.joinWhenCaughtUp();
+      other.joinWhenCaughtUp();
+
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(forceStart(founders.getFirst(), false).succeeded())
+                      .contains("c1 is waiting for c3", "Nothing was done", "lost for good"));
+      assertThat(told.isReady() || other.isReady()).isFalse();
+
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  forceStart(founders.getFirst(), true).code() == 0
+                      && told.isReady()
+                      && other.isReady());
+      assertThat(failures).isEmpty();
+    }
+  }
+
+  private static Finished forceStart(NodeSettings controller, boolean acceptRisk) {
+    InetSocketAddress api = controller.listening().api();
+    return Finished.inProcess(
+        "cluster",
+        "force-start",
+        "--accept-risk=" + acceptRisk,
+        "--controller=" + api.getHostString() + ":" + api.getPort(),
+        "--ca=" + controller.certificates().resolve("ca.pem"),
+        "--token-file=" + controller.certificates().resolve("admin.token"));
+  }
+}
