@@ -75,28 +75,28 @@ class BadInput(Case):
     def tearDown(self):
         self.assertEqual(404, self.call("GET", self.path).status)
 
-    def test_rules(self):
+    def test_a_bad_rule_is_refused_by_name(self):
         for bad, word in _BAD_RULES:
             with self.subTest(bad):
                 self.assert_refused(self.post([rule(priority=7), bad]), "INVALID", word)
 
-    def test_attachments(self):
+    def test_a_bad_attachment_is_refused_by_name(self):
         for bad, word in _BAD_ATTACHMENTS:
             with self.subTest(bad):
                 self.assert_refused(self.post([], [{**self.attachment(), **bad}]), "INVALID", word)
 
-    def test_bodies(self):
+    def test_a_body_that_is_no_commit_is_refused(self):
         for body in _BAD_BODIES:
             with self.subTest(body[:40]):
                 self.assert_refused(self.call("POST", f"{self.path}/commits", body), "INVALID")
 
-    def test_tenant_names(self):
+    def test_a_bad_tenant_name_is_refused_and_the_longest_good_one_is_not(self):
         for name in ("Acme", "-acme", "a_b", "a" * 64):
             with self.subTest(name):
                 self.assert_refused(self.post(tenant=name), "INVALID", name)
         self.commit(tenant="0" + "-" * 62)
 
-    def test_queries(self):
+    def test_a_bad_query_is_refused(self):
         for query in ("version=x", "version=-1", "pageToken=junk"):
             with self.subTest(query):
                 self.assert_refused(self.call("GET", f"/v1/tenants/audit-0?{query}"), "INVALID")

@@ -36,7 +36,7 @@ class Reads(Case):
         wanted = {"rules": rules, "attachments": [self.attachment()]}
         self.assertTrue(policy.canonical(wanted) == policy.canonical(whole))
 
-    def test_a_switch_and_the_cluster(self):
+    def test_a_switch_and_the_cluster_have_the_documented_fields(self):
         switch, cluster = self.get("/v1/switches/leaf-3"), self.get("/v1/cluster")
         self.assert_types(switch, reachable=bool, epoch=int, capacity=int, used=int)
         self.assertEqual(policy.SMALL_CAPACITY, switch["capacity"])

@@ -14,6 +14,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Survey;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -81,6 +82,18 @@ public final class Examples {
 
   public static byte[] frame(int vlan, int host) {
     return new Probe(1, 0, vlan, address(0xffff), address(host), Match.UDP, 1, 2).toFrame();
+  }
+
+  /** As tenant 7's frames are on a link: no VLAN tag, and the tenant and version as addresses. */
+  public static byte[] tagged(int version, int host) {
+    byte[] frame = frame(20, host);
+    return ByteBuffer.allocate(frame.length - 4)
+        .putShort((short) 0x0200)
+        .putInt(7)
+        .putShort((short) 0x0200)
+        .putInt(version)
+        .put(frame, 16, frame.length - 16)
+        .array();
   }
 
   /** Few enough distinct entries that the slices of one tenant share many. */

@@ -113,7 +113,7 @@ class CompilerTest {
   }
 
   @Test
-  void releasesAgreeOnPaths() {
+  void aTenantKeepsThePathThatEarlierReleasesGaveIt() {
     assertThat(Clos.compile(PAIR.formatted("acme"), Clos.WHOLE).switches())
         .hasToString("[agg-0, agg-4, core-1, leaf-0, leaf-9]");
   }

@@ -12,6 +12,7 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.softswitch.control.Roles;
 import dev.hitless.softswitch.table.FlowTables;
+import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
@@ -80,6 +81,15 @@ final class Rig {
     Report ask(Order.Builder order) {
       long id = send(1, order);
       settle();
+      return answer(id);
+    }
+
+    /** Leaves a request under way, so that what comes next waits together. */
+    void keepBusy() {
+      send(1, Order.newBuilder().setEcho(Echo.getDefaultInstance()));
+    }
+
+    Report answer(long id) {
       return answerTo(id).orElseThrow();
     }
 

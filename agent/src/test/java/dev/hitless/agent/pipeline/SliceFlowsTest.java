@@ -10,6 +10,7 @@ import static dev.hitless.agent.Examples.frame;
 import static dev.hitless.agent.Examples.live;
 import static dev.hitless.agent.Examples.rule;
 import static dev.hitless.agent.Examples.settled;
+import static dev.hitless.agent.Examples.tagged;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
@@ -31,7 +32,6 @@ import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.softswitch.pipeline.Verdict;
 import dev.hitless.softswitch.table.FlowTables;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -222,16 +222,6 @@ class SliceFlowsTest {
         .filter(hit -> hit.table() == Layout.RULES)
         .map(RuleFlows::read)
         .toList();
-  }
-
-  /** A frame as it is on a link. */
-  private static byte[] tagged(int version, int host) {
-    byte[] entering = frame(1, host);
-    int payloadAt = Headers.TYPE_AT + Headers.TAG_BYTES;
-    byte[] frame = Arrays.copyOfRange(entering, payloadAt - Headers.TYPE_AT, entering.length);
-    Headers.write(frame, 0, 6, Layout.tag(TENANT.value()));
-    Headers.write(frame, 6, 6, Layout.tag(version));
-    return frame;
   }
 
   private static String brief(Flow flow) {

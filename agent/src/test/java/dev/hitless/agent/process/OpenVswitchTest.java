@@ -7,6 +7,7 @@ import static dev.hitless.agent.Examples.frame;
 import static dev.hitless.agent.Examples.live;
 import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.Examples.survey;
+import static dev.hitless.agent.Examples.tagged;
 import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -235,18 +236,6 @@ class OpenVswitchTest {
     return passed;
   }
 
-  /** As tenant 7's frames are on a link: no VLAN tag, and the tenant and version as addresses. */
-  private static byte[] tagged(int version, int host) {
-    byte[] frame = frame(20, host);
-    return ByteBuffer.allocate(frame.length - 4)
-        .putShort((short) 0x0200)
-        .putInt(7)
-        .putShort((short) 0x0200)
-        .putInt(version)
-        .put(frame, 16, frame.length - 16)
-        .array();
-  }
-
   private static void send(SocketChannel port, byte[] frame) throws IOException {
     port.write(
         ByteBuffer.allocate(2 + frame.length).putShort((short) frame.length).put(frame).flip());
@@ -262,11 +251,13 @@ class OpenVswitchTest {
   }
 
   private String ofctl(String command, String flow) throws IOException {
-    var builder =
+    Process ofctl =
         new ProcessBuilder(
-            "ovs-ofctl", "-O", "OpenFlow14", command, ovs.openflow().toString(), flow);
-    return new String(
-        builder.redirectErrorStream(true).start().getInputStream().readAllBytes(),
-        StandardCharsets.UTF_8);
+                "ovs-ofctl", "-O", "OpenFlow14", command, ovs.openflow().toString(), flow)
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(ofctl.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(ofctl.onExit().join().exitValue()).as(output).isZero();
+    return output;
   }
 }

@@ -1,10 +1,9 @@
 package dev.hitless.controller.core;
 
+import static dev.hitless.controller.core.Bench.LEAF;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.ledger.state.ControllerId;
-import dev.hitless.policy.Fabric;
-import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import java.util.List;
@@ -12,9 +11,8 @@ import org.junit.jupiter.api.Test;
 
 /** When a restarted controller counts as there, so that an upgrade may stop the next. */
 class ArrivalTest {
-  private static final SwitchId LEAF = new SwitchId("leaf");
 
-  private final Bench bench = new Bench(new Fabric.Builder().add(LEAF, 100, false).build());
+  private final Bench bench = new Bench(Bench.oneSwitch());
 
   private Controller restartUnfound() {
     ControllerId last = bench.controllers.lastKey();

@@ -11,30 +11,24 @@ import dev.hitless.controller.event.Tuning;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.MemoryStore;
+import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
-import dev.hitless.protocol.SliceWrites;
-import dev.hitless.wire.agent.Declined;
-import dev.hitless.wire.agent.Fenced;
+import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
-import dev.hitless.wire.agent.SliceList;
-import dev.hitless.wire.agent.Surveyed;
-import dev.hitless.wire.agent.Write;
-import dev.hitless.wire.agent.Written;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeerMessage;
+import dev.hitless.wire.peer.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -52,81 +46,15 @@ import java.util.stream.Stream;
  * Controllers with a perfect log and network, and agents that are only maps, on a stepped clock.
  */
 final class Bench {
-  /** An agent that applies writes to a map, and that a test can cut off or hold up. */
-  static final class Agent {
-    final Map<Integer, LiveSlice> slices = new HashMap<>();
-    final List<Write> writes = new ArrayList<>();
-    long epoch;
-    boolean connected;
-    boolean declinesSurveys;
-    int surveys;
 
-    /** Each takes the place of the next answer, after the order has been carried out. */
-    final Deque<Report> forged = new ArrayDeque<>();
-
-    Report answer(Order order) {
-      Report honest = handle(order);
-      return forged.isEmpty() ? honest : forged.remove().toBuilder().setId(order.getId()).build();
-    }
-
-    Report handle(Order order) {
-      var report = Report.newBuilder().setId(order.getId());
-      if (order.getEpoch() < epoch) {
-        return report.setFenced(Fenced.newBuilder().setEpoch(epoch)).build();
-      }
-      epoch = order.getEpoch();
-      surveys += order.hasSurvey() ? 1 : 0;
-      if (order.hasSurvey() && declinesSurveys) {
-        return report.setDeclined(Declined.getDefaultInstance()).build();
-      }
-      switch (order.getKindCase()) {
-        case SURVEY -> {
-          long[] digests = new long[order.getSurvey().getShardCount()];
-          slices.forEach(
-              (tenant, slice) ->
-                  digests[tenant % digests.length] += slice.digest(new TenantNumber(tenant)));
-          report.setSurveyed(
-              Surveyed.newBuilder().addAllDigests(Arrays.stream(digests).boxed().toList()));
-        }
-        case LIST_SLICES -> {
-          report.setSliceList(SliceList.getDefaultInstance());
-          slices.forEach(
-              (tenant, slice) -> {
-                if (order
-                    .getListSlices()
-                    .getShardsList()
-                    .contains(tenant % order.getListSlices().getShardCount())) {
-                  report
-                      .getSliceListBuilder()
-                      .addTenants(tenant)
-                      .addDigests(slice.digest(new TenantNumber(tenant)));
-                }
-              });
-        }
-        default -> write(order.getWrite(), report);
-      }
-      return report.build();
-    }
-
-    private void write(Write write, Report.Builder report) {
-      writes.add(write);
-      SliceWrites.resolve(
-              write, slices.getOrDefault(write.getTenant(), LiveSlice.ABSENT).generations())
-          .ifPresentOrElse(
-              slice -> {
-                slices.compute(write.getTenant(), (_, _) -> slice.isAbsent() ? null : slice);
-                report.setWritten(Written.getDefaultInstance());
-              },
-              () -> report.setDeclined(Declined.newBuilder().setCause(Declined.Cause.MISMATCH)));
-    }
-  }
+  static final SwitchId LEAF = new SwitchId("leaf");
 
   private record Waiting(Event event, long sinceMs) {}
 
   private record Inbox(long lagMs, Deque<Waiting> events) {}
 
   final SortedMap<ControllerId, Controller> controllers = new TreeMap<>();
-  final Map<SwitchId, Agent> agents = new LinkedHashMap<>();
+  final Map<SwitchId, FakeAgent> agents = new LinkedHashMap<>();
   final List<String> alarms = new ArrayList<>();
   final List<Effect.RolledBack> rollbacks = new ArrayList<>();
   private final Map<ControllerId, MemoryStore> stores = new HashMap<>();
@@ -134,13 +62,19 @@ final class Bench {
   private final Map<CallId, Answer> answers = new HashMap<>();
   private final Deque<Runnable> inFlight = new ArrayDeque<>();
   private final Map<ControllerId, Inbox> lagging = new HashMap<>();
+  private final Tuning tuning;
   private long nowMs = 1_800_000_000_000L;
   private long lastId;
 
   Bench(Fabric fabric) {
+    this(fabric, Tuning.DEFAULT);
+  }
+
+  Bench(Fabric fabric, Tuning tuning) {
+    this.tuning = tuning;
     Stream.of("c1", "c2", "c3")
         .map(ControllerId::new)
-        .forEach(id -> controllers.put(id, new Controller(id, ++lastId, Tuning.DEFAULT)));
+        .forEach(id -> controllers.put(id, new Controller(id, ++lastId, tuning)));
     controllers.keySet().forEach(this::restore);
     tellAll(new Event.MembersChanged(Set.copyOf(controllers.keySet())));
     tellAll(new Event.LeaderChanged(Optional.of(controllers.firstKey())));
@@ -152,12 +86,26 @@ final class Bench {
     run(3_000);
   }
 
+  /** A fabric of {@link #LEAF} alone. */
+  static Fabric oneSwitch() {
+    return new Fabric.Builder().add(LEAF, 100, false).build();
+  }
+
+  static Call.Builder commitOf(TenantId tenant, String requestId, Change change, Stage wait) {
+    return Call.newBuilder()
+        .setTenant(tenant.value())
+        .setRequestId(requestId)
+        .setChange(PackedChanges.pack(change))
+        .setTimeoutMs(5_000)
+        .setWait(wait);
+  }
+
   Ledger ledger() {
     return controllers.lastEntry().getValue().ledger();
   }
 
-  Agent agent(SwitchId id) {
-    return agents.computeIfAbsent(id, _ -> new Agent());
+  FakeAgent agent(SwitchId id) {
+    return agents.computeIfAbsent(id, _ -> new FakeAgent());
   }
 
   /** At the start, and again as if a snapshot had been installed. */
@@ -199,7 +147,7 @@ final class Bench {
 
   /** Starts a killed controller again, with no agent connected to it. */
   Controller restart(ControllerId id) {
-    var controller = new Controller(id, ++lastId, Tuning.DEFAULT);
+    var controller = new Controller(id, ++lastId, tuning);
     controllers.put(id, controller);
     restore(id);
     tell(id, new Event.MembersChanged(Set.copyOf(controllers.keySet())));
@@ -271,7 +219,7 @@ final class Bench {
       case Effect.Append(LedgerRecord record) -> tellAll(new Event.Recorded(record.toByteString()));
       case Effect.ReadLedger(long id) -> tell(from, new Event.LedgerRead(id));
       case Effect.TellAgent(StreamId stream, Order order) -> {
-        Agent agent = agent(Objects.requireNonNull(streams.get(stream)));
+        FakeAgent agent = agent(Objects.requireNonNull(streams.get(stream)));
         if (agent.connected) {
           tell(from, new Event.AgentSaid(stream, agent.answer(order)));
         }

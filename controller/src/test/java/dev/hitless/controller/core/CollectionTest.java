@@ -1,27 +1,24 @@
 package dev.hitless.controller.core;
 
+import static dev.hitless.controller.core.Bench.LEAF;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.CallId;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
-import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Rule;
-import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.PackedChanges;
-import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import org.junit.jupiter.api.Test;
 
 class CollectionTest {
-  private static final SwitchId LEAF = new SwitchId("leaf");
+
   private static final TenantId ACME = new TenantId("acme");
 
-  private final Bench bench = new Bench(new Fabric.Builder().add(LEAF, 100, false).build());
+  private final Bench bench = new Bench(Bench.oneSwitch());
 
   @Test
   void collectedIsRecordedBeforeItIsSaidAndWaitsForNoLaterVersion() {
@@ -43,11 +40,6 @@ class CollectionTest {
             .put(LEAF, new Rule(priority, Match.ALL, Action.DROP));
     return bench.call(
         bench.controllers.firstKey(),
-        Call.newBuilder()
-            .setTenant(ACME.value())
-            .setRequestId("r" + priority)
-            .setChange(PackedChanges.pack(change.build(true)))
-            .setTimeoutMs(5_000)
-            .setWait(Stage.COLLECTED));
+        Bench.commitOf(ACME, "r" + priority, change.build(true), Stage.COLLECTED));
   }
 }

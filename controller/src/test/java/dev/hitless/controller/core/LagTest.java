@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Epoch;
-import dev.hitless.policy.Fabric;
-import dev.hitless.policy.SwitchId;
 import org.junit.jupiter.api.Test;
 
 /** A controller whose deciding thread is behind. Moving its shards would only add work. */
@@ -13,8 +11,7 @@ class LagTest {
   private static final ControllerId LEADER = new ControllerId("c1");
   private static final ControllerId FOLLOWER = new ControllerId("c2");
 
-  private final Bench bench =
-      new Bench(new Fabric.Builder().add(new SwitchId("leaf"), 100, false).build());
+  private final Bench bench = new Bench(Bench.oneSwitch());
   private final Epoch before = bench.ledger().ownership().epoch();
 
   @Test

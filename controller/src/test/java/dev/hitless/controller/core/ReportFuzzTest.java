@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import static dev.hitless.controller.core.Bench.LEAF;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -8,10 +9,7 @@ import dev.hitless.controller.event.Tuning;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
-import dev.hitless.policy.Fabric;
-import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
-import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Fenced;
 import dev.hitless.wire.agent.Report;
@@ -19,7 +17,6 @@ import dev.hitless.wire.agent.Reports;
 import dev.hitless.wire.agent.SliceList;
 import dev.hitless.wire.agent.Surveyed;
 import dev.hitless.wire.peer.Answer;
-import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.util.Collections;
 import java.util.stream.Stream;
@@ -27,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The controller's end of the agent stream. */
 class ReportFuzzTest {
-  private static final SwitchId LEAF = new SwitchId("leaf");
+
   private static final TenantId ACME = new TenantId("acme");
 
   /** Three controllers survey the switch, and list its slices if their digests differ. */
@@ -58,8 +55,8 @@ class ReportFuzzTest {
     } catch (InvalidProtocolBufferException endsTheStream) {
       return;
     }
-    var bench = new Bench(new Fabric.Builder().add(LEAF, 100, false).build());
-    Bench.Agent agent = bench.agent(LEAF);
+    var bench = new Bench(Bench.oneSwitch());
+    FakeAgent agent = bench.agent(LEAF);
     commit(bench, 1);
 
     agent.forged.addAll(reports.getReportsList());
@@ -81,13 +78,7 @@ class ReportFuzzTest {
 
   private static Answer commit(Bench bench, int vlan) {
     var change = new Change.Builder().put(LEAF, new Attachment(1, vlan, Attachment.NO_MAC));
-    var call =
-        Call.newBuilder()
-            .setTenant(ACME.value())
-            .setRequestId("r" + vlan)
-            .setChange(PackedChanges.pack(change.build(true)))
-            .setTimeoutMs(5_000)
-            .setWait(Stage.COLLECTED);
+    var call = Bench.commitOf(ACME, "r" + vlan, change.build(true), Stage.COLLECTED);
     return bench.await(bench.call(bench.controllers.firstKey(), call));
   }
 }

@@ -2,49 +2,53 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
-import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Match;
-import dev.hitless.policy.Rule;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.PackedChanges;
-import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class RollbackTest {
-  private static final SwitchId LEAF = new SwitchId("leaf");
-  private static final TenantId ACME = new TenantId("acme");
+class RollbackTest extends ThreeSwitches {
+  @Test
+  void anUnconfirmedCommitIsRolledBackByTheNextOwner() {
+    commitUnconfirmed(2, 3_000);
+    bench.kill(owner());
 
-  private final Bench bench = new Bench(new Fabric.Builder().add(LEAF, 100, false).build());
+    assertSettles();
+    assertThat(acme().version()).isEqualTo(new Version(3));
+    assertThat(acme().committed().sliceOn(CORE)).containsExactly(rule(1));
+    assertThat(bench.rollbacks).singleElement().matches(told -> told.newVersion() == 3);
+  }
+
+  @Test
+  void aRollbackThatIsRefusedIsGivenUpWithAnAlarm() {
+    commit(new Change.Builder().put(CORE, rule(2)), Stage.COLLECTED);
+    bench.await(
+        submit(
+            call(new Change.Builder().delete(CORE, rule(2)), Stage.IN_FORCE)
+                .setConfirmWithinMs(3_000)));
+    var greedy = new Change.Builder();
+    IntStream.rangeClosed(1, 99).forEach(priority -> greedy.put(CORE, rule(priority)));
+    bench.await(submit(call(greedy, Stage.IN_FORCE).setTenant("bolt")));
+
+    assertSettles();
+    assertThat(acme().version()).isEqualTo(new Version(3));
+    assertThat(bench.alarms).singleElement().asString().contains("acme could not be rolled back");
+  }
 
   @Test
   void aRollbackIsOnTimeEvenJustAfterAnother() {
-    commit(1, 0);
-    commit(2, 100);
-    bench.runUntil(() -> version().equals(new Version(3)));
+    commitUnconfirmed(2, 100);
+    bench.runUntil(() -> acme().version().equals(new Version(3)));
 
-    commit(3, 100);
+    commitUnconfirmed(3, 100);
     bench.run(1_000);
 
-    assertThat(version()).isEqualTo(new Version(5));
+    assertThat(acme().version()).isEqualTo(new Version(5));
   }
 
-  private Version version() {
-    return bench.ledger().tenantOrUnborn(ACME).version();
-  }
-
-  private void commit(int priority, int confirmWithinMs) {
-    var change = new Change.Builder().put(LEAF, new Rule(priority, Match.ALL, Action.DROP));
-    var call =
-        Call.newBuilder()
-            .setTenant(ACME.value())
-            .setRequestId("r" + priority)
-            .setChange(PackedChanges.pack(change.build(true)))
-            .setTimeoutMs(5_000)
-            .setConfirmWithinMs(confirmWithinMs);
-    bench.await(bench.call(bench.controllers.firstKey(), call));
+  private void commitUnconfirmed(int priority, int confirmWithinMs) {
+    var change = new Change.Builder().put(CORE, rule(priority));
+    bench.await(submit(call(change, Stage.IN_FORCE).setConfirmWithinMs(confirmWithinMs)));
   }
 }

@@ -13,8 +13,6 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
-import dev.hitless.protocol.PackedChanges;
-import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,12 +46,8 @@ class WindowTest {
     switches.forEach(id -> change.put(id, rule));
     return bench.call(
         map.owners().getFirst(),
-        Call.newBuilder()
-            .setTenant(tenants.get(tenant).value())
-            .setRequestId("r" + requests)
-            .setTimeoutMs(10_000)
-            .setWait(Stage.IN_FORCE)
-            .setChange(PackedChanges.pack(change.build(false))));
+        Bench.commitOf(tenants.get(tenant), "r" + requests, change.build(false), Stage.IN_FORCE)
+            .setTimeoutMs(10_000));
   }
 
   @Test

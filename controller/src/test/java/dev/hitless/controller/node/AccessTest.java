@@ -8,16 +8,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.Descriptors;
 import com.google.protobuf.Message;
 import dev.hitless.protocol.Problems;
-import dev.hitless.trust.Identity;
+import dev.hitless.trust.Secrets;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Problem;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
-import io.grpc.ClientInterceptors;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.stub.ClientCalls;
-import io.grpc.stub.MetadataUtils;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -46,13 +43,12 @@ class AccessTest {
   private final Map<String, String> secrets = new HashMap<>(Map.of("none", "", "forged", "x"));
   private TestCluster cluster;
   private Rest admin;
-  private Channel grpc;
 
   @BeforeAll
   void start(@TempDir Path folder) throws Exception {
     cluster = new TestCluster(folder, "c1", "c2");
     admin = cluster.api(0);
-    grpc = cluster.dial(cluster.listening(1).api(), Identity.agent("spare"));
+
     issue("viewer", "'role': 'VIEWER'");
     issue("own", "'role': 'OPERATOR', 'tenants': ['x', 'acme-*']");
     issue("foreign", "'role': 'OPERATOR', 'tenants': ['acme', 'acme-we', 'beta*']");
@@ -115,12 +111,7 @@ class AccessTest {
   @ParameterizedTest
   @MethodSource("allowedCalls")
   void eachRoleMayMakeExactlyItsCallsOverGrpc(String token, int denial, String calls) {
-    var headers = new Metadata();
-    headers.put(
-        Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER),
-        "Bearer " + secrets.get(token));
-    Channel caller =
-        ClientInterceptors.intercept(grpc, MetadataUtils.newAttachHeadersInterceptor(headers));
+    Channel caller = cluster.grpc(1, secrets.getOrDefault(token, ""));
     Problem.Reason denied =
         denial == 401 ? Problem.Reason.UNAUTHENTICATED : Problem.Reason.FORBIDDEN;
     var allowed = new TreeSet<String>();
@@ -202,5 +193,20 @@ class AccessTest {
                     .contains("c1|admin|RevokeToken|leaver|OK"));
     assertThat(admin.get("/v1/audit?limit=1000").text() + admin.get("/v1/tokens").text())
         .doesNotContain(secret);
+  }
+
+  @Test
+  void ledgerHoldsATokensHashAndNotItsSecret() {
+    String secret = issue("hashed", "'role': 'VIEWER'");
+
+    var stored = new StringBuilder();
+    cluster
+        .node(0)
+        .parts
+        .desk()
+        .peek(core -> core.ledger().settings())
+        .forEach((key, value) -> stored.append(key).append(value.toStringUtf8()));
+
+    assertThat(stored).contains(Secrets.hash(secret)).doesNotContain(secret);
   }
 }

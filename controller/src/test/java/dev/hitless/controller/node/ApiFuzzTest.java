@@ -8,19 +8,15 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
-import dev.hitless.trust.Identity;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PutFabricRequest;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
-import io.grpc.ClientInterceptors;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
-import io.grpc.stub.MetadataUtils;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.net.URI;
@@ -68,14 +64,7 @@ class ApiFuzzTest {
   @BeforeAll
   void start(@TempDir Path folder) throws Exception {
     cluster = new TestCluster(folder, "c1");
-    var headers = new Metadata();
-    headers.put(
-        Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER),
-        "Bearer " + cluster.api(0).token());
-    channel =
-        ClientInterceptors.intercept(
-            cluster.dial(cluster.listening(0).api(), Identity.agent("spare")),
-            MetadataUtils.newAttachHeadersInterceptor(headers));
+    channel = cluster.grpc(0, cluster.api(0).token());
   }
 
   @AfterAll

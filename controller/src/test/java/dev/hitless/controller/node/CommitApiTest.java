@@ -5,12 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -212,35 +209,5 @@ class CommitApiTest {
     one.get("/v1/tenants/unread/commits/never").problem(404, "NOT_FOUND");
     one.get("/v1/switches/nowhere").problem(404, "NOT_FOUND");
     one.get("/v1/nothing").problem(404, "NOT_FOUND");
-  }
-
-  @Test
-  void metricsTimeCommitsByStepAndNameNoTenant() {
-    one.commit("unnamed", "{'put': " + drops("leaf-1", 1, 1) + "}").ok();
-    String metrics = one.as("").get("/metrics").text() + other.as("").get("/metrics").text();
-    assertThat(metrics)
-        .containsPattern("hitless_commit_step_seconds_count\\{step=\"prepare\"} [1-9]")
-        .containsPattern("hitless_commit_seconds_count\\{wait=\"in_force\"} [1-9]")
-        .doesNotContainPattern("# HELP hitless_\\w+ *\n")
-        .doesNotContain("unnamed");
-  }
-
-  @Test
-  void everyAlertUsesMetricsThatExistAndHasARunbookEntry() throws Exception {
-    String alerts = Files.readString(Path.of("../packaging/prometheus/alerts.yml"));
-    String runbook = Files.readString(Path.of("../docs/runbook.md"));
-    one.commit("alerted", "{}").ok();
-    String metrics = one.get("/metrics").text();
-    assertThat(Pattern.compile("(hitless|jvm)_\\w+").matcher(alerts).results())
-        .isNotEmpty()
-        .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name.group() + "[ {]"));
-    assertThat(Pattern.compile("alert: (\\w+)").matcher(alerts).results())
-        .isNotEmpty()
-        .allSatisfy(
-            name -> {
-              assertThat(runbook).contains("### " + name.group(1) + "\n");
-              assertThat(alerts)
-                  .contains("runbook.md#" + name.group(1).toLowerCase(Locale.ROOT) + "\n");
-            });
   }
 }

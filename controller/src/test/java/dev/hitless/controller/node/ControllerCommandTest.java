@@ -3,6 +3,7 @@ package dev.hitless.controller.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.trust.Authority;
+import dev.hitless.wire.ledger.Retention;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -64,5 +65,21 @@ class ControllerCommandTest {
   void mistakeInTheConfigIsNamed(String from, String to, String message) throws Exception {
     assertThat(check(from, to)).isNotZero();
     assertThat(said.toString()).contains(message);
+  }
+
+  @Test
+  void retentionFlagsReachTheCore() {
+    var options =
+        CommandLine.populateCommand(
+            new ControllerOptions(),
+            "--name=c1",
+            "--data-dir=unused",
+            "--certificates=unused",
+            "--member=c1=c1:7103,c1:7102",
+            "--keep-history-ms=600000",
+            "--keep-versions=10");
+
+    assertThat(options.settings().tuning().retention())
+        .isEqualTo(Retention.newBuilder().setMs(600_000).setVersions(10).build());
   }
 }

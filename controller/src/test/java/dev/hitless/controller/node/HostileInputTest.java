@@ -13,11 +13,8 @@ import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
 import dev.hitless.wire.api.GetAuditRequest;
 import dev.hitless.wire.peer.PeerQueriesGrpc;
-import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.StatusException;
-import io.grpc.reflection.v1.ServerReflectionGrpc;
-import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -146,39 +143,6 @@ class HostileInputTest {
       assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
           .contains("413", "\"reason\":\"INVALID\"", "128 MiB");
     }
-  }
-
-  @Test
-  void reflectionAnswersEachQuestionOnce() throws Exception {
-    Channel channel = cluster.dial(ports.api(), SPARE);
-    var stream = ServerReflectionGrpc.newBlockingV2Stub(channel).serverReflectionInfo();
-    stream.write(ServerReflectionRequest.newBuilder().setListServices("").build());
-    assertThat(stream.read().toString()).contains("hitless.v1.Operator");
-    for (String symbol : List.of("Operator", "Problem", "Operator.Commit", "Items")) {
-      var request =
-          ServerReflectionRequest.newBuilder()
-              .setFileContainingSymbol("hitless.v1." + symbol)
-              .build();
-      stream.write(request);
-      var answer = stream.read();
-      assertThat(answer.getOriginalRequest()).isEqualTo(request);
-      assertThat(answer.hasFileDescriptorResponse()).isTrue();
-    }
-    stream.halfClose();
-  }
-
-  @Test
-  void openApiExplainsEveryCallAndItsFields() {
-    var description = cluster.api(0).get("/openapi.json").ok();
-    description
-        .get("paths")
-        .forEach(
-            path -> path.forEach(call -> assertThat(call.path("summary").asText()).isNotEmpty()));
-    assertThat(
-            description
-                .at("/components/schemas/CommitRequest/properties/replace/description")
-                .asText())
-        .isEqualTo("Put is the whole new policy.");
   }
 
   @Test

@@ -11,8 +11,12 @@ import dev.hitless.trust.AdminToken;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -138,6 +142,16 @@ final class TestCluster implements AutoCloseable {
             .build();
     channels.add(channel);
     return channel;
+  }
+
+  /** The API over gRPC, with that token on every call. */
+  Channel grpc(int index, String token) {
+    var headers = new Metadata();
+    headers.put(
+        Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
+    return ClientInterceptors.intercept(
+        dial(listening(index).api(), Identity.agent("spare")),
+        MetadataUtils.newAttachHeadersInterceptor(headers));
   }
 
   List<Throwable> failures() {

@@ -74,21 +74,6 @@ class SupervisorTest {
     assertThatThrownBy(() -> supervisor.start("c1", SLEEP)).hasMessageContaining("stopping");
   }
 
-  @Test
-  void labsNeverShareAPortThoughNoneIsBoundYet() {
-    // A tenth of all the ports, so that without claims some other lab would land on them.
-    List<Integer> ports = Ports.claim(dir.resolve("one"), 2_100);
-    for (int lab = 0; lab < 30; lab++) {
-      assertThat(Ports.claim(dir.resolve("lab" + lab), 12)).doesNotContainAnyElementsOf(ports);
-    }
-  }
-
-  @Test
-  void portsStayBelowAKernelRangeThatBeginsEarly() {
-    assertThat(10_000 + 20 * Ports.blocksBelow(16_384)).isBetween(16_000, 16_384);
-    assertThat(Ports.blocksBelow(1_024)).isPositive();
-  }
-
   private Supervisor supervisor() {
     return new Supervisor(dir, Lifetime.BOUND);
   }

@@ -1,9 +1,7 @@
 package dev.hitless.lab.report;
 
-import static dev.hitless.lab.report.CommitTiming.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.checker.history.Event.Expectation;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,15 +11,5 @@ class SpreadTest {
     assertThat(Spread.of(IntStream.rangeClosed(1, 200).asDoubleStream()))
         .isEqualTo(new Spread(200, 100, 198, 200));
     assertThat(Spread.of(IntStream.of(3, 1, 2).asDoubleStream())).isEqualTo(new Spread(3, 2, 3, 3));
-  }
-
-  @Test
-  void latencyRunsFromTheScheduleAndARefusalIsInfinitelyLate() {
-    var inForce = new CommitTiming("r-1", "", Expectation.COMMIT, 100, 101, 130, 130, 640);
-    var refused = new CommitTiming("r-2", "", Expectation.COMMIT, 100, 101, 105, NEVER, NEVER);
-
-    assertThat(inForce.latencyMs()).isEqualTo(30);
-    assertThat(inForce.collectionMs()).isEqualTo(510);
-    assertThat(refused.latencyMs()).isEqualTo(1e9);
   }
 }

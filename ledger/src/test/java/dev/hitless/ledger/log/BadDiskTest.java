@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -51,7 +49,7 @@ class BadDiskTest {
   private Cluster stoppedWithSnapshotAndLog() throws LogFailure {
     var cluster = new Cluster(root, "a");
     cluster.tuning = Cluster.FORGETFUL;
-    SnapshotTest.outrunTheLog(cluster.startAll().nodes());
+    Cluster.outrunTheLog(cluster.startAll().nodes());
     cluster.stop("a");
     return cluster;
   }
@@ -102,7 +100,7 @@ class BadDiskTest {
       Path segments = storage.getCurrentDir().toPath();
       Files.move(segments, segments.resolveSibling("gone"));
 
-      SnapshotTest.outrunTheLog(cluster.others(leader));
+      Cluster.outrunTheLog(cluster.others(leader));
 
       assertThat(leader.awaitFailure()).contains("damaged");
       survivor.commit("without it");
@@ -115,7 +113,7 @@ class BadDiskTest {
     try (var cluster = new Cluster(root, "a")) {
       cluster.tuning = Cluster.FORGETFUL;
       Node holder = cluster.startAll().node("a");
-      SnapshotTest.outrunTheLog(cluster.nodes());
+      Cluster.outrunTheLog(cluster.nodes());
       holder.log.parts.snapshotter.lend().join();
       scribbleOn(largest(cluster.disk("a").resolve("snapshots"), ".*\\.sst"));
 
@@ -134,11 +132,7 @@ class BadDiskTest {
       Node leader = cluster.leader();
       Node other = cluster.others(leader).getFirst();
       leader.commit("before");
-      Object writer = leader.log.parts.raft.division().getRaftLog();
-      for (String part : List.of("fileLogWorker", "out", "out")) {
-        writer = field(writer, part).get(writer);
-      }
-      field(writer, "fileChannel").set(writer, stuck);
+      leader.writeLogTo(stuck);
 
       other.commit("in spite of the hung disk");
 
@@ -154,11 +148,5 @@ class BadDiskTest {
     var moreThanFits = ByteBuffer.allocate(4 << 20);
     Thread.ofPlatform().daemon().start(new FutureTask<>(() -> channel.write(moreThanFits)));
     return channel;
-  }
-
-  private static Field field(Object owner, String name) throws NoSuchFieldException {
-    Field field = owner.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
   }
 }

@@ -58,6 +58,20 @@ final class Cluster implements AutoCloseable {
     }
   }
 
+  /** Writes until none of these members has the entries that follow those committed so far. */
+  static void outrunTheLog(List<Node> nodes) {
+    Node writer = nodes.getFirst();
+    long missed = writer.log.status().commitIndex() + 10;
+    eventually(
+        "the log is purged",
+        () -> {
+          writer.log.append(Notebook.record("filler", 100_000));
+          writer.read();
+          return nodes.stream()
+              .allMatch(n -> n.log.parts.raft.division().getRaftLog().getStartIndex() > missed);
+        });
+  }
+
   Cluster startAll() throws LogFailure {
     for (String name : founders) {
       if (!running.containsKey(name)) {

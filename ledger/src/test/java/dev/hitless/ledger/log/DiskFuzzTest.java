@@ -48,7 +48,7 @@ class DiskFuzzTest {
     root = folder;
     cluster = new Cluster(root, "a", "b", "c");
     cluster.tuning = Cluster.FORGETFUL;
-    SnapshotTest.outrunTheLog(cluster.startAll().nodes());
+    Cluster.outrunTheLog(cluster.startAll().nodes());
     Node victim = cluster.node("c");
     victim.commit("in the backup's last file");
     victim.log.backUp(root.resolve("backup")).join();

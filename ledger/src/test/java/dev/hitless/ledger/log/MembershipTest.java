@@ -74,7 +74,7 @@ class MembershipTest {
     try (var cluster = new Cluster(root, "a", "b", "c")) {
       cluster.tuning = Cluster.FORGETFUL;
       cluster.startAll().crash("c");
-      SnapshotTest.outrunTheLog(cluster.nodes());
+      Cluster.outrunTheLog(cluster.nodes());
       Node newcomer = cluster.start("d");
 
       cluster.node("a").log.add(cluster.newcomer("d"), true).join();

@@ -4,6 +4,7 @@ import static dev.hitless.ledger.log.Cluster.eventually;
 
 import dev.hitless.ledger.gate.Phase;
 import java.lang.reflect.Field;
+import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -63,15 +64,15 @@ final class Node {
 
   /** A Ratis follower counts no silence while it believes that it is writing an append. */
   void holdElectionTimer() throws ReflectiveOperationException {
-    var timer =
-        (AtomicReference<?>) field(field(log.parts.raft.division(), "role"), "followerState");
-    ((AtomicInteger) field(Objects.requireNonNull(timer.get()), "outstandingOp")).incrementAndGet();
+    var timer = (AtomicReference<?>) inside(log.parts.raft.division(), "role", "followerState");
+    ((AtomicInteger) inside(Objects.requireNonNull(timer.get()), "outstandingOp"))
+        .incrementAndGet();
   }
 
-  private static Object field(Object owner, String name) throws ReflectiveOperationException {
-    Field field = owner.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field.get(owner);
+  /** Puts the channel in the place of the file that Ratis is appending to. */
+  void writeLogTo(FileChannel channel) throws ReflectiveOperationException {
+    Object writer = inside(log.parts.raft.division().getRaftLog(), "fileLogWorker", "out", "out");
+    field(writer, "fileChannel").set(writer, channel);
   }
 
   /** Stops without a last snapshot. */
@@ -83,5 +84,19 @@ final class Node {
   void stop() {
     log.close();
     decider.shutdown();
+  }
+
+  private static Object inside(Object outer, String... names) throws ReflectiveOperationException {
+    Object inner = outer;
+    for (String name : names) {
+      inner = field(inner, name).get(inner);
+    }
+    return inner;
+  }
+
+  private static Field field(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** From an packer to an unpacker, with all that a log can do to parcels in between. */
+/** From a packer to an unpacker, with all that a log can do to parcels in between. */
 class ParcelTest {
   private static final byte[] SMALL = Notebook.record("small", 10);
   private static final byte[] THREE_PARTS = Notebook.record("large", 5 * Packer.PARCEL_BYTES / 2);

@@ -165,7 +165,7 @@ class ReplicatedLogTest {
   }
 
   @Test
-  void aLongPauseDoesNotCloseTheServer() throws Exception {
+  void ratisIsSetNeverToCloseItselfAfterALongPause() throws Exception {
     try (var cluster = new Cluster(root, "a").startAll()) {
       var properties = cluster.node("a").log.parts.raft.server().getProperties();
 

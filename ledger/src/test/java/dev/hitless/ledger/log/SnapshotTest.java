@@ -1,6 +1,6 @@
 package dev.hitless.ledger.log;
 
-import static dev.hitless.ledger.log.Cluster.eventually;
+import static dev.hitless.ledger.log.Cluster.outrunTheLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,20 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SnapshotTest {
   @TempDir Path root;
-
-  /** Writes until none of these members has the entries that follow those committed so far. */
-  static void outrunTheLog(List<Node> nodes) {
-    Node writer = nodes.getFirst();
-    long missed = writer.log.status().commitIndex() + 10;
-    eventually(
-        "the log is purged",
-        () -> {
-          writer.log.append(Notebook.record("filler", 100_000));
-          writer.read();
-          return nodes.stream()
-              .allMatch(n -> n.log.parts.raft.division().getRaftLog().getStartIndex() > missed);
-        });
-  }
 
   private static void assertSameState(Node one, Node other) {
     assertThat(one.read()).isEqualTo(other.read());

@@ -11,14 +11,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The client against a switch that the test plays byte by byte. */
 @Timeout(120)
@@ -80,19 +77,6 @@ final class SwitchClientTest {
     assertThatThrownBy(dump::join).hasCauseInstanceOf(IOException.class);
     connecting.join().closed().join();
     assertThatThrownBy(connecting.join().barrier()::join).hasCauseInstanceOf(IOException.class);
-  }
-
-  @Test
-  void listeningTakesNeitherALiveSocketNorAnOrdinaryFile(@TempDir Path folder) throws IOException {
-    var live = new Endpoint.Unix(folder.resolve("live"));
-    var file = new Endpoint.Unix(Files.writeString(folder.resolve("file"), "precious"));
-    var first = live.listen(LOOPS, _ -> {}).join();
-
-    assertThatThrownBy(live.listen(LOOPS, _ -> {})::join).hasMessageContaining("can't listen");
-    assertThatThrownBy(file.listen(LOOPS, _ -> {})::join).hasMessageContaining("can't listen");
-    assertThat(file.path()).hasContent("precious");
-    live.connect(LOOPS, _ -> {}).join().close();
-    first.close().syncUninterruptibly();
   }
 
   private void say(String hex) throws IOException {

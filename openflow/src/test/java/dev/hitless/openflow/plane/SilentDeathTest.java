@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class SilentDeathTest {
   @Test
-  void aQuietConnectionAsksAfterItsPeerWithinSeconds() throws IOException {
+  void aConnectionIsSetToAskAfterAQuietPeerWithinSeconds() throws IOException {
     try (var socket = SocketChannel.open()) {
       PlaneCodec.install(new NioSocketChannel(socket), 1 << 20);
 

@@ -40,7 +40,7 @@ class FlowDumpTest {
   }
 
   @Test
-  void ageAndCountersAreNot() {
+  void ageAndCountersAreNotInTheFingerprint() {
     assertThat(withEachBitFlipped(4, 12)).containsOnly(fingerprint(entry));
     assertThat(withEachBitFlipped(32, 48)).containsOnly(fingerprint(entry));
   }

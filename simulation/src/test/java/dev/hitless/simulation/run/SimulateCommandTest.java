@@ -40,7 +40,7 @@ class SimulateCommandTest {
   void everyPlantedBugIsCaught() {
     String report = passing("planted", "--sources", "..");
 
-    for (int rule = 1; rule <= 11; rule++) {
+    for (int rule = 1; rule <= 12; rule++) {
       assertThat(report).containsPattern("rule-%02d-\\S+ +Seed \\d+ broke".formatted(rule));
     }
   }

@@ -226,7 +226,7 @@ final class SwitchProcessTest implements PlaneListener {
   }
 
   @Test
-  void theWitnessReportsOnlyNetChanges() throws InterruptedException {
+  void theFeedOfChangesReportsOnlyNetOnes() throws InterruptedException {
     Flow altered = AT_A.withActions(List.of());
     host("a").plane().subscribe(Set.of(Feed.CHANGES)).join();
 

@@ -1,0 +1,140 @@
+package dev.hitless.agent.core;
+
+import static dev.hitless.agent.Examples.LINK;
+import static dev.hitless.agent.Examples.attachment;
+import static dev.hitless.agent.Examples.deliver;
+import static dev.hitless.agent.Examples.forwarding;
+import static dev.hitless.agent.Examples.live;
+import static dev.hitless.agent.Examples.settled;
+import static dev.hitless.agent.Examples.survey;
+import static dev.hitless.agent.Examples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Slice;
+import dev.hitless.wire.agent.Declined.Cause;
+import dev.hitless.wire.agent.Echo;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What becomes of orders that have passed the fence. */
+class OrdersTest {
+  private final Rig rig = new Rig();
+  private final Rig.Running agent = rig.serving();
+
+  @Test
+  void writesThatWaitTogetherShareABundleAndOneRefusalSparesTheOthers() {
+    agent.keepBusy();
+    int bundlesBefore = rig.bundles;
+    long first = agent.send(1, write(1, 7, settled(1, forwarding(0, 60))));
+    long tooLarge = agent.send(1, write(1, 8, settled(1, forwarding(0, 60))));
+    long third = agent.send(1, write(1, 9, settled(1, forwarding(0, 40))));
+    agent.settle();
+
+    assertThat(rig.bundles - bundlesBefore).isEqualTo(1);
+    assertThat(List.of(first, third)).allMatch(id -> agent.answer(id).hasWritten());
+    assertThat(agent.answer(tooLarge).getDeclined().getDetail())
+        .isEqualTo("has room for 40 more rules and needs 60");
+  }
+
+  @Test
+  void whenTheSwitchRefusesABundleOnlyTheWriteToBlameFails() {
+    rig.tables.setLimit(Layout.RULES, 10);
+    agent.keepBusy();
+    long first = agent.send(1, write(1, 7, settled(1, forwarding(0, 6))));
+    long tooLarge = agent.send(1, write(1, 8, settled(1, forwarding(0, 6))));
+    long third = agent.send(1, write(1, 9, settled(1, forwarding(0, 4))));
+    agent.settle();
+
+    assertThat(List.of(first, third)).allMatch(id -> agent.answer(id).hasWritten());
+    assertThat(agent.answer(tooLarge).getDeclined().getCause()).isEqualTo(Cause.FULL);
+    assertThat(agent.reports).noneMatch(Report::hasDrifted);
+    assertThat(agent.digests()).isEqualTo(rig.serving().digests());
+  }
+
+  @Test
+  void aFullTableStillTakesSmallSwapsAndDeletes() {
+    Slice large = forwarding(0, Rig.CAPACITY - 1);
+    Slice swapped = forwarding(1, Rig.CAPACITY - 1);
+    agent.ask(write(1, 7, settled(1, large)));
+
+    assertThat(agent.ask(write(1, 7, live(0, large, swapped), large)).hasWritten()).isTrue();
+    Order.Builder delete = write(1, 7, live(0, large, swapped, forwarding(1, 5)), large, swapped);
+    assertThat(agent.ask(delete).hasWritten()).isTrue();
+    assertThat(rig.flowsIn(Layout.RULES)).hasSize(Rig.CAPACITY);
+  }
+
+  @Test
+  void anAttachmentIsFreeOnlyOnceNoLiveVersionHasIt() {
+    Slice attached = Slice.of(attachment(1, 20));
+    agent.ask(write(1, 7, live(0, attached, forwarding(0, 1))));
+    assertThat(agent.ask(write(1, 8, settled(1, attached))).getDeclined().getCause())
+        .isEqualTo(Cause.ATTACHMENT_IN_USE);
+
+    agent.ask(write(1, 7, settled(2, forwarding(0, 1))));
+    assertThat(agent.ask(write(1, 8, settled(1, attached))).hasWritten()).isTrue();
+  }
+
+  @Test
+  void anEmptiedTenantLeavesNothingBehind() {
+    Set<Flow> blank = rig.flows();
+    agent.ask(write(1, 7, settled(1, Slice.of(attachment(1, 20), deliver(1, 1, 20)))));
+    assertThat(rig.flowsIn(Layout.TURNBACK)).hasSize(2);
+    agent.ask(write(1, 7, LiveSlice.ABSENT));
+
+    assertThat(rig.flows()).isEqualTo(blank);
+    assertThat(agent.digests()).containsOnly(0L);
+  }
+
+  @Test
+  void aDeltaOnWhatIsNotHereIsAMismatch() {
+    Report answer = agent.ask(write(1, 7, settled(2, forwarding(0, 3)), forwarding(0, 2)));
+
+    assertThat(answer.getDeclined().getCause()).isEqualTo(Cause.MISMATCH);
+  }
+
+  @Test
+  void commitsGoBeforeRepairAndRereads() {
+    agent.tell(new Event.StreamOpened(2, "c2"));
+    agent.settle();
+    agent.keepBusy();
+    Order.Builder repair = write(1, 7, settled(1, forwarding(0, 1)));
+    repair.getWriteBuilder().setBackground(true);
+    long repairId = agent.send(1, repair);
+    agent.tell(new Event.RereadDue());
+    long commitId = agent.send(2, write(1, 8, settled(1, forwarding(0, 1))));
+    agent.step();
+    agent.step();
+
+    assertThat(agent.answerTo(commitId)).isPresent();
+    assertThat(agent.answerTo(repairId)).isEmpty();
+  }
+
+  @Test
+  void aControllerThatFloodsLosesItsStream() {
+    agent.keepBusy();
+    Order echo = Order.newBuilder().setEcho(Echo.getDefaultInstance()).build();
+    agent.tell(new Event.Received(1, Collections.nCopies(Inbox.MOST_ORDERS + 1, echo)));
+
+    assertThat(agent.seen.getLast()).isInstanceOf(Effect.EndStream.class);
+  }
+
+  @Test
+  void linkPortsFollowTheNewestFabricOnly() {
+    Order.Builder newer = survey(1, Rig.CAPACITY);
+    newer.getSurveyBuilder().setFabricRevision(2).addLinkPorts(50);
+    agent.ask(newer);
+    agent.ask(survey(1, Rig.CAPACITY));
+
+    assertThat(rig.flowsIn(Layout.PORTS))
+        .map(flow -> flow.match().value(Field.IN_PORT))
+        .containsExactlyInAnyOrder(0L, (long) LINK, 50L);
+  }
+}

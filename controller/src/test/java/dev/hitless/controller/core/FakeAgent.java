@@ -1,0 +1,89 @@
+package dev.hitless.controller.core;
+
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.SliceWrites;
+import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.agent.Fenced;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.SliceList;
+import dev.hitless.wire.agent.Surveyed;
+import dev.hitless.wire.agent.Write;
+import dev.hitless.wire.agent.Written;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** An agent that applies writes to a map, and that a test can cut off or hold up. */
+final class FakeAgent {
+  final Map<Integer, LiveSlice> slices = new HashMap<>();
+  final List<Write> writes = new ArrayList<>();
+  long epoch;
+  boolean connected;
+  boolean declinesSurveys;
+  int surveys;
+
+  /** Each takes the place of the next answer, after the order has been carried out. */
+  final Deque<Report> forged = new ArrayDeque<>();
+
+  Report answer(Order order) {
+    Report honest = handle(order);
+    return forged.isEmpty() ? honest : forged.remove().toBuilder().setId(order.getId()).build();
+  }
+
+  Report handle(Order order) {
+    var report = Report.newBuilder().setId(order.getId());
+    if (order.getEpoch() < epoch) {
+      return report.setFenced(Fenced.newBuilder().setEpoch(epoch)).build();
+    }
+    epoch = order.getEpoch();
+    surveys += order.hasSurvey() ? 1 : 0;
+    if (order.hasSurvey() && declinesSurveys) {
+      return report.setDeclined(Declined.getDefaultInstance()).build();
+    }
+    switch (order.getKindCase()) {
+      case SURVEY -> {
+        long[] digests = new long[order.getSurvey().getShardCount()];
+        slices.forEach(
+            (tenant, slice) ->
+                digests[tenant % digests.length] += slice.digest(new TenantNumber(tenant)));
+        report.setSurveyed(
+            Surveyed.newBuilder().addAllDigests(Arrays.stream(digests).boxed().toList()));
+      }
+      case LIST_SLICES -> {
+        report.setSliceList(SliceList.getDefaultInstance());
+        slices.forEach(
+            (tenant, slice) -> {
+              if (order
+                  .getListSlices()
+                  .getShardsList()
+                  .contains(tenant % order.getListSlices().getShardCount())) {
+                report
+                    .getSliceListBuilder()
+                    .addTenants(tenant)
+                    .addDigests(slice.digest(new TenantNumber(tenant)));
+              }
+            });
+      }
+      default -> write(order.getWrite(), report);
+    }
+    return report.build();
+  }
+
+  private void write(Write write, Report.Builder report) {
+    writes.add(write);
+    SliceWrites.resolve(
+            write, slices.getOrDefault(write.getTenant(), LiveSlice.ABSENT).generations())
+        .ifPresentOrElse(
+            slice -> {
+              slices.compute(write.getTenant(), (_, _) -> slice.isAbsent() ? null : slice);
+              report.setWritten(Written.getDefaultInstance());
+            },
+            () -> report.setDeclined(Declined.newBuilder().setCause(Declined.Cause.MISMATCH)));
+  }
+}

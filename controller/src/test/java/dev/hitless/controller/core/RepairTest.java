@@ -1,0 +1,75 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.Counters;
+import dev.hitless.policy.Change;
+import dev.hitless.wire.peer.Stage;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+class RepairTest extends ThreeSwitches {
+  @Test
+  void aRebootedSwitchIsRebuiltAndAStraySliceRemoved() {
+    bench.disconnect(CORE);
+    bench
+        .agent(CORE)
+        .slices
+        .put(999, Objects.requireNonNull(bench.agent(CORE).slices.remove(acme().number().value())));
+    bench.agent(CORE).epoch = 0;
+    bench.connect(CORE);
+
+    assertSettles();
+    assertThat(bench.agent(CORE).slices).hasSize(1);
+  }
+
+  @Test
+  void theLedgerKnowsEachSwitchsTenantsWithoutASearch() {
+    assertThat(bench.ledger().tenantsOn(CORE)).containsExactly(acme().number());
+
+    commit(new Change.Builder().delete(CORE, rule(1)), Stage.COLLECTED);
+    assertSettles();
+    assertThat(bench.ledger().tenantsOn(CORE)).isEmpty();
+
+    bench.restore(bench.controllers.lastKey());
+    bench.run(100);
+    assertThat(bench.ledger().tenantsOn(CORE)).isEmpty();
+    assertThat(bench.ledger().tenantsOn(WEST)).containsExactly(acme().number());
+  }
+
+  @Test
+  void aRepairOutlivesASnapshot() {
+    bench.agent(CORE).slices.put(acme().number().value(), acme().sliceOn(WEST));
+    bench.connect(CORE);
+    bench.runUntil(() -> bench.total(Counters.Name.SLICES_SUSPECTED) > 0);
+    bench.restore(owner());
+
+    assertSettles();
+  }
+
+  @Test
+  void aSwitchThatDeclinesSurveysIsAskedSeldomAndRebuiltOnceItAnswers() {
+    FakeAgent agent = bench.agent(WEST);
+    agent.slices.clear();
+    agent.declinesSurveys = true;
+    agent.surveys = 0;
+    bench.connect(WEST);
+    bench.run(3_000);
+    assertThat(agent.surveys).isLessThan(20);
+
+    agent.declinesSurveys = false;
+    bench.runUntil(() -> !agent.slices.isEmpty());
+  }
+
+  @Test
+  void aLedgerThatIsBehindTheFabricWritesNothing() {
+    bench.agent(CORE).epoch = 1_000;
+    bench.agent(WEST).slices.clear();
+    bench.connect(CORE);
+    bench.connect(WEST);
+    bench.run(1_000);
+
+    assertThat(bench.alarms).isNotEmpty().allMatch(alarm -> alarm.contains("epoch 1000"));
+    assertThat(bench.agent(WEST).writes).isEmpty();
+  }
+}

@@ -1,0 +1,49 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.CallId;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Stage;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SheddingTest extends ThreeSwitches {
+  @Test
+  void tenantsThatQueueForADeadSwitchAreShedBeforeTheOthers() {
+    bench.disconnect(CORE);
+    Ownership map = bench.ledger().ownership();
+    List<TenantId> neighbours =
+        IntStream.range(0, 100)
+            .mapToObj(number -> new TenantId("flood-" + number))
+            .filter(id -> map.owners().get(map.shardOf(id)).equals(owner()))
+            .limit(4)
+            .toList();
+    var flood = new Change.Builder().put(CORE, rule(1));
+    for (TenantId id : neighbours) {
+      for (int queued = 0; queued < 900; queued++) {
+        submit(call(flood, Stage.COMMITTED).setTenant(id.value()));
+      }
+    }
+    CallId shed = submit(call(flood, Stage.COMMITTED).setTenant(neighbours.getLast().value()));
+
+    assertThat(bench.await(shed).getUndecided().getRetryAfterMs()).isPositive();
+    Answer bystander = commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    assertThat(bystander.getCommitted().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void aFloodFromManyTenantsIsShedUntilItIsOver() {
+    Function<Integer, CallId> send =
+        number -> submit(call(new Change.Builder(), Stage.COMMITTED).setTenant("t" + number));
+    List<CallId> flood = IntStream.range(0, 3_000).boxed().map(send).toList();
+
+    assertThat(flood.stream().map(bench::await).filter(Answer::hasUndecided)).hasSize(2_615);
+    assertThat(bench.await(send.apply(2_999)).hasCommitted()).isTrue();
+  }
+}

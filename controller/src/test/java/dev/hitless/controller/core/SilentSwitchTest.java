@@ -1,0 +1,69 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.CallId;
+import dev.hitless.policy.Change;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Stage;
+import org.junit.jupiter.api.Test;
+
+class SilentSwitchTest extends ThreeSwitches {
+  @Test
+  void aCommitThatNeedsADeadSwitchIsRefusedByNameAndOvertaken() {
+    bench.disconnect(CORE);
+    CallId stuck = submit(call(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE));
+
+    assertThat(
+            commit(new Change.Builder().put(WEST, rule(2)), Stage.IN_FORCE)
+                .getCommitted()
+                .getVersion())
+        .isEqualTo(2);
+    assertThat(bench.isAnswered(stuck)).isFalse();
+    assertThat(bench.await(stuck).getRefused().getReason())
+        .isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
+    assertThat(bench.await(stuck).getRefused().getMessage())
+        .contains("core", "Version 2 stays in force");
+  }
+
+  @Test
+  void aSilentEdgePinsOneVersionWhileHundredsAreCollected() {
+    bench.disconnect(EAST);
+    for (int i = 0; i < 300; i++) {
+      Answer answer =
+          commit(
+              new Change.Builder().delete(CORE, rule(i + 1)).put(CORE, rule(i + 2)),
+              Stage.COMMITTED);
+      assertThat(answer.getCommitted().getPendingSwitchesList()).contains("east");
+    }
+    bench.run(1_000);
+    assertThat(acme().live())
+        .extracting(policy -> policy.version().value())
+        .containsExactly(1, 301);
+
+    bench.connect(EAST);
+    assertSettles();
+  }
+
+  @Test
+  void aTenantCanLeaveADeadEdgeAndEvictionFreesItsVersion() {
+    bench.disconnect(EAST);
+    assertThat(
+            commit(new Change.Builder().delete(EAST, HOST), Stage.COMMITTED)
+                .getCommitted()
+                .getVersion())
+        .isEqualTo(2);
+    bench.run(1_000);
+    assertThat(acme().live()).hasSize(2);
+
+    assertThat(bench.await(bench.administer(AdminRecord.newBuilder().setEvict("east"))).hasDone())
+        .isTrue();
+    bench.run(1_000);
+    assertThat(acme().live()).hasSize(1);
+    bench.connect(EAST);
+    assertSettles();
+    assertThat(bench.ledger().evicted()).isEmpty();
+  }
+}

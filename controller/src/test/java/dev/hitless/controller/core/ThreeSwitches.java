@@ -1,0 +1,91 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.CallId;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Each test starts with acme at version 1: edges on west and east, and one rule on core. */
+abstract class ThreeSwitches {
+  static final SwitchId WEST = new SwitchId("west");
+  static final SwitchId CORE = new SwitchId("core");
+  static final SwitchId EAST = new SwitchId("east");
+  static final TenantId ACME = new TenantId("acme");
+  static final Attachment HOST = new Attachment(1, 10, Attachment.NO_MAC);
+
+  final Bench bench =
+      new Bench(
+          new Fabric.Builder()
+              .add(WEST, 100, false)
+              .add(CORE, 100, false)
+              .add(EAST, 100, false)
+              .build());
+  private int requests;
+
+  @BeforeEach
+  void createTenant() {
+    Answer first =
+        commit(
+            new Change.Builder().put(WEST, HOST).put(CORE, rule(1)).put(EAST, HOST),
+            Stage.COLLECTED);
+    assertThat(first.getCommitted().getVersion()).isEqualTo(1);
+    bench.run(100);
+    bench.agents.values().forEach(agent -> agent.writes.clear());
+  }
+
+  static Rule rule(int priority) {
+    return new Rule(priority, Match.ALL, Action.DROP);
+  }
+
+  Call.Builder call(Change.Builder change, Stage wait) {
+    return Bench.commitOf(ACME, "r" + ++requests, change.build(false), wait);
+  }
+
+  CallId submit(Call.Builder call) {
+    return bench.call(
+        bench.controllers.keySet().stream()
+            .filter(id -> !id.equals(owner()))
+            .findFirst()
+            .orElseThrow(),
+        call);
+  }
+
+  Answer commit(Change.Builder change, Stage wait) {
+    return bench.await(submit(call(change, wait)));
+  }
+
+  ControllerId owner() {
+    Ownership map = bench.ledger().ownership();
+    return map.owners().get(map.shardOf(ACME));
+  }
+
+  Tenant acme() {
+    return bench.ledger().tenantOrUnborn(ACME);
+  }
+
+  void assertSettles() {
+    bench.runUntil(() -> !acme().isUnfinished());
+    bench.run(200);
+    bench.agents.forEach(
+        (id, agent) -> {
+          assertThat(agent.slices.getOrDefault(acme().number().value(), LiveSlice.ABSENT))
+              .isEqualTo(acme().sliceOn(id));
+          assertThat(acme().sliceOn(id).isTidy()).isTrue();
+        });
+  }
+}
