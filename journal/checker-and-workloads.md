@@ -46,7 +46,7 @@ with a load of about 40:
 | 148,520 commits, 6.5 M probes | 4 GiB, 32 | 26 s | 274 s |
 | the same | 1.5 GiB, 8 | 40 s | 228 s |
 
-I had expected inflating and decoding every file twice to dominate. They were under a tenth of the samples; about 70% were
+We had expected inflating and decoding every file twice to dominate. They were under a tenth of the samples; about 70% were
 in the generated `equals` and `hashCode` of records nested three deep.
 
 ## Workloads that can't blame the system wrongly
@@ -64,7 +64,7 @@ on any switch of the tenant excused a commit, although it needs only those that 
 Without those, seed 4101 has 12% at 240 switches instead of 36%. At 48 it has 30% instead of 39%, because there the majority is taken
 again just as both cold starts may end, and the generator can't know when they do.
 
-**A wrong guess.** I spaced controller faults by how long I thought a restart takes. The first real runs at 48 switches,
+**A wrong guess.** We spaced controller faults by how long we thought a restart takes. The first real runs at 48 switches,
 shortened and on a machine with a load of 200, broke no promise but reported 52 (`release`) and 28 (`chaos`) wrong
 refusals. The logs showed the leader being killed while the upgrade, which took 99 s or more, had another controller down: no
 majority for 13 s, against a deadline of 10. The workload was wrong to expect those commits. Wider gaps would only move the

@@ -24,7 +24,7 @@ forwarding, and has a digest that no controller expects. No list of kinds of dam
 | Leaving by the ingress port | A plain output, which does nothing there, then one shared entry per port for `IN_PORT` | Two entries per rule, which breaks "capacity counts rules"; or clearing `in_port`, an extension |
 | Hop limit | The IP time to live | A counter in a VLAN tag: it leaves the packet untouched, but needs an entry per hop count, since OpenFlow 1.4 can't add |
 | A host's address | A delivery table, versioned like rules | Writing it in each rule, so that changing an address would rewrite rules and need room for them |
-| Repair after drift | The agent reports it, and a controller sends the slice | Restoring from the agent's memory: a second path, since a restarted agent needs the first anyway |
+| Repair after drift | The agent reports it, and a controller sends the slice | Restoring from the agent's memory: a second path, since a restarted agent needs the first anyway. It was [added later](mending-by-the-agent.md) |
 | Re-reading | 32 parts by cookie, and the fixed entries | One dump, which holds up writes to that switch and puts all its flows in memory at once |
 | The epoch on disk | Appended lines, the highest counts | Replacing a file, which a paused old agent could do late; or a lock, which it could hold for ever |
 

@@ -26,7 +26,7 @@ this one can prove. Commits never wait for this, and `policyOnly` reads the poli
   claims only what the ledger says. Without this, any later upgrade would have made the tenant unreadable. It is format level 2.
 
 The simulation now checks that no read says less than any earlier answer, and `in-force-taken-back` plants the bug. It had passed 600
-seeds with the 30 s limit too, so the limit is guarded by `ControllerTest`.
+seeds with the 30 s limit too, so the limit is guarded by `HandoverTest`.
 
 **What remains.** If an owner and an edge fail within a second of the same flip, `inForceVersion` is a 503 until the edge returns or
 leaves the fabric. A repeated *commit* then answers at its deadline with what can be proved, which may be less than the first answer:

@@ -1,0 +1,67 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, and the wrong guesses. An entry tells how
+things stood when it was written; [ARCHITECTURE.md](../ARCHITECTURE.md) tells how they are. A name such as `8ad9ec9` is
+a commit of this repository. Read the first two entries first.
+
+## The protocol
+
+- [Two-phase versioned updates](versioned-updates.md)
+- [Handover that is fenced by an epoch, and reconciles](fenced-handover.md)
+- [A write names slices by digest](writes-by-digest.md)
+- [Room and attachments are settled in the ledger](room-in-the-ledger.md)
+- [When an old version may go: a grace period, or barriers](draining.md)
+- [A busy tenant's commits share waves](waves.md)
+- [A takeover compares digests, and reads nothing back](takeover.md)
+- [What a new owner says is in force](in-force-after-a-takeover.md)
+- [Who raises the format level](format-levels.md)
+
+## The ledger
+
+- [The start gate](start-gate.md)
+- [How records get into the log](shared-log-entries.md)
+- [Election time-outs](election-time-outs.md)
+- [A follower committed a deposed leader's first entry](first-entry-committed.md)
+- [Trimming within an hour](soak-and-retention.md)
+
+## Speed
+
+- [Where a commit spends its time](where-a-commit-spends-its-time.md)
+- [One ledger write on a commit's path, against two](one-ledger-write.md)
+- [Which flips a commit waits for](fewer-flips.md)
+- [Shards are spread over all controllers](shard-placement.md)
+- [Wide waves take turns](wide-waves.md)
+- [A fresh JVM rehearses before it serves](warm-up.md)
+- [Garbage collectors and large pages](collectors-and-pages.md)
+
+## Overload and recovery
+
+- [Letting in what can be done promptly](admitting-by-delay.md)
+- [What happens when the machine is starved](starved-machine.md)
+- [Refilling many empty tables](refilling-tables.md)
+- [How often an agent dials a controller that is away](redialling.md)
+- [Leaving a silent controller](client-hedging.md)
+- [What stands between the network and the deciding thread](controller-ports.md)
+
+## Agents and switches
+
+- [Laying slices out as flows, so that the tables are the agent's memory](flow-layout.md)
+- [The gap in an agent upgrade](agent-upgrade-gap.md)
+- [Open vSwitch's flow cache lags behind a bundle](flow-cache-lag.md)
+- [The agent mends drift by itself](mending-by-the-agent.md)
+- [How the built-in switch stores 50 million entries](switch-tables.md)
+- [Which thread forwards a frame](switch-threads.md)
+
+## For operators
+
+- [Compiling networks so that a small edit is a small change](network-compiler.md)
+- [Following our own documents](first-install.md)
+
+## Testing
+
+- [The simulation judges every bundle, and aims its faults](simulation.md)
+- [Judging a run: whole traces against a second model](checker-and-workloads.md)
+- [How the lab injects faults and starts processes](lab.md)
+- [A paused Open vSwitch lost probes as it woke](paused-open-vswitch.md)
+- [Judging real traffic](real-traffic.md)
+- [Fuzzing, and how long the fault tests let a commit take](fuzzing.md)
