@@ -5,7 +5,7 @@ import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
-import dev.hitless.controller.reach.Switchboard;
+import dev.hitless.controller.reach.Surveys;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Obstacle;
@@ -68,7 +68,7 @@ public final class Administrator {
   }
 
   /** A switch that was added may hold rules from an earlier life, and isn't ready while it does. */
-  public void onFindings(Switchboard.Findings findings) {
+  public void onFindings(Surveys.Findings findings) {
     Ledger ledger = around.ledger();
     SwitchId id = findings.switchId();
     if (findings.fabricRevision() != ledger.fabricRevision()

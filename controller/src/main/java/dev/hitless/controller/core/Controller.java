@@ -15,6 +15,7 @@ import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Post;
 import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.controller.reach.Surveys;
 import dev.hitless.controller.reach.Switchboard;
 import dev.hitless.controller.reconcile.Reconciler;
 import dev.hitless.controller.rollout.Rollouts;
@@ -48,7 +49,7 @@ public final class Controller {
   private final Administrator administrator;
   private final Rollouts rollouts;
   private final Reconciler reconciler;
-  private final List<Switchboard.Findings> findings = new ArrayList<>();
+  private final List<Surveys.Findings> findings = new ArrayList<>();
   private long seenFabricRevision;
 
   /** The incarnation tells this start of the controller from all others, so should be random. */

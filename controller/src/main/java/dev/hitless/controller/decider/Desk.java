@@ -54,6 +54,11 @@ public final class Desk {
     return query(log::read, core -> query.apply(core.ledger()));
   }
 
+  /** Returns once this replica has all that was committed before the call. */
+  public void catchUp() {
+    read(Ledger::adminRevision);
+  }
+
   /** Sees this replica as it is, which may be behind. */
   public <T> T peek(Function<Controller, T> query) {
     return query(decider, query);

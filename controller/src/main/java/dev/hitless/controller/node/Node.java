@@ -19,7 +19,6 @@ import dev.hitless.controller.service.Parts;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.log.LogFailure;
 import dev.hitless.ledger.log.ReplicatedLog;
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.trust.AdminToken;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -134,7 +133,7 @@ public final class Node implements AutoCloseable {
             why -> {
               throw ProblemException.askElsewhere(why);
             });
-    parts.desk().read(Ledger::adminRevision);
+    parts.desk().catchUp();
   }
 
   /** Waits to learn whether the other controllers can take commits without this one. */

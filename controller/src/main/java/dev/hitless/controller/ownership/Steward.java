@@ -38,7 +38,7 @@ public final class Steward {
   private static final long LONGEST_ARRIVAL_MS = 15_000;
 
   /** After an outage the first to be fit would get every shard, if it didn't wait for the rest. */
-  private static final long GATHERING_MS = 500;
+  private static final long WAIT_FOR_OTHERS_MS = 500;
 
   private record Handover(CallId id, long deadlineMs) {}
 
@@ -172,7 +172,7 @@ public final class Steward {
 
   private void lead(Placement placement, List<ControllerId> fit) {
     long nowMs = around.nowMs();
-    if (fit.stream().anyMatch(id -> liveness.hasBeenFitFor(GATHERING_MS, id, nowMs))) {
+    if (fit.stream().anyMatch(id -> liveness.hasBeenFitFor(WAIT_FOR_OTHERS_MS, id, nowMs))) {
       for (ControllerId owner : new TreeSet<>(placement.owners())) {
         (members.contains(owner) ? liveness.failing(owner, nowMs) : Optional.of("was removed"))
             .ifPresent(

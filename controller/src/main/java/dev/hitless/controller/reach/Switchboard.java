@@ -11,11 +11,8 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
-import dev.hitless.wire.agent.Survey;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,55 +25,22 @@ import java.util.function.Consumer;
  * until the ledger has been read since the agent's hello (rule 8).
  */
 public final class Switchboard {
-  /**
-   * Surveys that nothing is waiting for are spread out, so that commits don't queue behind them.
-   */
-  private static final int SURVEYS_PER_MS = 2;
-
-  private static final int LONGEST_BURST_MS = 20;
-
-  /** A switch that declines a survey is set up wrongly, and will be until somebody fixes it. */
-  private static final int DECLINED_RETRY_MS = 1_000;
-
-  /** A switch's digests by shard, as they were when it accepted that revision of the fabric. */
-  public record Findings(SwitchId switchId, long fabricRevision, List<Long> digests) {}
-
-  private static final class Line {
-    final StreamId stream;
-    final SwitchId switchId;
-    final Map<Long, Consumer<Optional<Report>>> awaited = new LinkedHashMap<>();
-    Epoch agentEpoch = Epoch.NONE;
-    int readsAwaited;
-    boolean open;
-    Epoch surveyedEpoch = Epoch.NONE;
-    long surveyedFabric;
-
-    Line(StreamId stream, SwitchId switchId) {
-      this.stream = stream;
-      this.switchId = switchId;
-    }
-  }
-
   private final Replica replica;
   private final Outbox out;
-  private final Consumer<Findings> onFindings;
+  private final Surveys surveys;
   private final Map<SwitchId, Line> lines = new LinkedHashMap<>();
   private final Map<StreamId, Line> byStream = new HashMap<>();
-  private final LinkedHashSet<Line> toSurvey = new LinkedHashSet<>();
   private final SortedSet<SwitchId> aheadOfLedger = new TreeSet<>();
-  private final SortedSet<SwitchId> declined = new TreeSet<>();
   private final Gathering gathering = new Gathering();
-  private long nextRetryMs;
   private int openLines;
   private int unanswered;
   private long changes;
   private long lastOrderId;
-  private long lastFlushMs;
 
-  public Switchboard(Replica replica, Outbox out, Consumer<Findings> onFindings) {
+  public Switchboard(Replica replica, Outbox out, Consumer<Surveys.Findings> onFindings) {
     this.replica = replica;
     this.out = out;
-    this.onFindings = onFindings;
+    surveys = new Surveys(replica, this::send, onFindings);
   }
 
   public boolean reaches(SwitchId switchId) {
@@ -98,7 +62,7 @@ public final class Switchboard {
   }
 
   public int unsurveyedCount() {
-    return toSurvey.size();
+    return surveys.dueCount();
   }
 
   /** Rises whenever some switch becomes reachable or unreachable. */
@@ -141,8 +105,7 @@ public final class Switchboard {
         onHello(stream, report.getHello());
       }
     } else if (report.hasDrifted()) {
-      line.surveyedEpoch = Epoch.NONE;
-      toSurvey.add(line);
+      surveys.repeat(line);
     } else {
       Consumer<Optional<Report>> then = line.awaited.remove(report.getId());
       if (report.hasFenced()) {
@@ -232,11 +195,7 @@ public final class Switchboard {
       openLines += open ? 1 : -1;
       changes++;
     }
-    if (open) {
-      toSurvey.add(line);
-    } else {
-      toSurvey.remove(line);
-    }
+    surveys.follow(line);
   }
 
   /** The epoch or the fabric has changed, and every switch is to hear of it. */
@@ -256,8 +215,7 @@ public final class Switchboard {
   public void surveyAgain(SwitchId switchId) {
     Line line = lines.get(switchId);
     if (line != null && line.open) {
-      line.surveyedEpoch = Epoch.NONE;
-      toSurvey.add(line);
+      surveys.repeat(line);
     }
   }
 
@@ -266,55 +224,14 @@ public final class Switchboard {
       gathering.observe(
           openLines, replica.ledger().fabric().switches().size(), out.nowMs(), replica.lagMs());
     }
-    if (!declined.isEmpty() && out.nowMs() >= nextRetryMs) {
-      nextRetryMs = out.nowMs() + DECLINED_RETRY_MS;
-      declined.forEach(this::surveyAgain);
-      declined.clear();
-    }
-    long allowed = Math.min(out.nowMs() - lastFlushMs, LONGEST_BURST_MS) * SURVEYS_PER_MS;
-    lastFlushMs = out.nowMs();
-    for (; allowed > 0 && !toSurvey.isEmpty() && !isAlarmed(); allowed--) {
-      surveyIfStale(toSurvey.removeFirst());
+    if (!isAlarmed()) {
+      surveys.flush(out.nowMs());
     }
   }
 
-  /** The survey fences the switch and brings it its links, so it goes ahead of any other order. */
   private void surveyIfStale(Line line) {
-    Ledger ledger = replica.ledger();
-    Epoch epoch = ledger.ownership().epoch();
-    long revision = ledger.fabricRevision();
-    if (!line.open
-        || isAlarmed()
-        || (line.surveyedEpoch.equals(epoch) && line.surveyedFabric == revision)) {
-      return;
+    if (!isAlarmed()) {
+      surveys.sendIfStale(line);
     }
-    line.surveyedEpoch = epoch;
-    line.surveyedFabric = revision;
-    toSurvey.remove(line);
-    Survey.Builder survey = surveyOf(ledger, line.switchId);
-    send(
-        line,
-        Order.newBuilder().setSurvey(survey),
-        answer -> {
-          if (answer.isPresent()
-              && answer.get().getSurveyed().getDigestsCount() == survey.getShardCount()) {
-            onFindings.accept(
-                new Findings(line.switchId, revision, answer.get().getSurveyed().getDigestsList()));
-          } else if (answer.isPresent()) {
-            line.surveyedEpoch = Epoch.NONE;
-            declined.add(line.switchId);
-          } else if (line.surveyedEpoch.equals(epoch)) {
-            surveyAgain(line.switchId);
-          }
-        });
-  }
-
-  public static Survey.Builder surveyOf(Ledger ledger, SwitchId switchId) {
-    Fabric.Switch spec = ledger.fabric().require(switchId);
-    return Survey.newBuilder()
-        .setShardCount(ledger.ownership().shardCount())
-        .setFabricRevision(ledger.fabricRevision())
-        .addAllLinkPorts(spec.links().keySet())
-        .setCapacity(spec.capacity());
   }
 }

@@ -2,7 +2,7 @@ package dev.hitless.controller.reconcile;
 
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.reach.Surroundings;
-import dev.hitless.controller.reach.Switchboard;
+import dev.hitless.controller.reach.Surveys;
 import dev.hitless.controller.reconcile.RepairQueue.Repair;
 import dev.hitless.controller.rollout.Rollouts;
 import dev.hitless.ledger.state.Ledger;
@@ -55,7 +55,7 @@ public final class Reconciler {
     return toList.size() + listing.size() + repairs.switchCount() + refills.switchCount();
   }
 
-  public void onFindings(Switchboard.Findings findings) {
+  public void onFindings(Surveys.Findings findings) {
     around.out().count(Counters.Name.SWITCHES_SURVEYED);
     SwitchId id = findings.switchId();
     List<Integer> differing =

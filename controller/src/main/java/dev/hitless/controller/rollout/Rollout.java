@@ -6,6 +6,7 @@ import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.LiveSlice;
@@ -84,33 +85,38 @@ final class Rollout {
     }
     Optional<Outcome> outcome = around.ledger().archive().outcome(tenant.id(), call.getRequestId());
     boolean isNew = outcome.isEmpty() && backlog.find(call.getRequestId()).isEmpty();
-    int most = around.tuning().mostCallsPerTenant();
-    if (waiters.size() >= 4 * most || (isNew && backlog.size() >= most)) {
-      shed(caller, Answers.undecided("too many commits are under way for tenant " + tenant.id()));
-      return;
-    }
-    if (isNew && around.switches().isGathering()) {
-      shed(caller, Answers.undecided("the controllers have just started, and wait for the agents"));
+    Optional<Answer> objection = objectionTo(call, isNew, throttle);
+    if (objection.isPresent()) {
+      around.out().count(Counters.Name.CALLS_SHED);
+      around.post().answer(caller, objection.get());
       return;
     }
     if (isNew) {
-      long lagMs = around.replica().lagMs();
-      OptionalInt delayMs =
-          throttle.isHopeless(call.getTimeoutMs(), lagMs)
-              ? OptionalInt.of((int) (4 * lagMs))
-              : throttle.delayFor(tenant.id(), backlog.size() > 0, around.nowMs());
-      if (delayMs.isPresent()) {
-        shed(caller, Answers.undecided("too many commits are under way", delayMs.getAsInt()));
-        return;
-      }
       backlog.add(call);
     }
     waiters.add(caller, call, outcome);
   }
 
-  private void shed(Caller caller, Answer answer) {
-    around.out().count(Counters.Name.CALLS_SHED);
-    around.post().answer(caller, answer);
+  /** Every reason for which a caller is told to come back later. */
+  private Optional<Answer> objectionTo(Call call, boolean isNew, Throttle throttle) {
+    int most = around.tuning().mostCallsPerTenant();
+    if (waiters.size() >= 4 * most || (isNew && backlog.size() >= most)) {
+      return Optional.of(
+          Answers.undecided("too many commits are under way for tenant " + tenant.id()));
+    } else if (!isNew) {
+      return Optional.empty();
+    } else if (around.switches().isGathering()) {
+      return Optional.of(
+          Answers.undecided("the controllers have just started, and wait for the agents"));
+    }
+    long lagMs = around.replica().lagMs();
+    OptionalInt delayMs =
+        throttle.isHopeless(call.getTimeoutMs(), lagMs)
+            ? OptionalInt.of((int) (4 * lagMs))
+            : throttle.delayFor(tenant.id(), backlog.size() > 0, around.nowMs());
+    return delayMs.isEmpty()
+        ? Optional.empty()
+        : Optional.of(Answers.undecided("too many commits are under way", delayMs.getAsInt()));
   }
 
   /** Answers a lookup or a status call. The ledger must have been read since it arrived. */
@@ -147,15 +153,18 @@ final class Rollout {
   void onOutcomes(Map<String, Outcome> outcomes, Throttle throttle) {
     outcomes.keySet().forEach(requestId -> backlog.remove(requestId, throttle));
     waiters.onOutcomes(outcomes);
-    outcomes.forEach(
-        (requestId, outcome) -> {
-          if (outcome.hasRefusal() && tenant.givesUpRollbackAt(requestId, outcome.getRefusal())) {
-            String why = outcome.getRefusal().getMessage();
-            around.out().emit(new Effect.Alarm(tenant.id() + " could not be rolled back: " + why));
-          } else if (outcome.hasVersion() && tenant.isRollback(requestId)) {
-            around.out().emit(new Effect.RolledBack(tenant.id(), requestId, outcome.getVersion()));
-          }
-        });
+    tenant
+        .rollback()
+        .ifPresent(due -> outcomes.forEach((id, outcome) -> announce(due, id, outcome)));
+  }
+
+  private void announce(Rollback rollback, String requestId, Outcome outcome) {
+    if (outcome.hasRefusal() && rollback.isGivenUpAt(requestId, outcome.getRefusal())) {
+      String why = outcome.getRefusal().getMessage();
+      around.out().emit(new Effect.Alarm(tenant.id() + " could not be rolled back: " + why));
+    } else if (outcome.hasVersion() && rollback.isAttemptedBy(requestId)) {
+      around.out().emit(new Effect.RolledBack(tenant.id(), requestId, outcome.getVersion()));
+    }
   }
 
   void repair(SwitchId switchId, boolean missing) {
@@ -252,13 +261,13 @@ final class Rollout {
     return needed.stream().filter(id -> !delivery.hasPrepared(id, wave)).toList();
   }
 
-  private void rollBackIfDue(Tenant.Rollback rollback) {
+  private void rollBackIfDue(Rollback rollback) {
     if (timer.reached(Math.max(rollback.atMs(), nextRollbackMs))) {
       nextRollbackMs = around.nowMs() + ROLLBACK_TIMEOUT_MS;
       around.out().count(Counters.Name.AUTOMATIC_ROLLBACKS);
       backlog.add(
           Call.newBuilder()
-              .setRequestId(tenant.rollbackRequestId(around.nowMs()))
+              .setRequestId(rollback.requestId(around.nowMs()))
               .setRollbackTo(rollback.to().value())
               .setBaseVersion(tenant.version().value())
               .setTimeoutMs(ROLLBACK_TIMEOUT_MS)

@@ -2,7 +2,7 @@ package dev.hitless.controller.service;
 
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.ProblemException;
-import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.Rollback;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.PackedChanges;
@@ -31,7 +31,7 @@ final class CommitCalls {
   static Call of(Principal caller, CommitRequest request) {
     String requestId =
         request.getRequestId().isEmpty() ? UUID.randomUUID().toString() : request.getRequestId();
-    if (Tenant.isReserved(requestId)) {
+    if (Rollback.isReserved(requestId)) {
       throw ProblemException.invalid(
           "a requestId that begins unconfirmed-VERSION- is for automatic rollbacks. Use another");
     }

@@ -2,7 +2,6 @@ package dev.hitless.controller.service;
 
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.AgentPort;
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.wire.api.FloorRequest;
 import dev.hitless.wire.api.FloorTime;
 import java.util.ArrayList;
@@ -24,7 +23,7 @@ record Floor(Desk desk, AgentPort agents) {
     long began = System.nanoTime();
     for (int round = 0; round < 2; round++) {
       long appendBegan = System.nanoTime();
-      desk.read(Ledger::adminRevision);
+      desk.catchUp();
       ledgerNanos += System.nanoTime() - appendBegan;
       answered = Switches.echo(links.subList(0, (int) count)).size();
     }

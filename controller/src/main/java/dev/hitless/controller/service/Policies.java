@@ -4,7 +4,6 @@ import com.google.protobuf.util.Timestamps;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
@@ -108,7 +107,7 @@ final class Policies {
     int size = Paging.size(request.getPageSize(), 1_000, 100_000);
     Optional<TenantId> after =
         Optional.of(request.getPageToken()).filter(token -> !token.isEmpty()).map(TenantId::new);
-    desk.read(Ledger::adminRevision);
+    desk.catchUp();
     List<TenantSummary> found =
         Paging.tenantsAfter(desk, after)
             .filter(tenant -> !tenant.version().equals(Version.NONE))

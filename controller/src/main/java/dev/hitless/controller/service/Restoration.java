@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.AgentLink;
-import dev.hitless.controller.reach.Switchboard;
+import dev.hitless.controller.reach.Surveys;
 import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
@@ -152,7 +152,7 @@ public final class Restoration {
               AgentLink link = parts.agents().find(id).orElseThrow(Restoration::interrupted);
               long epoch = Objects.requireNonNull(echoes.get(id)).getEpoch();
               Survey.Builder survey =
-                  parts.desk().peek(core -> Switchboard.surveyOf(core.ledger(), id));
+                  parts.desk().peek(core -> Surveys.orderFor(core.ledger(), id));
               answers.add(
                   link.ask(Order.newBuilder().setEpoch(epoch).setSurvey(survey), REMOVAL_PATIENCE));
               for (TenantNumber tenant : tenants) {

@@ -146,7 +146,7 @@ public final class Archive {
         expired
             .min(tenant.version().plus(-keptVersions))
             .min(tenant.live().getFirst().version())
-            .min(tenant.rollback().map(Tenant.Rollback::to).orElse(expired));
+            .min(tenant.rollback().map(Rollback::to).orElse(expired));
     for (;
         version.value() > 0 && store.get(Keys.step(tenant.number(), version)) != null;
         version = version.plus(-1)) {

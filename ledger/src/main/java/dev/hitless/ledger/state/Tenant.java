@@ -9,7 +9,6 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.PinRange;
 import dev.hitless.wire.ledger.Progress;
-import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.StoredTenant;
 import java.util.ArrayList;
@@ -24,18 +23,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that the ledger knows of one tenant. Immutable: a record makes a new one. */
 public final class Tenant {
-  /** An unconfirmed commit's undoing: go back to that version's policy at that time. */
-  public record Rollback(Version to, long atMs) {}
-
-  private static final Pattern ROLLBACK_IDS = Pattern.compile("unconfirmed-\\d+-");
-
   private final TenantId id;
   private final TenantNumber number;
   // Assigned only while a fresh copy is being made, before anything else can see it.
@@ -121,35 +114,6 @@ public final class Tenant {
 
   public Optional<Rollback> rollback() {
     return Optional.ofNullable(rollback);
-  }
-
-  /** The request id under which an owner attempts the rollback at that time. */
-  public String rollbackRequestId(long nowMs) {
-    return rollbackPrefix() + nowMs;
-  }
-
-  /** Whether the request is an attempt at the rollback that is pending. */
-  public boolean isRollback(String requestId) {
-    return rollback != null && requestId.startsWith(rollbackPrefix());
-  }
-
-  /** Whether it could be taken for some tenant's rollback, so that no client may use it. */
-  public static boolean isReserved(String requestId) {
-    return ROLLBACK_IDS.matcher(requestId).lookingAt();
-  }
-
-  private String rollbackPrefix() {
-    return "unconfirmed-" + version() + "-";
-  }
-
-  /**
-   * Whether this refusal ends the attempts to roll back. Waiting longer helps only with a silent
-   * switch; otherwise the rollback would strike whenever the obstacle went, perhaps weeks later.
-   */
-  public boolean givesUpRollbackAt(String requestId, Refusal refusal) {
-    return isRollback(requestId)
-        && refusal.getReason() != Refusal.Reason.SWITCH_UNREACHABLE
-        && refusal.getReason() != Refusal.Reason.TIMED_OUT;
   }
 
   /** Whether its owner has anything left to do. */
@@ -254,7 +218,7 @@ public final class Tenant {
             next.rollback =
                 step.getConfirmWithinMs() == 0
                     ? null
-                    : new Rollback(safe, timeMs + step.getConfirmWithinMs());
+                    : new Rollback(before.plus(1), safe, timeMs + step.getConfirmWithinMs());
             before = before.plus(1);
           }
         });
@@ -329,7 +293,8 @@ public final class Tenant {
     tenant.rollback =
         stored.getRollbackAtMs() == 0
             ? null
-            : new Rollback(new Version(stored.getRollbackTo()), stored.getRollbackAtMs());
+            : new Rollback(
+                tenant.version(), new Version(stored.getRollbackTo()), stored.getRollbackAtMs());
     return tenant;
   }
 

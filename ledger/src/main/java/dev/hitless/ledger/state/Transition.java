@@ -47,7 +47,10 @@ final class Transition {
       if (!isDecided(tenant, requestId)
           && tenant.open().filter(wave -> wave.includes(requestId)).isEmpty()) {
         decide(tenant, requestId, Outcome.newBuilder().setRefusal(verdict.getRefusal()).build());
-        if (tenant.givesUpRollbackAt(requestId, verdict.getRefusal())) {
+        if (tenant
+            .rollback()
+            .filter(due -> due.isGivenUpAt(requestId, verdict.getRefusal()))
+            .isPresent()) {
           tenant = tenant.withoutRollback();
         }
       }

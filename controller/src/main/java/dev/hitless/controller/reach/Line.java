@@ -1,0 +1,27 @@
+package dev.hitless.controller.reach;
+
+import dev.hitless.controller.event.StreamId;
+import dev.hitless.policy.Epoch;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Report;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One agent's stream, from its hello until it is lost. */
+final class Line {
+  final StreamId stream;
+  final SwitchId switchId;
+  final Map<Long, Consumer<Optional<Report>>> awaited = new LinkedHashMap<>();
+  Epoch agentEpoch = Epoch.NONE;
+  int readsAwaited;
+  boolean open;
+  Epoch surveyedEpoch = Epoch.NONE;
+  long surveyedFabric;
+
+  Line(StreamId stream, SwitchId switchId) {
+    this.stream = stream;
+    this.switchId = switchId;
+  }
+}

@@ -1,0 +1,115 @@
+package dev.hitless.controller.reach;
+
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Epoch;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.Survey;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Tells each switch of a new epoch or fabric, and asks it for its digests. */
+public final class Surveys {
+  /** Those that nothing is waiting for are spread out, so that commits don't queue behind them. */
+  private static final int SURVEYS_PER_MS = 2;
+
+  private static final int LONGEST_BURST_MS = 20;
+
+  /** A switch that declines a survey is set up wrongly, and will be until somebody fixes it. */
+  private static final int DECLINED_RETRY_MS = 1_000;
+
+  /** A switch's digests by shard, as they were when it accepted that revision of the fabric. */
+  public record Findings(SwitchId switchId, long fabricRevision, List<Long> digests) {}
+
+  interface Sender {
+    void send(Line line, Order.Builder order, Consumer<Optional<Report>> then);
+  }
+
+  private final Replica replica;
+  private final Sender sender;
+  private final Consumer<Findings> onFindings;
+  private final LinkedHashSet<Line> due = new LinkedHashSet<>();
+  private final LinkedHashSet<Line> declined = new LinkedHashSet<>();
+  private long nextRetryMs;
+  private long lastFlushMs;
+
+  Surveys(Replica replica, Sender sender, Consumer<Findings> onFindings) {
+    this.replica = replica;
+    this.sender = sender;
+    this.onFindings = onFindings;
+  }
+
+  public static Survey.Builder orderFor(Ledger ledger, SwitchId switchId) {
+    Fabric.Switch spec = ledger.fabric().require(switchId);
+    return Survey.newBuilder()
+        .setShardCount(ledger.ownership().shardCount())
+        .setFabricRevision(ledger.fabricRevision())
+        .addAllLinkPorts(spec.links().keySet())
+        .setCapacity(spec.capacity());
+  }
+
+  int dueCount() {
+    return due.size();
+  }
+
+  /** Queues a line that is open, and forgets one that isn't. */
+  void follow(Line line) {
+    if (line.open) {
+      due.add(line);
+    } else {
+      due.remove(line);
+    }
+  }
+
+  /** Queues a survey even if the switch has heard all that there is. */
+  void repeat(Line line) {
+    line.surveyedEpoch = Epoch.NONE;
+    follow(line);
+  }
+
+  void flush(long nowMs) {
+    if (!declined.isEmpty() && nowMs >= nextRetryMs) {
+      nextRetryMs = nowMs + DECLINED_RETRY_MS;
+      declined.forEach(this::repeat);
+      declined.clear();
+    }
+    long allowed = Math.min(nowMs - lastFlushMs, LONGEST_BURST_MS) * SURVEYS_PER_MS;
+    lastFlushMs = nowMs;
+    for (; allowed > 0 && !due.isEmpty(); allowed--) {
+      sendIfStale(due.removeFirst());
+    }
+  }
+
+  /** The survey fences the switch and brings it its links, so it goes ahead of any other order. */
+  void sendIfStale(Line line) {
+    Ledger ledger = replica.ledger();
+    Epoch epoch = ledger.ownership().epoch();
+    long revision = ledger.fabricRevision();
+    if (!line.open || (line.surveyedEpoch.equals(epoch) && line.surveyedFabric == revision)) {
+      return;
+    }
+    line.surveyedEpoch = epoch;
+    line.surveyedFabric = revision;
+    due.remove(line);
+    Survey.Builder survey = orderFor(ledger, line.switchId);
+    sender.send(
+        line,
+        Order.newBuilder().setSurvey(survey),
+        answer -> {
+          if (answer.isPresent()
+              && answer.get().getSurveyed().getDigestsCount() == survey.getShardCount()) {
+            onFindings.accept(
+                new Findings(line.switchId, revision, answer.get().getSurveyed().getDigestsList()));
+          } else if (answer.isPresent()) {
+            line.surveyedEpoch = Epoch.NONE;
+            declined.add(line);
+          } else if (line.open && line.surveyedEpoch.equals(epoch)) {
+            repeat(line);
+          }
+        });
+  }
+}

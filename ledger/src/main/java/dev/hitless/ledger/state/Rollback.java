@@ -1,0 +1,38 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.Refusal;
+import java.util.regex.Pattern;
+
+/** The undoing of an unconfirmed version: go back to an earlier version's policy at that time. */
+public record Rollback(Version unconfirmed, Version to, long atMs) {
+  private static final Pattern REQUEST_IDS = Pattern.compile("unconfirmed-\\d+-");
+
+  /** Whether it could be taken for some tenant's rollback, so that no client may use it. */
+  public static boolean isReserved(String requestId) {
+    return REQUEST_IDS.matcher(requestId).lookingAt();
+  }
+
+  /** The request id under which an owner attempts it at that time. */
+  public String requestId(long nowMs) {
+    return prefix() + nowMs;
+  }
+
+  public boolean isAttemptedBy(String requestId) {
+    return requestId.startsWith(prefix());
+  }
+
+  /**
+   * Whether this refusal ends the attempts. Waiting longer helps only with a silent switch;
+   * otherwise the rollback would strike whenever the obstacle went, perhaps weeks later.
+   */
+  public boolean isGivenUpAt(String requestId, Refusal refusal) {
+    return isAttemptedBy(requestId)
+        && refusal.getReason() != Refusal.Reason.SWITCH_UNREACHABLE
+        && refusal.getReason() != Refusal.Reason.TIMED_OUT;
+  }
+
+  private String prefix() {
+    return "unconfirmed-" + unconfirmed + "-";
+  }
+}
