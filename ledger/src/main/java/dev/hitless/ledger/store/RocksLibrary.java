@@ -38,6 +38,8 @@ final class RocksLibrary {
             .setCreateIfMissing(true)
             .setWriteBufferSize(48 * SizeUnit.MB)
             .setMaxWriteBufferNumber(16)
+            // Keys are spread evenly, so each compaction rewrites all of the next level.
+            .setLevel0FileNumCompactionTrigger(12)
             .setLevel0SlowdownWritesTrigger(NEVER)
             .setLevel0StopWritesTrigger(NEVER)
             .setSoftPendingCompactionBytesLimit(0)
