@@ -64,14 +64,14 @@ public final class Layout {
   static final long PORT_MASK = 0xffffL << 32;
   private static final long TAG_PREFIX = 0x0200L << 32;
 
-  /** However small a switch's capacity, it needs the floor and an entry for each port. */
-  private static final int FIXTURE_ROOM = 4_096;
+  /** Whatever a switch's capacity, it needs the floor, and an entry for each port that it has. */
+  private static final int FIXTURE_ROOM = 65_536;
 
   private Layout() {}
 
   /** The most entries that a table may hold on a switch of that capacity. */
   public static int limit(int table, int capacity) {
-    return TENANT_TABLES.contains(table) ? capacity : Math.max(capacity, FIXTURE_ROOM);
+    return TENANT_TABLES.contains(table) ? capacity : FIXTURE_ROOM;
   }
 
   /** The tenant that a cookie names; not positive if it names none. */

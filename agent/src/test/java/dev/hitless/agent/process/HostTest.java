@@ -7,10 +7,12 @@ import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.agent.Examples;
 import dev.hitless.agent.process.FakeController.Peer;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.plane.Command;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Slice;
 import dev.hitless.softswitch.host.SwitchProcess;
 import dev.hitless.wire.agent.Orders;
 import java.io.BufferedReader;
@@ -21,6 +23,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -89,6 +92,18 @@ class HostTest {
 
     assertThat(peer.ask(write(1, 7, settled(1, forwarding(0, 2 * CAPACITY)))).join().hasWritten())
         .isTrue();
+  }
+
+  @Test
+  void aFullAttachmentTableMayHaveEachEntryOnAPortOfItsOwn() throws Exception {
+    int capacity = 4_200;
+    site.startAgent(openflow);
+    Peer peer = site.surveyed(1, capacity);
+    Slice attached =
+        Slice.of(
+            IntStream.range(0, capacity).mapToObj(n -> Examples.attachment(100 + n, 5)).toList());
+
+    assertThat(peer.ask(write(1, 7, settled(1, attached))).join().hasWritten()).isTrue();
   }
 
   @Test
