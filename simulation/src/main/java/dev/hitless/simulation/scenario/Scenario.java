@@ -76,8 +76,12 @@ public record Scenario(
         dice.percent(8) ? 4 : 1_000,
         // No tenant here has many edges, so rule 12 is reached by lowering its threshold.
         shardCount == 2 || shardCount == 7 ? 0 : Tuning.DEFAULT.fewEdges(),
-        // Likewise, this makes every wave a wide one.
-        shardCount % 2 == 1 ? 4 : Tuning.DEFAULT.writeWindow(),
+        // Likewise, 4 makes every wave a wide one, and 16 those of more than two switches.
+        switch (shardCount) {
+          case 1, 7 -> 4;
+          case 3 -> 16;
+          default -> Tuning.DEFAULT.writeWindow();
+        },
         Tuning.DEFAULT.retention());
   }
 
