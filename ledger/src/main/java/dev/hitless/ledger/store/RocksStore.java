@@ -1,18 +1,14 @@
 package dev.hitless.ledger.store;
 
-import dev.hitless.ledger.store.PendingWrites.Write;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
@@ -30,20 +26,13 @@ import org.rocksdb.WriteOptions;
 /**
  * A store in RocksDB, without a write-ahead log. Only a {@link #checkpoint} is durable.
  *
- * <p>Writes gather in memory, where readers see them, and a thread of the store's hands RocksDB
- * those up to the last {@link #endBatch} at once. So a checkpoint, taken at any moment, holds whole
- * batches only.
+ * <p>Writes gather in memory, where readers see them, until {@link #endBatch} hands them to RocksDB
+ * at once. So a checkpoint, taken by another thread at any moment, holds whole batches only.
  */
 public final class RocksStore implements Store, AutoCloseable {
-  /** Waking the writer for each batch would cost about as much as writing it. */
-  private static final Executor WRITER =
-      CompletableFuture.delayedExecutor(
-          20,
-          TimeUnit.MILLISECONDS,
-          Executors.newSingleThreadExecutor(
-              Thread.ofPlatform().daemon().name("store-writer").factory()));
+  /** Compared by identity. */
+  private static final byte[] DELETED = new byte[0];
 
-  private static final int MOST_PENDING_WRITES = 100_000;
   private static final int MOST_UNFLUSHED_TABLES = 3;
   private static final int MOST_UNCOMPACTED_FILES = 40;
 
@@ -53,10 +42,8 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Using RocksDB after it was closed would crash the process without a word. */
   private final ReadWriteLock closing = new ReentrantReadWriteLock();
 
-  private final PendingWrites pending = new PendingWrites();
-  private final AtomicBoolean writerCalled = new AtomicBoolean();
-  private volatile @Nullable RuntimeException writerFailure;
   private boolean closed;
+  private volatile NavigableMap<byte[], byte[]> batch = emptyBatch();
 
   private RocksStore(Path directory, RocksDB database) {
     this.directory = directory;
@@ -90,18 +77,21 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    Write recent = pending.find(key);
-    return recent != null ? recent.value : query("read", () -> database.get(key));
+    byte[] recent = batch.get(key);
+    if (recent != null) {
+      return recent == DELETED ? null : recent;
+    }
+    return query("read", () -> database.get(key));
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
-    pending.add(key, value);
+    batch.put(key, value);
   }
 
   @Override
   public void delete(byte[] key) {
-    pending.add(key, null);
+    batch.put(key, DELETED);
   }
 
   @Override
@@ -109,8 +99,8 @@ public final class RocksStore implements Store, AutoCloseable {
     if (Arrays.compareUnsigned(from, until) >= 0) {
       return;
     }
-    // These are taken first: one that is written meanwhile is seen twice rather than never.
-    Iterator<Write> recent = pending.between(from, until).iterator();
+    // The batch is taken first: if it ends meanwhile, its writes are seen twice rather than never.
+    var recent = batch.subMap(from, until).entrySet().iterator();
     use(
         "read",
         () -> {
@@ -124,16 +114,18 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   private static void merge(
-      Iterator<Write> recent, RocksIterator stored, BiPredicate<byte[], byte[]> visitor)
+      Iterator<Map.Entry<byte[], byte[]>> recent,
+      RocksIterator stored,
+      BiPredicate<byte[], byte[]> visitor)
       throws RocksDBException {
     var write = recent.hasNext() ? recent.next() : null;
     byte[] key = keyAt(stored);
     while (write != null || key != null) {
-      if (write != null && (key == null || Arrays.compareUnsigned(write.key, key) <= 0)) {
-        if (write.value != null && !visitor.test(write.key, write.value)) {
+      if (write != null && (key == null || Arrays.compareUnsigned(write.getKey(), key) <= 0)) {
+        if (write.getValue() != DELETED && !visitor.test(write.getKey(), write.getValue())) {
           return;
         }
-        boolean hidesStored = Arrays.equals(write.key, key);
+        boolean hidesStored = Arrays.equals(write.getKey(), key);
         write = recent.hasNext() ? recent.next() : null;
         if (!hidesStored) {
           continue;
@@ -155,43 +147,24 @@ public final class RocksStore implements Store, AutoCloseable {
     return null;
   }
 
-  /** The writes since the last call will be in every later checkpoint. Never waits. */
+  /** Hands the writes since the last call to RocksDB, atomically. Never waits for the disk. */
   public void endBatch() {
-    RuntimeException failure = writerFailure;
-    if (failure != null) {
-      throw failure;
-    }
-    pending.endBatch();
-    if (writerCalled.compareAndSet(false, true)) {
-      WRITER.execute(this::writeBehind);
-    }
-  }
-
-  private void writeBehind() {
-    writerCalled.set(false);
-    try {
-      pending.drain(this::write);
-    } catch (RuntimeException e) {
-      writerFailure = e;
-    }
-  }
-
-  private void write(List<Write> writes) {
     use(
         "write to",
         () -> {
-          try (var batch = new WriteBatch();
+          try (var writes = new WriteBatch();
               var options = new WriteOptions().setDisableWAL(true)) {
-            for (Write write : writes) {
-              if (write.value == null) {
-                batch.delete(write.key);
+            for (var write : batch.entrySet()) {
+              if (write.getValue() == DELETED) {
+                writes.delete(write.getKey());
               } else {
-                batch.put(write.key, write.value);
+                writes.put(write.getKey(), write.getValue());
               }
             }
-            database.write(options, batch);
+            database.write(options, writes);
           }
         });
+    batch = emptyBatch();
   }
 
   /** Whether the disk has fallen behind, so that more writes should wait. */
@@ -201,15 +174,12 @@ public final class RocksStore implements Store, AutoCloseable {
         () -> {
           long unflushed = database.getLongProperty("rocksdb.num-immutable-mem-table");
           long uncompacted = Long.parseLong(database.getProperty("rocksdb.num-files-at-level0"));
-          return pending.size() > MOST_PENDING_WRITES
-              || unflushed > MOST_UNFLUSHED_TABLES
-              || uncompacted > MOST_UNCOMPACTED_FILES;
+          return unflushed > MOST_UNFLUSHED_TABLES || uncompacted > MOST_UNCOMPACTED_FILES;
         });
   }
 
   /** Writes every ended batch, durably, to a new folder that opens as a store. Any thread. */
   public void checkpoint(Path target) {
-    pending.drain(this::write);
     use(
         "take a checkpoint of",
         () -> {
@@ -271,5 +241,9 @@ public final class RocksStore implements Store, AutoCloseable {
     } finally {
       closing.readLock().unlock();
     }
+  }
+
+  private static NavigableMap<byte[], byte[]> emptyBatch() {
+    return new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
   }
 }

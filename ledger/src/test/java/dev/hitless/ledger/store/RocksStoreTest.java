@@ -18,7 +18,7 @@ class RocksStoreTest {
   @TempDir Path root;
 
   @Test
-  void readsAgreeWithTheMemoryStoreWhetherOrNotTheWritesHaveReachedRocksDb() {
+  void readsAgreeWithTheMemoryStoreWhetherOrNotTheBatchHasEnded() {
     var random = new Random(1);
     var expected = new MemoryStore();
     try (var store = RocksStore.open(root.resolve("store"))) {
@@ -28,12 +28,7 @@ class RocksStoreTest {
         switch (random.nextInt(8)) {
           case 0, 1, 2 -> List.of(store, expected).forEach(each -> each.put(key, other));
           case 3, 4 -> List.of(store, expected).forEach(each -> each.delete(key));
-          case 5 -> {
-            store.endBatch();
-            if (step % 200 == 0) {
-              store.checkpoint(root.resolve("checkpoint-" + step));
-            }
-          }
+          case 5 -> store.endBatch();
           case 6 -> assertThat(store.get(key)).isEqualTo(expected.get(key));
           default -> {
             int limit = 1 + random.nextInt(20);
