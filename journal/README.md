@@ -33,6 +33,7 @@ a commit of this repository. Read the first two entries first.
 - [Wide waves take turns](wide-waves.md)
 - [A fresh JVM rehearses before it serves](warm-up.md)
 - [Garbage collectors and large pages](collectors-and-pages.md)
+- [Who writes to RocksDB, and how often it compacts](store-writes.md)
 
 ## Overload and recovery
 
