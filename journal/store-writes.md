@@ -25,12 +25,12 @@ differ by far more than the two designs do.
 
 The deciding threads are not what gives out, at least on one machine. At 3,000 commits a second each is three quarters busy, and they are a
 tenth of the lab's CPU. Agents take 5.6 cores, switches 5.0, the lab 3.1, and the controllers' streams to the agents about 2; all of them together
-switch threads 320,000 times a second. A commit costs 7.6 ms of CPU, spread so evenly that no one change can give the 1.7 times that the goal needs.
+switch threads 320,000 times a second. That is 7.6 ms of CPU for each commit, the probes included, and spread so evenly that no one change would double the capacity.
 
 ## Compacting less often
 
 Tenants' names are spread over all keys, so each compaction of the newest files rewrites the whole next level. It now waits for 12 files and not 4
-(`7ab4459`). Over 20 s of a full-size `burst`, compaction took 0.41 cores against 0.77, and 0.87 and 0.81 in earlier runs. No gain in latency was shown.
+(`7ab4459`). Over 20 s of a full-size `burst`, compaction took 0.41 cores (in a build that also had the writer) against 0.77, and 0.87 and 0.81 in earlier runs. No gain in latency was shown.
 A lookup may have to ask eight more Bloom filters, and the disk holds up to eight more files of one write buffer each. **Kept.**
 
 Running compaction at the lowest priority was not tried: on a starved machine it would fall behind until the ledger had to wait for it.
