@@ -12,6 +12,7 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.peer.Stage;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 class CollectionTest {
@@ -31,6 +32,22 @@ class CollectionTest {
     assertThat(bench.ledger().tenantOrUnborn(ACME).collected()).isEqualTo(new Version(2));
     assertThat(bench.ledger().tenantOrUnborn(ACME).live()).hasSize(2);
     assertThat(bench.await(third).getCommitted().getStage()).isEqualTo(Stage.COLLECTED);
+  }
+
+  @Test
+  void commitsThatOutrunCollectionWaitAtThirtyTwoLiveVersions() {
+    var calls = new ArrayList<CallId>();
+    int mostLive = 0;
+    for (int priority = 1; priority <= 60; priority++) {
+      calls.add(submit(priority));
+      bench.run(50);
+      mostLive = Math.max(mostLive, bench.ledger().tenantOrUnborn(ACME).live().size());
+      // After a snapshot the owner starts the grace period afresh.
+      bench.controllers.keySet().forEach(bench::restore);
+    }
+
+    assertThat(mostLive).isEqualTo(32);
+    assertThat(calls).allMatch(call -> bench.await(call).hasCommitted());
   }
 
   private CallId submit(int priority) {

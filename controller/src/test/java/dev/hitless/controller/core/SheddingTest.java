@@ -11,6 +11,7 @@ import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SheddingTest extends ThreeSwitches {
@@ -35,6 +36,18 @@ class SheddingTest extends ThreeSwitches {
     assertThat(bench.await(shed).getUndecided().getRetryAfterMs()).isPositive();
     Answer bystander = commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
     assertThat(bystander.getCommitted().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void oneTenantMayQueueAThousandCommitsAndNoMore() {
+    bench.disconnect(CORE);
+    var change = new Change.Builder().put(CORE, rule(2));
+    List<CallId> queued =
+        Stream.generate(() -> submit(call(change, Stage.COMMITTED))).limit(1_001).toList();
+    bench.run(100);
+
+    assertThat(queued.stream().filter(bench::isAnswered)).containsExactly(queued.getLast());
+    assertThat(bench.await(queued.getLast()).getUndecided().getRetryAfterMs()).isPositive();
   }
 
   @Test
