@@ -63,7 +63,8 @@ def _audit(lab, record, is_long):
     probes = Probes(lab, record)
     try:
         drive(lab, record, probes, lambda: (schedules.long if is_long else schedules.short)(faults))
-        if not (_no_crash(faults.processes) & _judge(record, _NEEDED + ["stale orders rejected"])):
+        needed = _NEEDED + ["stale orders rejected"] + ["probes lost on a cut link"] * is_long
+        if not (_no_crash(faults.processes) & _judge(record, needed)):
             return False
         tamper(lab, record, probes, faults.processes.agents)
         print("ok      a tampered table is noticed, and repaired")

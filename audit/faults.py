@@ -7,10 +7,10 @@ import signal
 import time
 from pathlib import Path
 
-from . import policy
+from . import frames, policy, tables
 from .lab import hitless
 from .processes import Processes
-from .record import now, wait_until
+from .record import AuditError, now, wait_until
 from .relay import BEHIND, FRONT, Relays
 
 REBUILD_S = 5
@@ -22,7 +22,7 @@ class Faults:
         self.processes = Processes(lab)
         self._controllers, self._agents = self.processes.controllers, self.processes.agents
         self._relays = Relays(self.processes.diallers)
-        self._paused = set()
+        self._away = set()
         for each in self._agents.values():
             # An old and a new agent can't share it.
             each.command.remove(f"--control-socket={each.flag('--control-socket')}")
@@ -46,7 +46,7 @@ class Faults:
             for name, each in self._controllers.items():
                 each.await_exit(each.pid)
                 if not self._old_disk(name).exists():
-                    shutil.copytree(each.flag("--data-dir"), self._old_disk(name))
+                    shutil.copytree(self._disk(name), self._old_disk(name))
                 for flag in ("--agent-listen", "--peer-listen", "--ledger-listen"):
                     address = each.flag(flag)
                     self._relays.open(name, int(address.partition(":")[2]))
@@ -59,10 +59,7 @@ class Faults:
         process = self._controllers[victim]
         with self._fault(f"killController, disk {disk}"):
             process.stop()
-            if disk != "kept":
-                shutil.rmtree(process.flag("--data-dir"))
-            if disk == "old":
-                shutil.copytree(self._old_disk(victim), process.flag("--data-dir"))
+            self._swap_disk(victim, disk)
             process.start()
 
     def upgrade_controllers(self):
@@ -89,16 +86,14 @@ class Faults:
             with self._relays.holding([victim], self._agents):
                 time.sleep(0.5)
                 wake = process.pause()
-                self._paused.add(victim)
+                self._away.add(victim)
                 wake_at = now() + seconds
-                wait_until("its shards move", lambda: victim not in self._owners(victim))
-                epoch = wait_until("the epoch is known", lambda: self._cluster().get("epoch"))
-                self._await_switches(lambda switch: switch["epoch"] >= epoch)
+                self._await_replacement(victim)
             meanwhile()
             time.sleep(max(0, wake_at - now()))
             with self._fault("zombie wakes", recover=False), self._relays.cutting([victim], others):
                 wake()
-                self._paused.remove(victim)
+                self._away.remove(victim)
                 time.sleep(1.5)
 
     def kill_agents(self):
@@ -106,6 +101,49 @@ class Faults:
             for each in self._agents.values():
                 each.stop()
                 each.start()
+
+    def copy_agents_disks(self):
+        for switch in self._agents:
+            shutil.copytree(self._disk(switch), self._old_disk(switch))
+
+    def lose_agents_disks(self, disk):
+        """The switches keep their tables, and forward throughout."""
+        with self._fault("loseAgentDisks", self._agents):
+            began = now()
+            for switch, each in self._agents.items():
+                each.stop()
+                self._swap_disk(switch, disk)
+                each.start()
+            wait_until("the agents serve", lambda: self._served_since(began) == set(self._agents))
+
+    def strand_forgetful_agent(self, switch, disk):
+        """It loses the new epoch, and then reaches only a leader that never heard of that epoch."""
+        victim, agent = self._leader(), self._agents[switch]
+        others = self._others(victim)
+        rest = [*others, *(each for each in self._agents if each != switch)]
+        with self._fault("loseAgentDisks", [switch]), self._relays.cutting([victim], rest):
+            with self._relays.cutting([victim], [switch]):
+                self._away.add(victim)
+                self._await_replacement(victim)
+                agent.stop()
+            self._swap_disk(switch, disk)
+            began = now()
+            agent.start()
+            with self._relays.cutting([switch], others):
+                wait_until(f"{switch}'s agent serves", lambda: switch in self._served_since(began))
+                time.sleep(3)
+            self._away.remove(victim)
+
+    def pause_agents(self, switches, seconds):
+        """The leader is cut off from its peers meanwhile, so they wake to orders of two epochs."""
+        victim = self._leader()
+        with self._fault("pauseAgents", switches):
+            wakes = [self._agents[switch].pause() for switch in switches]
+            with self._relays.cutting([victim], self._others(victim)):
+                time.sleep(seconds)
+                for wake in wakes:
+                    wake()
+                time.sleep(1)
 
     def upgrade_agents(self):
         """One old agent is paused throughout, and wakes to find that it was replaced."""
@@ -120,10 +158,17 @@ class Faults:
             for switch, each in self._agents.items():
                 each.await_exit(old_pids[switch])
 
-    def cut_control(self, seconds):
-        switch = random.choice(policy.LEAVES)
+    def cut_control(self, seconds, switch=None):
+        switch = switch or random.choice(policy.LEAVES)
         with self._fault("cutControl"), self._relays.cutting([switch], self._controllers):
             time.sleep(seconds)
+
+    @contextlib.contextmanager
+    def link_cut(self, leaf, spine):
+        with self._fault("cutLink", [leaf, spine], recover=False):
+            self._set_port(leaf, policy.uplink(spine), carries=False)
+            yield
+            self._set_port(leaf, policy.uplink(spine), carries=True)
 
     def pause_switch(self, seconds):
         switch = random.choice(list(self._agents))
@@ -132,12 +177,13 @@ class Faults:
             time.sleep(seconds)
             wake()
 
-    def reboot_switch(self, switch):
+    def reboot_switch(self, switch, disk="empty"):
+        """A switch stores no rules, so the disk is its agent's."""
         both = self.processes.switches[switch], self._agents[switch]
         with self._fault("rebootSwitches", [switch]):
             for each in both:
                 each.stop()
-            shutil.rmtree(Path(self._agents[switch].flag("--data-dir"), switch))
+            self._swap_disk(switch, disk)
             began = now()
             for each in both:
                 each.start()
@@ -162,6 +208,11 @@ class Faults:
         self._await_switches(lambda switch: switch["reachable"])
         wait_until("all have shards", lambda: self._owners(None) >= set(self._awake()))
 
+    def _await_replacement(self, victim):
+        wait_until("its shards move", lambda: victim not in self._owners(victim))
+        epoch = wait_until("the epoch is known", lambda: self._cluster().get("epoch"))
+        self._await_switches(lambda switch: switch["epoch"] >= epoch)
+
     def _await_switches(self, condition):
         for name in self._awake():
 
@@ -185,10 +236,32 @@ class Faults:
         return wait_until("there is a leader", lambda: self._cluster().get("leader"))
 
     def _awake(self):
-        return [name for name in self._controllers if name not in self._paused]
+        return [name for name in self._controllers if name not in self._away]
 
     def _others(self, victim):
         return [name for name in self._controllers if name != victim]
+
+    def _set_port(self, switch, port, carries):
+        if self._lab.is_ovs:
+            for way in ("forward", "receive"):
+                setting = way if carries else f"no-{way}"
+                if tables.ofctl(self._lab, switch, "mod-port", str(port), setting) is None:
+                    raise AuditError(f"{switch} didn't set port {port} to {setting}")
+        else:
+            line = f"{'restore' if carries else 'cut'} {switch} {port}"
+            if problem := frames.command(self._lab, switch, line):
+                raise AuditError(f"{line}: {problem}")
+
+    def _swap_disk(self, name, disk):
+        if disk != "kept":
+            shutil.rmtree(self._disk(name))
+        if disk == "old":
+            shutil.copytree(self._old_disk(name), self._disk(name))
+
+    def _disk(self, name):
+        if name in self._controllers:
+            return Path(self._controllers[name].flag("--data-dir"))
+        return Path(self._agents[name].flag("--data-dir"), name)
 
     def _old_disk(self, name):
         return self._lab.folder / "old-disks" / name

@@ -7,6 +7,7 @@ import threading
 import time
 
 _MARK = b"audit!"
+_EXECUTE = 5
 
 
 def frame(vlan, number, dst, src="10.9.0.1", protocol=17, ports=(1024, 53), dscp=0):
@@ -20,6 +21,15 @@ def frame(vlan, number, dst, src="10.9.0.1", protocol=17, ports=(1024, 53), dscp
     checksum = -sum(struct.unpack("!10H", ip)) % 0xFFFF
     ethernet = bytes.fromhex("020000000001020000000099") + struct.pack("!3H", 0x8100, vlan, 0x800)
     return ethernet + ip[:10] + struct.pack("!H", checksum) + ip[12:] + body
+
+
+def command(lab, switch, line):
+    """As `hitless switch admin`, whose start would excuse seconds of loss. Returns any problem."""
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(lab.switches[switch]["frames"].removeprefix("unix:"))
+        connection.sendall(struct.pack("!IBI", 5 + len(line), _EXECUTE, len(line)) + line.encode())
+        _, _, length = struct.unpack("!IBI", connection.recv(9, socket.MSG_WAITALL))
+        return connection.recv(length, socket.MSG_WAITALL).decode() if length else ""
 
 
 def _parse(captured):

@@ -15,6 +15,7 @@ def short(faults):
 
 
 def long(faults):
+    faults.copy_agents_disks()
     faults.restart_by_hand()
     short(faults)
     faults.kill_leader(disk="empty")
@@ -28,6 +29,23 @@ def long(faults):
     faults.isolate_leader(10)
     faults.kill_leader(disk="kept")
     faults.kill_all_controllers()
+    _trouble_for_agents(faults)
+    _cut_links(faults)
+    faults.reboot_switch("leaf-2", disk="old")
+
+
+def _trouble_for_agents(faults):
+    faults.pause_agents(["leaf-1", "spine-2"], 5)
+    for disk, leaf in (("old", "leaf-2"), ("empty", "leaf-3")):
+        faults.lose_agents_disks(disk)
+        faults.strand_forgetful_agent(leaf, disk)
+
+
+def _cut_links(faults):
+    with faults.link_cut("leaf-1", "spine-2"):
+        faults.zombie(2)
+    with faults.link_cut("leaf-3", "spine-1"), faults.link_cut("leaf-3", "spine-2"):
+        faults.cut_control(4, "leaf-3")
 
 
 def _pause_switches(faults):

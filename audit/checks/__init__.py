@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from .. import policy
 from . import commits, packets, switches
 
 CHECKS = [
@@ -26,7 +27,8 @@ def evidence(history):
     requests = record.of("request")
     posts = [[a for a in each["answers"] if not a["lookup"]] for each in requests]
     outcomes = Counter(each["answers"][-1]["reason"] or "committed" for each in requests)
-    losses = Counter(verdict for _, verdict in packets.losses(history))
+    losses = list(packets.losses(history))
+    verdicts = Counter(verdict for _, verdict in losses)
     rejections = [each["at"] for each in record.of("witness") if each["did"] == "rejected"]
     wakings = [each for each in history.faults if each["do"] == "zombie wakes"]
     return {
@@ -37,8 +39,12 @@ def evidence(history):
         "answers unknown": sum(a["status"] in (0, 503) for each in posts for a in each),
         "reads": len(record.of("read")),
         "probes arrived": sum(bool(each["arrivals"]) for each in record.of("probe")),
-        "probes denied": losses["denied"],
-        "probes excused": losses["excused"],
+        "probes denied": verdicts["denied"],
+        "probes excused": verdicts["excused"],
+        "probes lost on a cut link": sum(
+            history.was_down(policy.LEAVES + policy.SPINES, at, at, verbs=["cutLink"])
+            for at in (probe["sent"] for probe, verdict in losses if verdict == "excused")
+        ),
         "table dumps": len(record.of("dump")),
         "stale orders rejected": len(rejections),
         "of those, as a zombie woke": sum(

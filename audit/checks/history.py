@@ -59,10 +59,10 @@ class History:
     def was_down(
         self, switches, began, ended, verbs=("rebootSwitches", "pauseSwitches", "cutLink")
     ):
-        """Faults of controllers and agents excuse nothing."""
+        """Faults of controllers and agents excuse nothing, and a cut only paths with both ends."""
         return any(
             fault["do"] in verbs
-            and set(fault["switches"]) & set(switches)
+            and _is_hit(set(switches), fault)
             and fault["began"] - _IN_FLIGHT_S < ended
             and began < fault["ended"] + _IN_FLIGHT_S
             for fault in self.faults
@@ -70,3 +70,11 @@ class History:
 
     def was_rebooted(self, switch, began, ended):
         return self.was_down([switch], began, ended, verbs=["rebootSwitches"])
+
+    def lost_its_disk(self, switch, at):
+        return self.was_down([switch], at, at, verbs=["rebootSwitches", "loseAgentDisks"])
+
+
+def _is_hit(switches, fault):
+    hit = [each in switches for each in fault["switches"]]
+    return any(hit) and (fault["do"] != "cutLink" or all(hit))

@@ -55,7 +55,7 @@ def older_epochs_are_rejected(history):
         switch, did, at = entry["switch"], entry["did"], entry["at"]
         if did in ("epoch", "accepted", "serving"):
             epoch = entry["numbers"][1 if did == "serving" else 0]
-            forgot = did == "serving" and history.was_rebooted(switch, at, at)
+            forgot = did == "serving" and history.lost_its_disk(switch, at)
             if epoch < highest[switch] and not forgot:
                 yield f"{switch} had accepted epoch {highest[switch]}, and then logged {entry}"
             highest[switch] = max(highest[switch], epoch)
