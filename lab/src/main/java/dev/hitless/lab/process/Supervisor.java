@@ -89,7 +89,8 @@ public final class Supervisor {
   /** The process last started under this name, alive or not. */
   public Optional<Pid> find(String name) {
     Path file = pidFile(name);
-    if (!Files.exists(file)) {
+    // Missing, or left empty by a power loss, which also ended the process.
+    if (file.toFile().length() == 0) {
       return Optional.empty();
     }
     Noted noted = JsonFiles.read(file, Noted.class);

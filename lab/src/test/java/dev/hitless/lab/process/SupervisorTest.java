@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.lab.process.Supervisor.Lifetime;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +44,15 @@ class SupervisorTest {
     assertThat(first.isAlive()).isFalse();
     assertThat(supervisor.running()).containsValue(second).hasSize(1);
     assertThat(supervisor.crashes()).isEmpty();
+  }
+
+  @Test
+  void processWhoseFileAPowerLossLeftEmptyStartsAgain() throws IOException {
+    Files.createFile(Files.createDirectory(dir.resolve("pids")).resolve("c1.json"));
+    Supervisor supervisor = supervisor();
+    assertThat(supervisor.running()).isEmpty();
+
+    assertThat(supervisor.start("c1", SLEEP).isAlive()).isTrue();
   }
 
   @Test
