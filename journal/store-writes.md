@@ -23,7 +23,7 @@ differ by far more than the two designs do.
 
 ## The wrong guess
 
-The deciding threads are not what gives out, at least on one machine. At 3,000 commits a second each is three quarters busy, and they are a
+The deciding threads are probably not what gives out, at least on one machine. At 3,000 commits a second they are on average three quarters busy, and they are a
 tenth of the lab's CPU. Agents take 5.6 cores, switches 5.0, the lab 3.1, and the controllers' streams to the agents about 2; all of them together
 switch threads 320,000 times a second. That is 7.6 ms of CPU for each commit, the probes included, and spread so evenly that no one change would double the capacity.
 
