@@ -13,7 +13,7 @@ batches as one, and a checkpoint does the same first. `ramp` at full size, seed 
 
 | | p99 at 1,500/s | 2,000/s | 3,000/s | cores at 3,000/s: the three deciding threads | the writers | all of the controllers | the whole lab |
 |---|---|---|---|---|---|---|---|
-| On the deciding thread (`d3c850e`) | 57 | 116 | 1,487 | 2.28 | | 9.04 | 22.8 |
+| On the deciding thread (`d3c850e`) | 57 | 116 | 1,486 | 2.28 | | 9.04 | 22.8 |
 | Behind it, and with the compaction below | 59 | 88 | 1,238 | 2.15 | 0.31 | 9.15 | 23.2 |
 
 An earlier run of the second had tests running beside it, and 144 and 11,638 ms. `d3c850e` itself had once reached 76 and 219, so runs
