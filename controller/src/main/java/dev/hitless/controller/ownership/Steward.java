@@ -9,6 +9,7 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.Founding;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Member;
 import dev.hitless.wire.ledger.OwnershipRecord;
@@ -192,6 +193,10 @@ public final class Steward {
             .setEpoch(read.value() + 1)
             .addAllMembers(joined);
     owners.forEach(owner -> record.addOwners(owner.value()));
+    if (read.equals(Epoch.NONE)) {
+      // The incarnation is the core's one random number.
+      record.setFounding(Founding.newBuilder().setClusterId(around.replica().incarnation()));
+    }
     proposing = true;
     around
         .replica()

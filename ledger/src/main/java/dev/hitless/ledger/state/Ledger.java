@@ -3,6 +3,7 @@ package dev.hitless.ledger.state;
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
@@ -149,6 +150,11 @@ public final class Ledger {
                 + " is still used by a live version of tenant "
                 + other.id()
                 + ". Try again once that is collected");
+  }
+
+  /** {@link ClusterId#NONE} until the first controller has joined. */
+  public ClusterId clusterId() {
+    return new ClusterId(ownership.stored().getFounding().getClusterId());
   }
 
   public Ownership ownership() {

@@ -93,6 +93,7 @@ public final class Ownership {
     }
     var next = new Ownership(StoredOwnership.newBuilder().setMap(record).build());
     var result = next.stored.toBuilder().setLevel(common);
+    result.setFounding(stored.hasFounding() ? stored.getFounding() : record.getFounding());
     for (int shard = 0; shard < next.shardCount(); shard++) {
       ControllerId owner = next.owners.get(shard);
       long incarnation = Objects.requireNonNull(next.members.get(owner)).getIncarnation();

@@ -3,6 +3,7 @@ package dev.hitless.ledger.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Slice;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.Abort;
@@ -19,6 +20,14 @@ class LedgerTest extends OneSwitchLedger {
     assertThat(ledger.apply(late)).isInstanceOf(Applied.Stale.class);
     giveAllTo("c1");
     assertThat(ledger.apply(late)).isInstanceOf(Applied.Stale.class);
+  }
+
+  @Test
+  void theFirstRecordFixesTheClusterIdAndTheStoreKeepsIt() {
+    giveAllTo("c2");
+
+    assertThat(ledger.clusterId()).isEqualTo(new ClusterId(100));
+    assertThat(new Ledger(store.copy()).clusterId()).isEqualTo(new ClusterId(100));
   }
 
   @Test

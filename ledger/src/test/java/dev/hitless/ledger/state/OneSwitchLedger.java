@@ -18,6 +18,7 @@ import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Commit;
+import dev.hitless.wire.ledger.Founding;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Member;
 import dev.hitless.wire.ledger.OwnershipRecord;
@@ -58,6 +59,7 @@ abstract class OneSwitchLedger {
                 OwnershipRecord.newBuilder()
                     .setReadEpoch(epoch)
                     .setEpoch(epoch + 1)
+                    .setFounding(Founding.newBuilder().setClusterId(100 + epoch))
                     .addMembers(Member.newBuilder().setName(owner).setLevel(1))
                     .addOwners(owner))
             .build());
