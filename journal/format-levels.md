@@ -14,3 +14,5 @@ two releases would have drawn different states from one log. Whatever `Ledger.ap
 
 Agents are checked when the level is raised, and not afterwards, because level 2 changes nothing that they see. A level that
 does will have to turn older agents away.
+
+Levels 1 to 3 were never released, and their code went when the formats last broke.

@@ -6,17 +6,8 @@ package dev.hitless.protocol;
  * can run side by side, and an upgrade can be undone until then.
  */
 public final class FormatLevel {
-  /** The ledger can record that answers say no more is in force than it does. */
-  public static final int EXACT_IN_FORCE = 2;
-
-  /** The last row of a versions table is kept spare. Replicas must all admit the same begins. */
-  public static final int SPARE_ROW = 2;
-
-  /** A record may say how much history to keep. Replicas must all trim alike. */
-  public static final int RETENTION = 3;
-
-  /** The highest level that this build understands. */
-  public static final int SUPPORTED = RETENTION;
+  /** The highest level that this build understands. Those below it were never released. */
+  public static final int SUPPORTED = 4;
 
   private FormatLevel() {}
 }

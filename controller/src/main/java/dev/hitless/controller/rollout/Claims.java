@@ -4,7 +4,6 @@ import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.TenantRecord;
 import java.util.OptionalLong;
 
@@ -56,10 +55,7 @@ final class Claims {
   void addTo(TenantRecord.Builder record, Tenant tenant) {
     // What is recorded must be stamped too, so a claim that rests on bystanders can't be.
     Version proven = delivery.stamped();
-    promising =
-        isStalled(tenant, proven)
-            && !proven.isBefore(inherited.max(claimed))
-            && around.ledger().ownership().level() >= FormatLevel.EXACT_IN_FORCE;
+    promising = isStalled(tenant, proven) && !proven.isBefore(inherited.max(claimed));
     if (promising || mostClaimed(tenant).isBefore(proven)) {
       record.getProgressBuilder().setInForce(proven.value()).setInForceExact(promising);
     }

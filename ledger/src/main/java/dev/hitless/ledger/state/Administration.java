@@ -71,7 +71,7 @@ final class Administration {
     return settings;
   }
 
-  Applied apply(AdminRecord record, Tenants tenants, int level) {
+  Applied apply(AdminRecord record, Tenants tenants) {
     if (record.getReadRevision() != revision) {
       return new Applied.Stale();
     }
@@ -80,7 +80,7 @@ final class Administration {
     Optional<Obstacle> obstacle = Optional.empty();
     try {
       switch (record.getKindCase()) {
-        case PUT_FABRIC -> obstacle = put(record.getPutFabric(), tenants, level);
+        case PUT_FABRIC -> obstacle = put(record.getPutFabric(), tenants);
         case EVICT -> evicted.add(fabric.require(new SwitchId(record.getEvict())).id());
         case SWITCHES_READY -> admit(record.getSwitchesReady());
         case SETTING -> put(record.getSetting());
@@ -96,7 +96,7 @@ final class Administration {
     return new Applied.Administered(obstacle.map(Obstacle::refusal));
   }
 
-  private Optional<Obstacle> put(PutFabric put, Tenants tenants, int level) {
+  private Optional<Obstacle> put(PutFabric put, Tenants tenants) {
     if (put.hasBaseRevision() && put.getBaseRevision() != fabricRevision) {
       return Optional.of(
           Obstacle.lasting(
@@ -107,7 +107,7 @@ final class Administration {
                   + put.getBaseRevision()
                   + ". Read it again"));
     }
-    var change = new FabricChange(fabric, FabricSpecs.read(put.getFabric()), tenants, level);
+    var change = new FabricChange(fabric, FabricSpecs.read(put.getFabric()), tenants);
     Optional<Obstacle> obstacle = change.obstacle();
     if (obstacle.isEmpty()) {
       Set<SwitchId> removed = change.removed();

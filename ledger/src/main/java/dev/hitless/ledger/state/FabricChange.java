@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The step from one fabric to the next, and what the tenants' live versions have against it. */
-record FabricChange(Fabric before, Fabric after, Tenants tenants, int level) {
+record FabricChange(Fabric before, Fabric after, Tenants tenants) {
   private static final int MOST_NAMED = 10;
 
   Set<SwitchId> removed() {
@@ -45,7 +45,7 @@ record FabricChange(Fabric before, Fabric after, Tenants tenants, int level) {
 
   private Optional<String> problem(Fabric.Switch old) {
     SwitchId id = old.id();
-    int fullest = tenants.on(id).room.fullest(level);
+    int fullest = tenants.on(id).room.fullest();
     Fabric.Switch next = after.find(id).orElse(null);
     if (fullest == 0) {
       return Optional.empty();

@@ -60,7 +60,7 @@ public final class Ledger {
     return switch (record.getKindCase()) {
       case OWNERSHIP -> reassign(record.getOwnership());
       case TENANT -> advance(record);
-      case ADMIN -> administration.apply(record.getAdmin(), tenants, ownership.level());
+      case ADMIN -> administration.apply(record.getAdmin(), tenants);
       case KIND_NOT_SET -> new Applied.Stale();
     };
   }
@@ -104,10 +104,9 @@ public final class Ledger {
     if (tenant.revision() > 0 || record.hasBegin()) {
       tenants.save(next);
     }
-    boolean unusual = envelope.hasRetention() && ownership.level() >= FormatLevel.RETENTION;
     archive.trim(
         envelope.getTimeMs(),
-        unusual ? envelope.getRetention() : Archive.USUAL_RETENTION,
+        envelope.hasRetention() ? envelope.getRetention() : Archive.USUAL_RETENTION,
         this::tenantOrUnborn);
     return new Applied.Advanced(id, transition.outcomes());
   }
@@ -128,10 +127,7 @@ public final class Ledger {
             .flatMap(tenants::find)
             .ifPresent(other -> obstacles.add(claimed(each, attachment, other)));
       }
-      holdings
-          .room
-          .admit(fabric().require(each), tenant, result, ownership.level())
-          .ifPresent(obstacles::add);
+      holdings.room.admit(fabric().require(each), tenant, result).ifPresent(obstacles::add);
     }
     return obstacles.stream().min(Comparator.comparing(Obstacle::passing));
   }

@@ -49,8 +49,7 @@ public final class Ownership {
 
   /** The highest format level that a member understands; 0 if it hasn't joined. */
   public int supportedBy(ControllerId controller) {
-    Member member = members.getOrDefault(controller, Member.getDefaultInstance());
-    return Math.max(member.getLevel(), member.getSupportedLevel());
+    return members.getOrDefault(controller, Member.getDefaultInstance()).getSupportedLevel();
   }
 
   /** A record that keeps this map, under a later epoch. */

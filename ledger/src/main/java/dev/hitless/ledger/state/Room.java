@@ -5,7 +5,6 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.Refusal;
 import java.util.List;
 import java.util.Optional;
@@ -78,8 +77,8 @@ public final class Room {
   }
 
   /** The entries in the fullest table, with the row that is kept spare. */
-  int fullest(int level) {
-    int rows = held[Table.VERSIONS.ordinal()] + spareRows(level, held, Slice.EMPTY);
+  int fullest() {
+    int rows = held[Table.VERSIONS.ordinal()] + spareRows(held, Slice.EMPTY);
     return Math.max(rows, Math.max(held[Table.RULES.ordinal()], held[Table.ATTACHMENTS.ordinal()]));
   }
 
@@ -87,18 +86,18 @@ public final class Room {
    * Deleting part of a slice takes a row beside the old one, and deletes must work on a full table.
    * So the last row goes to a tenant only if no slice here has parts.
    */
-  private static int spareRows(int level, int[] use, Slice joining) {
+  private static int spareRows(int[] use, Slice joining) {
     int entries = use[Table.RULES.ordinal()] + use[Table.ATTACHMENTS.ordinal()];
     boolean hasParts = joining.size() > 1 || entries > use[Table.VERSIONS.ordinal()];
-    return hasParts && level >= FormatLevel.SPARE_ROW ? 1 : 0;
+    return hasParts ? 1 : 0;
   }
 
   /** Whether a tenant's slice can become as in {@code result} while its old one is still live. */
-  Optional<Obstacle> admit(Fabric.Switch on, Tenant tenant, Policy result, int level) {
+  Optional<Obstacle> admit(Fabric.Switch on, Tenant tenant, Policy result) {
     SwitchId id = on.id();
     Slice next = result.sliceOn(id);
     // At worst every entry is new, and every live version gets a row.
-    if (fullest(level) + next.size() + LiveSlice.MOST_ROWS < on.capacity()) {
+    if (fullest() + next.size() + LiveSlice.MOST_ROWS < on.capacity()) {
       return Optional.empty();
     }
     int[] now = Table.in(LiveSlice.of(id, tenant.live(), tenant.committed()));
@@ -108,14 +107,13 @@ public final class Room {
       int index = table.ordinal();
       int needed = then[index] - now[index];
       boolean joins = table == Table.VERSIONS && tenant.committed().sliceOn(id).isEmpty();
-      int free =
-          Math.max(0, on.capacity() - held[index] - (joins ? spareRows(level, held, next) : 0));
+      int free = Math.max(0, on.capacity() - held[index] - (joins ? spareRows(held, next) : 0));
       if (needed > 0 && needed > free) {
         int[] both =
             Table.in(LiveSlice.of(id, List.of(tenant.committed(), result), tenant.committed()));
         int neededAtBest = both[index] - table.in(tenant.committed().sliceOn(id));
         int freeAtBest =
-            Math.max(0, on.capacity() - least[index] - (joins ? spareRows(level, least, next) : 0));
+            Math.max(0, on.capacity() - least[index] - (joins ? spareRows(least, next) : 0));
         if (neededAtBest > freeAtBest) {
           return Optional.of(
               Obstacle.lasting(

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.Retention;
 import org.junit.jupiter.api.Test;
 
@@ -29,18 +28,13 @@ class ArchiveTest extends OneSwitchLedger {
   }
 
   @Test
-  void aShorterRetentionCountsOnceEveryReplicaUnderstandsIt() {
+  void aShorterRetentionCounts() {
     for (int version = 1; version <= 10; version++) {
       commit(ACME, "r" + version, rules(version, version + 1));
       collect(ACME, version - 1);
     }
     var brief = Retention.newBuilder().setMs(60_000).setVersions(3);
     nowMs += 61_000;
-    ledger.apply(record(BOLT, record -> record).toBuilder().setRetention(brief).build());
-    assertThat(ledger.archive().outcome(ACME, "r1")).isPresent();
-
-    raiseLevel(FormatLevel.RETENTION);
-    nowMs += 1_000;
     ledger.apply(record(BOLT, record -> record).toBuilder().setRetention(brief).build());
 
     Tenant acme = ledger.tenantOrUnborn(ACME);

@@ -74,12 +74,12 @@ class LedgerTest extends OneSwitchLedger {
 
   @Test
   void aRaisedLevelShutsOlderReleasesOut() {
-    raiseLevel(2);
+    raiseLevel(FormatLevel.SUPPORTED + 1);
 
     giveAllTo("older");
 
     assertThat(ledger.ownership().members()).containsOnlyKeys(new ControllerId("c1"));
-    assertThat(new Ledger(store).ownership().level()).isEqualTo(2);
+    assertThatThrownBy(() -> new Ledger(store)).hasMessageContaining("Upgrade this controller");
     var newer = LedgerRecord.newBuilder().setLevel(FormatLevel.SUPPORTED + 1).build();
     assertThatThrownBy(() -> ledger.apply(newer)).hasMessageContaining("Upgrade this controller");
   }

@@ -14,6 +14,7 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Begin;
@@ -60,7 +61,7 @@ abstract class OneSwitchLedger {
                     .setReadEpoch(epoch)
                     .setEpoch(epoch + 1)
                     .setFounding(Founding.newBuilder().setClusterId(100 + epoch))
-                    .addMembers(Member.newBuilder().setName(owner).setLevel(1))
+                    .addMembers(Member.newBuilder().setName(owner).setLevel(FormatLevel.SUPPORTED))
                     .addOwners(owner))
             .build());
   }

@@ -48,8 +48,6 @@ class RoomTest extends OneSwitchLedger {
   void theLastRowOfTheVersionsTableIsKeptForDeletes() {
     commit(ACME, "r1", rules(1, 2).with(Slice.of(HOST)));
     IntStream.range(0, 8).forEach(each -> commit(new TenantId("t" + each), "r1", rules(1, 2)));
-    assertThat(obstacleTo(BOLT, rules(1, 2))).as("while older releases may be replicas").isEmpty();
-    raiseLevel(2);
 
     assertThat(obstacleTo(BOLT, rules(1, 2))).map(Obstacle::passing).hasValue(false);
     assertThat(putFabric(new Fabric.Builder().add(LEAF, 9, false))).isPresent();
@@ -58,7 +56,6 @@ class RoomTest extends OneSwitchLedger {
 
   @Test
   void tenantsOfOneRuleEachMayTakeEveryRow() {
-    raiseLevel(2);
     IntStream.range(0, 9).forEach(each -> commit(new TenantId("t" + each), "r1", rules(1, 2)));
     assertThat(obstacleTo(ACME, rules(1, 2).with(Slice.of(HOST)))).isPresent();
     commit(ACME, "r1", rules(1, 2));
