@@ -96,7 +96,7 @@ class ExcusesTest {
   }
 
   @Test
-  void aCorruptedSliceExcusesWrongProbesUntilItsRereadIsDue() {
+  void aCorruptedSliceExcusesWrongProbesUntilItMustBeMended() {
     var scene = new Scene().record(new Event.Corrupted("east", "acme", nanos(10), nanos(100)));
     scene.probe(50, new Ending.Delivered(OUT, 7), GO_NORTH, NORTH, ARRIVE_MARKED).isClean();
     scene.probe(101, new Ending.Lost()).finds(LOSS);

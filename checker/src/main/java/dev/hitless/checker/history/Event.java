@@ -104,7 +104,7 @@ public sealed interface Event {
     }
   }
 
-  /** A slice was damaged on purpose, and its agent's next re-read is due at the end. */
+  /** A slice was damaged on purpose, and must have been mended by the end. */
   record Corrupted(String switchId, String tenant, long fromNanos, long untilNanos)
       implements OfTenant {}
 

@@ -208,9 +208,7 @@ public final class Run {
   }
 
   private Excuses excuses() {
-    LabFile lab = setup.lab();
-    return new Excuses(
-        setup.faults().log(), lab.controllers().size(), Duration.ofMillis(lab.rereadPeriodMs()));
+    return new Excuses(setup.faults().log(), setup.lab().controllers().size());
   }
 
   /** The run fails if this step does, but goes on, because its history will say why. */

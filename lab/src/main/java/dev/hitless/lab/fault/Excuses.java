@@ -20,9 +20,9 @@ import java.util.stream.Stream;
  * Works out where and when faults excuse a lost probe. A fault of a controller or an agent excuses
  * nothing by itself, and only puts off the repair of a switch that was rebooted or corrupted.
  */
-public record Excuses(FaultLog log, int controllers, Duration rereadPeriod) {
+public record Excuses(FaultLog log, int controllers) {
   private static final Duration REBUILD = Duration.ofSeconds(5);
-  private static final Duration MENDING = Duration.ofSeconds(1);
+  private static final Duration MENDING = Duration.ofSeconds(5);
 
   public List<Event> events(IntFunction<String> tenantNames) {
     List<Event> events = new ArrayList<>(outages());
@@ -65,27 +65,44 @@ public record Excuses(FaultLog log, int controllers, Duration rereadPeriod) {
     return outages;
   }
 
-  /**
-   * One period after the damage. A re-read that falls due on a frozen switch is made as it wakes.
-   * An agent mends by itself, unless it was replaced meanwhile: its successor needs the cluster.
-   */
+  /** When the switch has had 5 s in all with an agent that could reach a controller. */
   private long mendedBy(Damage damage) {
-    String id = damage.switchId();
-    long due =
-        afterUnhindered(
-            spansOf(id, Fault.PauseSwitches.class::isInstance),
-            damage.span().untilNanos() + rereadPeriod.minus(MENDING).toNanos(),
-            MENDING);
-    var unmended = new Span(damage.span().fromNanos(), due);
-    boolean forgotten =
-        log.occurrences().stream()
-            .anyMatch(one -> one.span().overlaps(unmended) && replacesAgent(one, id));
-    return forgotten ? afterUnhindered(separations(id), due - REBUILD.toNanos(), REBUILD) : due;
+    long nanos = damage.span().untilNanos();
+    long left = MENDING.toNanos();
+    for (Span gap : unattended(damage.switchId())) {
+      long attended = Math.max(0, gap.fromNanos() - nanos);
+      if (attended >= left) {
+        break;
+      }
+      left -= attended;
+      nanos = Math.max(nanos, gap.untilNanos());
+    }
+    return nanos + left;
   }
 
-  private static boolean replacesAgent(Occurrence one, String switchId) {
-    return one.fault() instanceof Fault.UpgradeAgents
-        || (one.fault() instanceof Fault.KillAgents && one.hit().contains(switchId));
+  /** When the switch had no agent, or that could reach no controller; earliest first. */
+  private List<Span> unattended(String switchId) {
+    var gaps = new ArrayList<Span>();
+    for (Occurrence one : log.occurrences()) {
+      long from = one.span().fromNanos();
+      if (one.hit().contains(switchId)) {
+        // An agent counts from when it is started again, however slowly it starts.
+        switch (one.fault()) {
+          case Fault.KillAgents(_, Duration off) -> gaps.add(new Span(from, from + off.toNanos()));
+          case Fault.RebootSwitches(_, Duration off) ->
+              gaps.add(new Span(from, from + off.toNanos()));
+          case Fault.CutControl _ -> gaps.add(one.span());
+          default -> {}
+        }
+      }
+    }
+    for (Span standstill : standstills()) {
+      if (absentAt(standstill.fromNanos(), _ -> true) == controllers) {
+        gaps.add(standstill);
+      }
+    }
+    gaps.sort(Comparator.comparingLong(Span::fromNanos));
+    return gaps;
   }
 
   /** When the switch couldn't reach a working cluster. */

@@ -69,36 +69,43 @@ class ExcusesTest {
   }
 
   @Test
-  void corruptionExcusesOnlyItsTenantsUntilTheNextReread() {
+  void corruptionExcusesOnlyItsTenantsAndForFiveSeconds() {
     log.damages.add(new Damage("leaf", Set.of(7), new Span(SECOND, 2 * SECOND)));
 
-    assertThat(events()).containsExactly(new Event.Corrupted("leaf", "t7", SECOND, 12 * SECOND));
+    assertThat(events()).containsExactly(corrupted(1, 7));
   }
 
   @Test
-  void neitherAPauseNorACutProlongsCorruptionOnceTheRereadCanBeMade() {
+  void nothingProlongsCorruptionWhileAnAgentCanReachAController() {
     log.damages.add(new Damage("leaf", Set.of(7), new Span(SECOND, 2 * SECOND)));
     happen(new Fault.PauseSwitches(LEAF, Duration.ZERO), 3, 9);
-    happen(new Fault.CutControl(LEAF, Duration.ZERO), 0, 60);
-    List.of("c1", "c2", "c3").forEach(name -> absent(name, 0, 60));
-    assertThat(events()).contains(new Event.Corrupted("leaf", "t7", SECOND, 12 * SECOND));
+    happen(new Fault.SlowControl(LEAF, Duration.ZERO, Duration.ZERO), 0, 60);
+    happen(new Fault.CutControl(List.of("spine"), Duration.ZERO), 0, 60);
+    happen(new Fault.CutControl(LEAF, Duration.ZERO), 7, 60);
+    List.of("c1", "c2").forEach(name -> absent(name, 0, 60));
 
-    happen(new Fault.PauseSwitches(LEAF, Duration.ZERO), 10, 15);
-    assertThat(events()).contains(new Event.Corrupted("leaf", "t7", SECOND, 16 * SECOND));
+    assertThat(events()).contains(corrupted(1, 7));
   }
 
   @Test
-  void aNewAgentThatIsCutOffGetsTheTimeOfARebuildAndNoNewPeriod() {
+  void timeWithNoAgentOrNoControllerInReachIsAddedToTheFiveSeconds() {
     log.damages.add(new Damage("leaf", Set.of(7), new Span(SECOND, 2 * SECOND)));
-    happen(new Fault.KillAgents(LEAF, Duration.ZERO), 3, 6);
-    assertThat(events()).containsExactly(new Event.Corrupted("leaf", "t7", SECOND, 12 * SECOND));
+    happen(new Fault.KillAgents(LEAF, Duration.ofSeconds(3)), 3, 30);
+    assertThat(events()).containsExactly(corrupted(1, 10));
 
-    happen(new Fault.CutControl(LEAF, Duration.ZERO), 11, 14);
-    assertThat(events()).containsExactly(new Event.Corrupted("leaf", "t7", SECOND, 19 * SECOND));
+    happen(new Fault.CutControl(LEAF, Duration.ZERO), 5, 8);
+    assertThat(events()).containsExactly(corrupted(1, 12));
+
+    List.of("c1", "c2", "c3").forEach(name -> absent(name, 11, 20));
+    assertThat(events()).containsExactly(corrupted(1, 21));
+  }
+
+  private static Event corrupted(long from, long until) {
+    return new Event.Corrupted("leaf", "t7", from * SECOND, until * SECOND);
   }
 
   private List<Event> events() {
-    return new Excuses(log, 3, Duration.ofSeconds(10)).events(number -> "t" + number);
+    return new Excuses(log, 3).events(number -> "t" + number);
   }
 
   private void reboot(long from, long until) {
