@@ -135,6 +135,15 @@ class CommitsTest {
   }
 
   @Test
+  void aCommitThatIsNeverAnsweredInForceIsWronglyRefused() {
+    new Scene()
+        .submit("stuck", 100, NOTHING, Expectation.COMMIT)
+        .answer("stuck", 200, Outcome.COMMITTED, 2)
+        .lookUp("stuck", Outcome.COLLECTED, 2)
+        .finds("wronglyRefused: expected to commit");
+  }
+
+  @Test
   void aWrongAcceptanceCountsOnce() {
     new Scene()
         .submit("a", 100, delete("acme", OUT), Expectation.REFUSE)

@@ -33,8 +33,7 @@ class ExcusesTest {
             lostAt(50).outage(Kind.PAUSED, "north", 0, 0, 100),
             lostAt(50).outage(Kind.REBOOTED, "east", 0, 0, 100),
             lostAt(50).outage(Kind.LINK_CUT, "west", 10, 0, 100),
-            lostAt(50).outage(Kind.LINK_CUT, "east", 10, 0, 100),
-            lostAt(50).outage(Kind.EVICTED, "west", 0, 0, 100))) {
+            lostAt(50).outage(Kind.LINK_CUT, "east", 10, 0, 100))) {
       scene.isClean();
       assertThat(scene.verdict().probesExcused()).isEqualTo(1);
     }
@@ -44,7 +43,6 @@ class ExcusesTest {
   void aFaultElsewhereExcusesNothing() {
     lostAt(50).outage(Kind.PAUSED, "south", 0, 0, 100).finds(LOSS);
     lostAt(50).outage(Kind.LINK_CUT, "west", 11, 0, 100).finds(LOSS);
-    lostAt(50).outage(Kind.EVICTED, "north", 0, 0, 100).finds(LOSS);
   }
 
   @Test
@@ -105,15 +103,6 @@ class ExcusesTest {
   @Test
   void anotherTenantsCorruptedSliceExcusesNothing() {
     lostAt(50).record(new Event.Corrupted("east", "other", 0, nanos(100))).finds(LOSS);
-  }
-
-  @Test
-  void anEvictedEdgeMayStampWhatWasInForceWhenItWasEvicted() {
-    new Scene()
-        .outage(Kind.EVICTED, "west", 0, 50, 999)
-        .commit(2, 100, 200, MOVE_SOUTH)
-        .wentNorth(300)
-        .isClean();
   }
 
   @Test

@@ -70,7 +70,7 @@ class ProbesTest {
   @Test
   void committedButNotInForceLeavesTheOldVersionPossible() {
     new Scene()
-        .submit("a", 100, MOVE_SOUTH, Expectation.COMMIT)
+        .submit("a", 100, MOVE_SOUTH, Expectation.EITHER)
         .answer("a", 110, Outcome.COMMITTED, 2)
         .wentNorth(5_000)
         .isClean();

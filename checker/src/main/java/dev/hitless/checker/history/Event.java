@@ -97,10 +97,8 @@ public sealed interface Event {
     public enum Kind {
       LINK_CUT,
       PAUSED,
-      /** From just before it died until 5 s after it could reach a working cluster. */
-      REBOOTED,
-      /** Until it has caught up, this edge may stamp versions that are collected. */
-      EVICTED
+      /** From just before it died until 5 s after its restart with a working cluster in reach. */
+      REBOOTED
     }
   }
 

@@ -74,7 +74,7 @@ public final class Checks {
       for (Event.Probe probe : tenant.dossier().all(Event.Probe.class)) {
         packets.check(probe, holders.getOrDefault(probe.entry(), alone));
       }
-      new CommittedRulesStay(tenant, excuses, verdict).check();
+      new CommittedRulesStay(tenant, excuses.facts(), verdict).check();
       SettledTables.check(tenant, facts, verdict);
     }
     packets.finish();

@@ -23,13 +23,13 @@ final class CommittedRulesStay {
   private record Held(Entry entry, long boot) {}
 
   private final Tenant tenant;
-  private final Excuses excuses;
+  private final RunFacts facts;
   private final Verdict verdict;
   private final Map<Held, Integer> copies = new HashMap<>();
 
-  CommittedRulesStay(Tenant tenant, Excuses excuses, Verdict verdict) {
+  CommittedRulesStay(Tenant tenant, RunFacts facts, Verdict verdict) {
     this.tenant = tenant;
-    this.excuses = excuses;
+    this.facts = facts;
     this.verdict = verdict;
   }
 
@@ -41,7 +41,7 @@ final class CommittedRulesStay {
 
   private void check(TableChanged bundle) {
     long boot =
-        excuses.facts().outagesOf(bundle.switchId()).stream()
+        facts.outagesOf(bundle.switchId()).stream()
             .filter(outage -> outage.kind() == Outage.Kind.REBOOTED)
             .filter(outage -> outage.fromNanos() <= bundle.nanos())
             .count();
@@ -66,7 +66,7 @@ final class CommittedRulesStay {
     int oldest =
         entry instanceof Rule
             ? tenant.lineage().committedBefore(nanos)
-            : excuses.oldestStamp(tenant, entry.switchId(), nanos);
+            : tenant.lineage().inForceBefore(nanos);
     int newest = Math.max(oldest, tenant.lineage().newestPossibleAt(nanos));
     if (IntStream.rangeClosed(oldest, newest)
             .allMatch(version -> tenant.policy().has(entry, version))

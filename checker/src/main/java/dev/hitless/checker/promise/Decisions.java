@@ -19,10 +19,10 @@ final class Decisions {
 
   void checkExpectation(Request request) {
     Submitted submitted = request.submitted();
-    // A commit that only the final lookup finds was never answered, which is as bad as a refusal.
-    boolean acknowledged =
-        request.words().stream().anyMatch(word -> !word.lookup() && word.outcome().committed());
-    if (submitted.expectation() == Expectation.COMMIT && !acknowledged) {
+    // It is the client that must be told: what the final lookup finds comes too late.
+    boolean answeredInForce =
+        request.words().stream().anyMatch(word -> !word.lookup() && word.outcome().inForce());
+    if (submitted.expectation() == Expectation.COMMIT && !answeredInForce) {
       verdict.add(Breach.WRONGLY_REFUSED, "expected to commit", request::toString);
     }
     if (submitted.expectation() == Expectation.REFUSE && request.committed()) {

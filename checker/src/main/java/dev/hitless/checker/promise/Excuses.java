@@ -20,8 +20,7 @@ record Excuses(RunFacts facts) {
   boolean forLoss(Probe probe, Walk walk) {
     Predicate<Outage> isDown =
         outage -> outage.kind() == Kind.PAUSED || outage.kind() == Kind.REBOOTED;
-    if (during(probe, probe.entry().switchId(), outage -> outage.kind() == Kind.EVICTED)
-        || during(probe, walk.lastSwitch(), isDown)) {
+    if (during(probe, walk.lastSwitch(), isDown)) {
       return true;
     }
     for (Port exit : walk.exits()) {
@@ -36,17 +35,6 @@ record Excuses(RunFacts facts) {
 
   boolean forAnything(Probe probe, Tenant tenant, Walk walk) {
     return tenant.wasCorrupted(walk::crosses, probe.sentNanos(), lastInFlight(probe));
-  }
-
-  /** The oldest version that the edge may stamp. An evicted one is left behind by "in force". */
-  int oldestStamp(Tenant tenant, String edge, long nanos) {
-    long asOf = nanos;
-    for (Outage outage : facts.outagesOf(edge)) {
-      if (outage.kind() == Kind.EVICTED && nanos <= outage.untilNanos()) {
-        asOf = Math.min(asOf, outage.fromNanos());
-      }
-    }
-    return tenant.lineage().inForceBefore(asOf);
   }
 
   private boolean isCut(Probe probe, Port end) {

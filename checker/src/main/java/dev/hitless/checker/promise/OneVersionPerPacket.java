@@ -49,7 +49,7 @@ final class OneVersionPerPacket {
     var candidates = new ArrayList<Candidate>();
     boolean mayBeVacant = true;
     for (Tenant tenant : holders) {
-      int oldest = excuses.oldestStamp(tenant, probe.entry().switchId(), probe.sentNanos());
+      int oldest = tenant.lineage().inForceBefore(probe.sentNanos());
       int newest = tenant.lineage().newestPossibleAt(probe.endedNanos());
       boolean mayLackIt = false;
       for (int version = oldest; version <= newest; version++) {
