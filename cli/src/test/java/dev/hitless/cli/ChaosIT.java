@@ -3,7 +3,6 @@ package dev.hitless.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,6 @@ class ChaosIT {
     try (var lab = new TestLab(scratch, "lab")) {
       lab.lab("generate chaos --scale 0.001 --seed 1 --seconds 120 --out w").succeeded();
       lab.allowForASlowMachine("w");
-      letFaultsPileUp(scratch.resolve("w/faults.jsonl"));
 
       lab.lab(
               "run --dir DIR --workload w --report report.json --switches-per-process 1"
@@ -36,10 +34,5 @@ class ChaosIT {
       assertThat(lab.report().at("/setting/witnessedSwitches").asInt()).isEqualTo(10);
       assertThat(lab.processes()).isEmpty();
     }
-  }
-
-  /** With time to spare, commits must also survive a kill that lands on another's restart. */
-  private static void letFaultsPileUp(Path faults) throws IOException {
-    Files.writeString(faults, Files.readString(faults).replace(",\"afterRecovery\":true", ""));
   }
 }

@@ -112,6 +112,23 @@ class LabIT {
   }
 
   @Test
+  void aCommitThatTheLabCannotParseIsRefusedByTheCluster() throws IOException {
+    Files.delete(scratch.resolve("w/commits.jsonl.gz"));
+    Files.writeString(
+        scratch.resolve("w/commits.jsonl"),
+        """
+        {"atMs": 0, "tenant": "odd", "put": {"rules": [{"priority": -1}]}}
+        """);
+
+    lab.lab(
+            "run --dir DIR --workload w --report report.json --warm-up-s 0 --switches-per-process 5")
+        .exitedWith(1);
+
+    // Only a controller names the place.
+    assertThat(lab.report().get("findings").toString()).contains("put.rules[0].priority");
+  }
+
+  @Test
   void startThatFailsOrIsInterruptedLeavesNoProcess() throws IOException {
     assertThat(lab.lab(UP + " --agent-jvm=-XX:+NoSuchFlag").exitedWith(2)).contains("NoSuchFlag");
     assertThat(lab.processes()).isEmpty();

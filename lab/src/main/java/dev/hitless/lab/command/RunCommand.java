@@ -151,8 +151,7 @@ final class RunCommand extends LabStep {
       Lab lab = Lab.at(site, network);
       LabFile file = lab.start();
       file.write(dir.labFile());
-      var faults =
-          new Injector(lab, network, schedule, traffic.lastCommitMs(), builds, new FaultLog());
+      var faults = new Injector(lab, network, schedule, builds, new FaultLog());
       Driven driven = drive(file, dir, site.supervisor(), traffic, faults);
       if (stayUp) {
         lab.describe().write(dir.labFile());

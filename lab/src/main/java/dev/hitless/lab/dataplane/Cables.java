@@ -1,7 +1,5 @@
 package dev.hitless.lab.dataplane;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.hitless.checker.model.Fabric;
 import dev.hitless.checker.model.Fabric.Port;
 import dev.hitless.lab.Waiting;
@@ -18,20 +16,9 @@ import java.util.function.Function;
  * port listens, and the lab plugs into both ends.
  */
 public final class Cables implements AutoCloseable {
-  private static final int QUEUED_FRAME_GAP_MS = 2;
-
   private final Map<Port, Plug> plugs = new ConcurrentHashMap<>();
-  private final Map<String, Inlet> inlets = new ConcurrentHashMap<>();
-  private final Set<Port> cutEnds = ConcurrentHashMap.newKeySet();
 
-  /** Makes probes wait for a frozen switch together with the frames from its links. */
-  public Tap inFrontOf(Tap tap) {
-    return tap.sendingBy(
-        (switchId, port, frame) -> {
-          inlet(switchId).pass(() -> tap.send(switchId, port, frame));
-          return true;
-        });
-  }
+  private final Set<Port> cutEnds = ConcurrentHashMap.newKeySet();
 
   @Override
   public void close() {
@@ -58,15 +45,9 @@ public final class Cables implements AutoCloseable {
     cutEnds.remove(otherEnd);
   }
 
-  Inlet inlet(String switchId) {
-    return inlets.computeIfAbsent(
-        switchId,
-        _ -> new Inlet(next -> Loops.SHARED.schedule(next, QUEUED_FRAME_GAP_MS, MILLISECONDS)));
-  }
-
   private void carry(byte[] frame, Port from, Port to) {
     if (!cutEnds.contains(from) && !cutEnds.contains(to) && plugs.get(to) instanceof Plug plug) {
-      inlet(to.switchId()).pass(() -> plug.send(frame));
+      plug.send(frame);
     }
   }
 }

@@ -82,18 +82,13 @@ final class OvsSwitches implements Switches {
 
   @Override
   public void pause(Collection<String> switchIds) {
-    switchIds.forEach(id -> cables().inlet(id).freeze());
+
     each(switchIds, id -> pid(id).orElseThrow().pause());
   }
 
   @Override
   public void resume(Collection<String> switchIds) {
-    each(
-        switchIds,
-        id -> {
-          pid(id).orElseThrow().resume();
-          cables().inlet(id).thaw();
-        });
+    each(switchIds, id -> pid(id).orElseThrow().resume());
   }
 
   @Override
@@ -103,7 +98,6 @@ final class OvsSwitches implements Switches {
         id -> {
           site.supervisor().kill(processName(id, "ovs-vswitchd"));
           bridge(id).powerOff();
-          cables().inlet(id).thaw();
         });
   }
 

@@ -62,7 +62,7 @@ public final class Health {
         .map(HttpResponse::body);
   }
 
-  private static SSLContext trusting(Path ca) {
+  public static SSLContext trusting(Path ca) {
     try (InputStream pem = Files.newInputStream(ca)) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);

@@ -48,7 +48,7 @@ record FinalAnswers(Cluster cluster, Recorder recorder, List<Submission> submiss
   long recordOutcomes(Duration remembered) {
     var forgotten = new AtomicLong();
     Parallel.forEach(
-        submissions.stream().filter(one -> one.wasSent() && one.line.flaw() == null).toList(),
+        submissions.stream().filter(one -> one.wasSent() && one.line.unparsed() == null).toList(),
         LOOKUPS_AT_ONCE,
         one -> {
           Event.LookedUp found = lookUp(one);

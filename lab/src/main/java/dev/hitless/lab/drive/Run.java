@@ -115,9 +115,10 @@ public final class Run {
       var commits =
           new CommitDriver(
               setup.traffic().commits(),
-              new Submission.Context(cluster.client(), recorder, activity, startNanos),
+              new Submission.Context(
+                  cluster.client(), new JsonCommits(setup.lab()), recorder, activity, startNanos),
               setup.mostUnanswered());
-      Tap tap = setup.faults().inFrontOf(observer.tap());
+      Tap tap = observer.tap();
       Parallel.run(() -> prober.run(tap), () -> play(commits, startNanos, observer));
       var span = new Span(startWallNanos, WallClock.nanos());
       noting(() -> moves = movesSince(before));

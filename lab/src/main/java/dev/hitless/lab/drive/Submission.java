@@ -11,7 +11,6 @@ import dev.hitless.openflow.frame.WallClock;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
-import dev.hitless.wire.api.Problem;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +18,12 @@ import java.util.concurrent.TimeUnit;
 /** One commit of a run, which is asked about until it is refused or collected. */
 final class Submission {
   /** What all the submissions of a run share. */
-  record Context(HitlessClient client, Recorder recorder, Activity activity, long startNanos) {}
+  record Context(
+      HitlessClient client,
+      JsonCommits json,
+      Recorder recorder,
+      Activity activity,
+      long startNanos) {}
 
   /** A refusal is answered before its prepared rules are undone. */
   private static final Executor AFTER_UNDOING =
@@ -51,12 +55,7 @@ final class Submission {
     context.activity().settling().enter(line.tenant());
     sentWallNanos = WallClock.nanos();
     sentMs = nowMs();
-    if (line.flaw() == null) {
-      ask(request);
-    } else {
-      var problem = Problem.newBuilder().setReason(Problem.Reason.INVALID).setMessage(line.flaw());
-      onAnswer(request, new Outcome.Refused(problem.build()));
-    }
+    ask(request);
   }
 
   boolean wasSent() {
@@ -94,9 +93,15 @@ final class Submission {
   }
 
   private void ask(CommitRequest request) {
-    if (!over) {
-      context.client().commit(request).thenAccept(outcome -> onAnswer(request, outcome));
+    if (over) {
+      return;
     }
+    String unparsed = line.unparsed();
+    CompletableFuture<Outcome> answer =
+        unparsed == null
+            ? context.client().commit(request)
+            : context.json().send(line.tenant(), requestId, request.getWait(), unparsed);
+    answer.thenAccept(outcome -> onAnswer(request, outcome));
   }
 
   private synchronized void onAnswer(CommitRequest request, Outcome outcome) {

@@ -34,7 +34,7 @@ final class ControllerFaults {
   private final Holds<String> dead = new Holds<>();
   private final Holds<String> diskLost = new Holds<>();
   private final Holds<Pid> paused = new Holds<>();
-  private final Turns turns = new Turns(System::nanoTime);
+
   private final Map<String, Jvm> builds = new HashMap<>();
   private final Jvm firstBuild;
   private int followerTurn;
@@ -102,35 +102,26 @@ final class ControllerFaults {
         });
   }
 
-  /** Like a careful operator, it takes no controller down while another is in trouble. */
+  /**
+   * The first controller goes at once, whatever else is going on. Each later one goes when all are
+   * ready, as the runbook has it.
+   */
   Occurrence upgrade(Fault.UpgradeControllers fault, Jvm next) {
     long from = WallClock.nanos();
-    for (String name : controllers.names()) {
+    List<String> names = controllers.names();
+    for (String name : names) {
       Waiting.require(
           UPGRADE_PATIENCE,
-          () ->
-              controllers.names().stream().allMatch(controllers::isReady)
-                  && claimAlone(fault, name),
+          () -> name.equals(names.getFirst()) || allReady(),
           () -> "the controllers are not all ready, so " + name + " can't be upgraded");
       absence(fault, List.of(name), _ -> replace(name, next));
-      synchronized (this) {
-        absent.release(List.of(name));
-      }
     }
-    return new Occurrence(fault, controllers.names(), Span.since(from));
+    return new Occurrence(fault, names, Span.since(from));
   }
 
-  /** Whether the fault may begin now without taking the majority. If so, it must. */
-  boolean tryTakeTurn(Fault fault) {
-    return turns.tryTake(fault);
-  }
-
-  private synchronized boolean claimAlone(Fault fault, String name) {
-    if (controllers.names().stream().anyMatch(absent::has) || !turns.tryTake(fault)) {
-      return false;
-    }
-    absent.take(List.of(name));
-    return true;
+  private boolean allReady() {
+    List<String> names = controllers.names();
+    return names.stream().allMatch(controllers::isReady) && names.stream().noneMatch(absent::has);
   }
 
   private void replace(String name, Jvm next) {
@@ -148,13 +139,13 @@ final class ControllerFaults {
   /** The effect lasts until they vote again. Those that it restarted then still have to warm up. */
   private Occurrence absence(Fault fault, List<String> names, Consumer<List<String>> effect) {
     long from = WallClock.nanos();
-    turns.barge(fault);
+
     synchronized (this) {
       absent.take(names);
     }
     effect.accept(names);
     long votesFrom = WallClock.nanos();
-    turns.end(fault);
+
     if (!(fault instanceof Fault.PauseController || fault instanceof Fault.IsolateController)) {
       names.forEach(controllers::awaitReady);
     }

@@ -55,7 +55,7 @@ public record Excuses(FaultLog log, int controllers) {
             ids.forEach(id -> outages.add(new Outage(id, 0, Outage.Kind.PAUSED, from, until)));
         case Fault.RebootSwitches(List<String> ids, _) -> {
           for (String id : ids) {
-            long rebuilt = afterUnhindered(separations(id), until, REBUILD);
+            long rebuilt = rebuiltBy(id, occurrence.held().untilNanos());
             outages.add(new Outage(id, 0, Outage.Kind.REBOOTED, from, rebuilt));
           }
         }
@@ -65,22 +65,49 @@ public record Excuses(FaultLog log, int controllers) {
     return outages;
   }
 
-  /** When the switch has had 5 s in all with an agent that could reach a controller. */
-  private long mendedBy(Damage damage) {
-    long nanos = damage.span().untilNanos();
-    long left = MENDING.toNanos();
-    for (Span gap : unattended(damage.switchId())) {
-      long attended = Math.max(0, gap.fromNanos() - nanos);
-      if (attended >= left) {
-        break;
-      }
-      left -= attended;
-      nanos = Math.max(nanos, gap.untilNanos());
-    }
-    return nanos + left;
+  /**
+   * The time for a rebuild runs from when switch and agent were started, and only while a working
+   * cluster is in reach. Nothing starts it again.
+   */
+  private long rebuiltBy(String id, long poweredOnNanos) {
+    long startedNanos = after(Duration.ZERO, poweredOnNanos, heldBy(id, Excuses::killsAgent));
+    Stream<Span> outOfReach =
+        Stream.concat(
+            standstills().stream(),
+            heldBy(
+                id, one -> one instanceof Fault.CutControl || one instanceof Fault.PauseSwitches));
+    return after(REBUILD, startedNanos, outOfReach);
   }
 
-  /** When the switch had no agent, or that could reach no controller; earliest first. */
+  private static boolean killsAgent(Fault fault) {
+    return fault instanceof Fault.KillAgents || fault instanceof Fault.RebootSwitches;
+  }
+
+  private Stream<Span> heldBy(String switchId, Predicate<Fault> kind) {
+    return log.occurrences().stream()
+        .filter(one -> kind.test(one.fault()) && one.hit().contains(switchId))
+        .map(Occurrence::held);
+  }
+
+  /** When that much time has passed, not counting the hindrances. */
+  private static long after(Duration length, long fromNanos, Stream<Span> hindrances) {
+    long countedToNanos = fromNanos;
+    long endNanos = fromNanos + length.toNanos();
+    for (Span hindrance : hindrances.sorted(Comparator.comparingLong(Span::fromNanos)).toList()) {
+      if (hindrance.fromNanos() <= endNanos && hindrance.untilNanos() > countedToNanos) {
+        endNanos += hindrance.untilNanos() - Math.max(countedToNanos, hindrance.fromNanos());
+        countedToNanos = hindrance.untilNanos();
+      }
+    }
+    return endNanos;
+  }
+
+  /** When the switch has had 5 s in all with an agent that could reach a controller. */
+  private long mendedBy(Damage damage) {
+    return after(MENDING, damage.span().untilNanos(), unattended(damage.switchId()).stream());
+  }
+
+  /** When the switch had no agent, or that could reach no controller. */
   private List<Span> unattended(String switchId) {
     var gaps = new ArrayList<Span>();
     for (Occurrence one : log.occurrences()) {
@@ -101,37 +128,8 @@ public record Excuses(FaultLog log, int controllers) {
         gaps.add(standstill);
       }
     }
-    gaps.sort(Comparator.comparingLong(Span::fromNanos));
+
     return gaps;
-  }
-
-  /** When the switch couldn't reach a working cluster. */
-  private Stream<Span> separations(String switchId) {
-    return Stream.concat(standstills().stream(), spansOf(switchId, Excuses::separates));
-  }
-
-  private Stream<Span> spansOf(String switchId, Predicate<Fault> kind) {
-    return log.occurrences().stream()
-        .filter(one -> kind.test(one.fault()) && one.hit().contains(switchId))
-        .map(Occurrence::span);
-  }
-
-  /** The end of the first stretch this long that none of the hindrances touches. */
-  private static long afterUnhindered(Stream<Span> hindrances, long fromNanos, Duration length) {
-    var stretch = new Span(fromNanos, fromNanos + length.toNanos());
-    for (Span hindrance : hindrances.sorted(Comparator.comparingLong(Span::fromNanos)).toList()) {
-      if (hindrance.overlaps(stretch)) {
-        stretch = new Span(hindrance.untilNanos(), hindrance.untilNanos() + length.toNanos());
-      }
-    }
-    return stretch.untilNanos();
-  }
-
-  private static boolean separates(Fault fault) {
-    return fault instanceof Fault.CutControl
-        || fault instanceof Fault.KillAgents
-        || fault instanceof Fault.PauseSwitches
-        || fault instanceof Fault.RebootSwitches;
   }
 
   private List<Span> standstills() {

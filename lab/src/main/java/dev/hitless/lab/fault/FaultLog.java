@@ -25,6 +25,11 @@ public final class FaultLog {
     Occurrence(Fault fault, List<String> hit, Span span) {
       this(fault, hit, span, Optional.empty());
     }
+
+    /** Until what it killed was started again, however long that then took. */
+    Span held() {
+      return new Span(span.fromNanos(), restart.map(Span::fromNanos).orElse(span.untilNanos()));
+    }
   }
 
   /** A controller took no requests. While it warms up after a restart, it votes all the same. */

@@ -1,10 +1,8 @@
 package dev.hitless.lab.fault;
 
-import dev.hitless.lab.LabException;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
-import dev.hitless.lab.dataplane.Tap;
 import dev.hitless.lab.deploy.Lab;
 import dev.hitless.lab.fault.FaultLog.Occurrence;
 import dev.hitless.lab.observe.Observer;
@@ -12,29 +10,19 @@ import dev.hitless.lab.process.Build;
 import dev.hitless.lab.process.Jvm;
 import dev.hitless.lab.workload.Fault;
 import dev.hitless.lab.workload.Workload.Scheduled;
-import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
  * Does a workload's faults to a lab on this machine, each at its time, whether or not earlier ones
- * are over, unless it asks to wait for them.
+ * are over.
  *
  * @param upgrades the builds that successive upgrades go to; the last serves for all later ones
  */
 public record Injector(
-    Lab lab,
-    Network network,
-    List<Scheduled> schedule,
-    double lastCommitMs,
-    List<Build> upgrades,
-    FaultLog log)
+    Lab lab, Network network, List<Scheduled> schedule, List<Build> upgrades, FaultLog log)
     implements Faults {
-  private static final Duration RECOVERY_PATIENCE = Duration.ofMinutes(20);
 
   @Override
   public void beforeClockStarts() {
@@ -44,46 +32,18 @@ public record Injector(
   }
 
   @Override
-  public Tap inFrontOf(Tap tap) {
-    return network.cables().map(cables -> cables.inFrontOf(tap)).orElse(tap);
-  }
-
-  @Override
   public void run(long startNanos, Observer observer, Supplier<String> leader) {
     var ofControllers = new ControllerFaults(lab, network, log, leader);
     var ofSwitches = new SwitchFaults(lab, network, observer, log);
-    Set<Scheduled> begun = ConcurrentHashMap.newKeySet();
-    Set<String> tooLate = new ConcurrentSkipListSet<>();
     Parallel.forEach(
         schedule,
         schedule.size(),
         one -> {
           Waiting.untilNanos(startNanos + TimeUnit.MILLISECONDS.toNanos(one.atMs()));
-          if (one.afterRecovery()) {
-            awaitRecovery(one, begun, ofControllers);
-          }
-          begun.add(one);
           double seconds = (System.nanoTime() - startNanos) / 1e9;
           Progress.say("%7.1f s  %s".formatted(seconds, one.fault().name()));
-          if (one.isTooLate(seconds * 1000, lastCommitMs)) {
-            tooLate.add(one.fault().name());
-          }
           log.add(inflict(one, ofControllers, ofSwitches));
         });
-    if (!tooLate.isEmpty()) {
-      throw new LabException(
-          "the controllers recovered so slowly that %s began a minute late, or after the last commit"
-              .formatted(tooLate));
-    }
-  }
-
-  private void awaitRecovery(Scheduled next, Set<Scheduled> begun, ControllerFaults controllers) {
-    List<Scheduled> earlier =
-        schedule.stream().filter(one -> one.atMs() < next.atMs() && one.afterRecovery()).toList();
-    Waiting.require(
-        RECOVERY_PATIENCE,
-        () -> begun.containsAll(earlier) && controllers.tryTakeTurn(next.fault()),
-        () -> "the controllers haven't recovered, so " + next.fault().name() + " can't begin");
   }
 
   private Occurrence inflict(Scheduled one, ControllerFaults controllers, SwitchFaults switches) {

@@ -15,10 +15,15 @@ import dev.hitless.lab.relay.Wire;
 import dev.hitless.lab.workload.Fault;
 import dev.hitless.openflow.frame.WallClock;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Gatherers;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 
 /** The faults of switches, their agents and their links. Each runs on a thread of its own. */
 final class SwitchFaults {
@@ -32,6 +37,7 @@ final class SwitchFaults {
   private final Holds<String> off = new Holds<>();
   private final Holds<String> paused = new Holds<>();
   private final Holds<Set<Fabric.Port>> cutLinks = new Holds<>();
+  private final Map<String, ReentrantLock> locks = new ConcurrentHashMap<>();
 
   SwitchFaults(Lab lab, Network network, Observer observer, FaultLog log) {
     this.lab = lab;
@@ -44,70 +50,81 @@ final class SwitchFaults {
 
   Occurrence killAgents(Fault.KillAgents fault) {
     List<String> ids = fault.switches();
-    long from =
+    Span dead =
         hold(
+            ids,
             fault.length(),
             () -> agents.kill(agentsDead.take(ids)),
             () -> agents.revive(agentsDead.release(ids)));
-    agents.awaitServing(ids);
-    return new Occurrence(fault, ids, Span.since(from));
+    return untilServing(fault, dead);
   }
 
   Occurrence upgradeAgents(Fault.UpgradeAgents fault, Jvm next) {
     long from = WallClock.nanos();
     // Host by host: each old process can go early, and each new one has switches of every tier.
     List<String> ids = lab.site().layout().switchIds();
-    ids.stream()
-        .gather(Gatherers.windowFixed(fault.batch()))
-        .forEach(batch -> agents.upgrade(batch, next));
+    // Only an agent that serves can be replaced, so those that other faults hold go last.
+    List<String> left = new ArrayList<>(ids);
+    while (!left.isEmpty()) {
+      Set<String> up = Set.copyOf(paused.free(agentsDead.free(left)));
+      left.sort(Comparator.comparing(id -> !up.contains(id)));
+      List<String> batch =
+          left.subList(0, Math.min(fault.batch(), up.isEmpty() ? left.size() : up.size()));
+      agents.upgrade(List.copyOf(batch), next);
+      batch.clear();
+    }
     return new Occurrence(fault, ids, Span.since(from));
   }
 
   Occurrence reboot(Fault.RebootSwitches fault) {
     List<String> ids = fault.switches();
-    long from = hold(fault.length(), () -> powerOff(ids), () -> powerOn(ids));
-    agents.awaitServing(ids);
-    var restart = Span.since(from + fault.length().toNanos());
-    return new Occurrence(fault, ids, Span.since(from), Optional.of(restart));
+    return untilServing(fault, hold(ids, fault.length(), () -> powerOff(ids), () -> powerOn(ids)));
   }
 
   Occurrence pause(Fault.PauseSwitches fault) {
     List<String> ids = fault.switches();
-    long from =
+    Span held =
         hold(
+            ids,
             fault.length(),
             () -> switches.pause(off.free(paused.take(ids))),
             () -> switches.resume(off.free(paused.release(ids))));
-    return new Occurrence(fault, ids, Span.since(from));
+    return new Occurrence(fault, ids, Span.since(held.fromNanos()));
   }
 
   Occurrence cutLink(Fault.CutLink fault) {
     String id = fault.switchId();
     Fabric.Port peer = requireNonNull(lab.site().fabric().peer(id, fault.port()));
     var link = List.of(Set.of(new Fabric.Port(id, fault.port()), peer));
-    long from =
+    Span held =
         hold(
+            List.of(id, peer.switchId()),
             fault.length(),
             () -> cutLinks.take(link).forEach(_ -> switches.cut(id, fault.port())),
             () -> cutLinks.release(link).forEach(_ -> switches.restore(id, fault.port())));
-    return new Occurrence(fault, List.of(id, peer.switchId()), Span.since(from));
+    return new Occurrence(fault, List.of(id, peer.switchId()), Span.since(held.fromNanos()));
   }
 
   Occurrence cutControl(Fault.CutControl fault) {
     List<Wire> wires = network.controlWires(fault.switches());
-    long from =
-        hold(fault.length(), () -> wires.forEach(Wire::cut), () -> wires.forEach(Wire::mend));
-    return new Occurrence(fault, fault.switches(), Span.since(from));
+    Span held =
+        hold(
+            List.of(),
+            fault.length(),
+            () -> wires.forEach(Wire::cut),
+            () -> wires.forEach(Wire::mend));
+    return new Occurrence(fault, fault.switches(), Span.since(held.fromNanos()));
   }
 
   Occurrence slowControl(Fault.SlowControl fault) {
     List<Wire> wires = network.controlWires(fault.switches());
-    long from =
+    Span held =
         hold(
+            List.of(),
             fault.length(),
             () -> wires.forEach(wire -> wire.slow(fault.delay())),
             () -> wires.forEach(wire -> wire.stopSlowing(fault.delay())));
-    return new Occurrence(fault, fault.switches(), Span.since(from));
+    return new Occurrence(fault, fault.switches(), Span.since(held.fromNanos()));
   }
 
   /** A switch that is off or frozen takes no write, so it is corrupted when it is back. */
@@ -119,12 +136,12 @@ final class SwitchFaults {
         id ->
             Waiting.require(
                 Duration.ofMinutes(10),
-                () -> corruptIfUp(id, fault.rules(), seed),
+                () -> locking(List.of(id), () -> corruptIfUp(id, fault.rules(), seed)),
                 () -> id + " is still down, and can't be corrupted"));
     return new Occurrence(fault, fault.switches(), Span.since(from));
   }
 
-  private synchronized boolean corruptIfUp(String id, int rules, long seed) {
+  private boolean corruptIfUp(String id, int rules, long seed) {
     if (off.has(id) || paused.has(id)) {
       return false;
     }
@@ -138,25 +155,52 @@ final class SwitchFaults {
     ids.forEach(agents::emptyDisk);
   }
 
+  /** Switch and agent start together, so that neither's slowness puts off the end of the excuse. */
   private void powerOn(List<String> ids) {
     List<String> back = off.release(ids);
-    switches.powerOn(back);
     observer.watchAfresh(back);
+    Parallel.run(() -> switches.powerOn(back), () -> agents.revive(agentsDead.release(ids)));
+    observer.tap().awaitListening(back);
     switches.pause(back.stream().filter(paused::has).toList());
-    agents.revive(agentsDead.release(ids));
   }
 
-  /** Returns the time just before it began. */
-  private long hold(Duration length, Runnable begin, Runnable end) {
-    long from;
-    synchronized (this) {
-      from = WallClock.nanos();
-      begin.run();
-    }
+  private Occurrence untilServing(Fault.OnSwitches fault, Span dead) {
+    agents.awaitServing(fault.switches());
+    var restart = Optional.of(Span.since(dead.untilNanos()));
+    return new Occurrence(fault, fault.switches(), Span.since(dead.fromNanos()), restart);
+  }
+
+  /** Returns the time from just before the first step until just before the second. */
+  private Span hold(List<String> ids, Duration length, Runnable begin, Runnable end) {
+    long from = timeOf(ids, begin);
     Waiting.pause(length);
-    synchronized (this) {
-      end.run();
+    return new Span(from, timeOf(ids, end));
+  }
+
+  private long timeOf(List<String> ids, Runnable step) {
+    return locking(
+        ids,
+        () -> {
+          long nanos = WallClock.nanos();
+          step.run();
+          return nanos;
+        });
+  }
+
+  /**
+   * Steps on one switch take turns. Starting a switch is slow, and must hold up no other's fault.
+   */
+  private <T> T locking(List<String> ids, Supplier<T> step) {
+    List<ReentrantLock> needed =
+        ids.stream()
+            .sorted()
+            .map(id -> locks.computeIfAbsent(id, _ -> new ReentrantLock()))
+            .toList();
+    needed.forEach(ReentrantLock::lock);
+    try {
+      return step.get();
+    } finally {
+      needed.forEach(ReentrantLock::unlock);
     }
-    return from;
   }
 }

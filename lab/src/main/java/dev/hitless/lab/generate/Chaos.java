@@ -90,14 +90,13 @@ final class Chaos {
     long restartMs = recipe.scaled(COLD_START_MS, 10_000);
     hindrances.blockAll(atMs, ELECTION_MS);
     switch (fault) {
-      case KILL -> faults.addAfterRecovery(atMs, "killController", timed);
-      case PAUSE -> faults.addAfterRecovery(atMs, "pauseController", timed);
-      case ISOLATE -> faults.addAfterRecovery(atMs, "isolateController", timed);
+      case KILL -> faults.add(atMs, "killController", timed);
+      case PAUSE -> faults.add(atMs, "pauseController", timed);
+      case ISOLATE -> faults.add(atMs, "isolateController", timed);
       case UPGRADE -> faults.add(atMs, "upgradeControllers", Map.of());
       case EMPTY_DISK, OLD_DISK -> {
         String disk = fault == ControllerFault.OLD_DISK ? "old" : "empty";
-        faults.addAfterRecovery(
-            atMs, "killController", Map.of("target", target, "forMs", forMs, "disk", disk));
+        faults.add(atMs, "killController", Map.of("target", target, "forMs", forMs, "disk", disk));
       }
       case TWO_AT_ONCE -> {
         faults.add(atMs, "isolateController", Map.of("target", "follower", "forMs", forMs));

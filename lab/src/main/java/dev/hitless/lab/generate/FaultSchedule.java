@@ -22,15 +22,6 @@ final class FaultSchedule {
     faults.add(new Timed(atMs, line));
   }
 
-  /**
-   * For a fault that commits are expected to ride out. They can only if it leaves a majority, and
-   * how long the controllers take to get over the last one isn't known here.
-   */
-  void addAfterRecovery(long atMs, String verb, Map<String, ?> fields) {
-    add(atMs, verb, fields);
-    faults.getLast().line().put("afterRecovery", true);
-  }
-
   /** The lines of {@code faults.jsonl}. */
   List<Map<String, Object>> lines() {
     return faults.stream().sorted(comparingLong(Timed::atMs)).map(Timed::line).toList();

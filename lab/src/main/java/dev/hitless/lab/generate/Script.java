@@ -85,10 +85,8 @@ final class Script {
     int batch = Math.max(1, clos.switches().size() / 50);
     faults.add(around(0.05), "upgradeControllers", Map.of());
     faults.add(around(0.35), "upgradeAgents", Map.of("batch", batch));
-    faults.addAfterRecovery(
-        around(0.70), "killController", Map.of("target", "leader", "forMs", 3_000));
-    faults.addAfterRecovery(
-        around(0.90), "pauseController", Map.of("target", "leader", "forMs", 10_000));
+    faults.add(around(0.70), "killController", Map.of("target", "leader", "forMs", 3_000));
+    faults.add(around(0.90), "pauseController", Map.of("target", "leader", "forMs", 10_000));
   }
 
   /** The second round has a label of its own, so that the first can be read off the classes. */
@@ -126,9 +124,6 @@ final class Script {
       schedule(atMs, 2_000, 10 * recipe.commitsPerSecond(), operators::everyday);
     }
     new Chaos(recipe, clos, faults, hindrances, random).draw();
-    // The last faults may have to wait for a restart, and must still fall among commits.
-    schedule(
-        recipe.lengthMs(), recipe.lengthMs() / 10, recipe.commitsPerSecond(), operators::everyday);
   }
 
   /** A calm first third to compare with, then a dead switch, a slow one and a runaway tenant. */

@@ -86,7 +86,7 @@ final class Soak {
 
   private void rideOut(int percent, long takesMs, String verb, Map<String, ?> fields) {
     if (takeTurn(percent, takesMs)) {
-      faults.addAfterRecovery(ms(percent), verb, fields);
+      faults.add(ms(percent), verb, fields);
     }
   }
 

@@ -54,9 +54,8 @@ public final class Observer implements AutoCloseable {
         });
   }
 
-  /** These switches are back with empty tables. Returns once their agents may start writing. */
+  /** These switches are off, and will come back with empty tables. */
   public void watchAfresh(List<String> switchIds) {
-    tap.awaitListening(switchIds);
     switchIds.forEach(id -> tables.follow(id, 0));
   }
 

@@ -144,7 +144,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
             commits(one -> one.inForceMs() > fromMs).mapToDouble(CommitTiming::inForceMs);
         later.min().ifPresent(first -> times.put("commitsFlow", first));
       }
-    } else if (sawTables()) {
+    } else if (fault instanceof Fault.RebootSwitches && sawTables()) {
       long limit =
           run.faults().stream()
               .filter(next -> next.fault() instanceof Fault.RebootSwitches)

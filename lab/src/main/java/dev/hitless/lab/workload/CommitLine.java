@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param switches how many its change names
  * @param large whether its request takes milliseconds to build. It is then kept compressed, as an
  *     hour of such requests would fill a gigabyte
- * @param flaw why no request can be made of it, so that the client itself refuses it
+ * @param unparsed its JSON, if no request can be made of that. It is sent as it is
  */
 public record CommitLine(
     double atMs,
@@ -31,7 +31,7 @@ public record CommitLine(
     int switches,
     boolean large,
     ByteString packed,
-    @Nullable String flaw) {
+    @Nullable String unparsed) {
 
   private static final int LARGE_BYTES = 8 << 10;
 
@@ -55,9 +55,9 @@ public record CommitLine(
       boolean large = bytes.size() > LARGE_BYTES;
       return new CommitLine(
           atMs, tenant, label, expectation, switches, large, large ? compress(bytes) : bytes, null);
-    } catch (InvalidProtocolBufferException flaw) {
+    } catch (InvalidProtocolBufferException noRequest) {
       return new CommitLine(
-          atMs, tenant, label, expectation, switches, false, ByteString.EMPTY, flaw.toString());
+          atMs, tenant, label, expectation, switches, false, ByteString.EMPTY, line.toString());
     }
   }
 

@@ -7,8 +7,4 @@ public record Traffic(Workload workload, List<CommitLine> commits, List<ProbeLin
   public static Traffic of(Workload workload) {
     return new Traffic(workload, workload.commits(), workload.probes());
   }
-
-  public double lastCommitMs() {
-    return commits.stream().mapToDouble(CommitLine::atMs).max().orElse(0);
-  }
 }

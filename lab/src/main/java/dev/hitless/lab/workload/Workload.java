@@ -21,21 +21,8 @@ import java.util.stream.Stream;
 public record Workload(Path dir, String fabricText, Fabric fabric) {
   private static final int LAST_PORT = 65_000;
 
-  /**
-   * A fault, and when it begins.
-   *
-   * @param afterRecovery it begins late if need be, once the controllers are over earlier faults
-   */
-  public record Scheduled(long atMs, Fault fault, boolean afterRecovery) {
-    private static final int ON_TIME_MS = 1_000;
-    private static final int LATEST_MS = 60_000;
-
-    /** Whether it waited so long that the run would prove less than the workload asks. */
-    public boolean isTooLate(double beganMs, double lastCommitMs) {
-      boolean missedTheCommits = atMs < lastCommitMs && lastCommitMs < beganMs;
-      return afterRecovery && beganMs - atMs > (missedTheCommits ? ON_TIME_MS : LATEST_MS);
-    }
-  }
+  /** A fault, and when it begins. */
+  public record Scheduled(long atMs, Fault fault) {}
 
   public static Workload in(Path dir) {
     Path file = dir.resolve("fabric.json");
@@ -87,10 +74,7 @@ public record Workload(Path dir, String fabricText, Fabric fabric) {
         .parseAll(
             text -> {
               var line = JsonFiles.MAPPER.readTree(text);
-              return new Scheduled(
-                  line.required("atMs").asLong(),
-                  possible(Fault.parse(line)),
-                  line.path("afterRecovery").asBoolean());
+              return new Scheduled(line.required("atMs").asLong(), possible(Fault.parse(line)));
             });
   }
 

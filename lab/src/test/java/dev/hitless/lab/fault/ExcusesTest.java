@@ -10,6 +10,7 @@ import dev.hitless.lab.fault.FaultLog.Occurrence;
 import dev.hitless.lab.workload.Fault;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -39,13 +40,32 @@ class ExcusesTest {
   }
 
   @Test
-  void fiveSecondsBeginWhenTheSwitchCanReachAWorkingCluster() {
+  void fiveSecondsPassOnlyWhileAWorkingClusterIsInReachAndNeverBeginAgain() {
     reboot(1, 3);
     happen(new Fault.CutControl(LEAF, Duration.ZERO), 2, 10);
     absent("c1", 0, 60);
     absent("c2", 12, 20);
 
-    assertThat(events()).containsExactly(rebooted(1, 25));
+    assertThat(events()).containsExactly(rebooted(1, 23));
+  }
+
+  @Test
+  void anAgentThatStartsSlowlyDoesNotProlongAReboot() {
+    var restart = Optional.of(new Span(3 * SECOND, 28 * SECOND));
+    var fault = new Fault.RebootSwitches(LEAF, Duration.ofSeconds(2));
+    log.add(new Occurrence(fault, LEAF, new Span(SECOND, 28 * SECOND), restart));
+
+    assertThat(events()).containsExactly(rebooted(1, 8));
+  }
+
+  @Test
+  void killingTheAgentProlongsARebootOnlyIfItKeepsTheAgentFromBeingStarted() {
+    reboot(1, 3);
+    happen(new Fault.KillAgents(LEAF, Duration.ZERO), 6, 20);
+    assertThat(events()).containsExactly(rebooted(1, 8));
+
+    happen(new Fault.KillAgents(LEAF, Duration.ZERO), 2, 4);
+    assertThat(events()).containsExactly(rebooted(1, 9));
   }
 
   @Test

@@ -36,16 +36,7 @@ class WorkloadTest {
         .containsExactly(
             new Workload.Scheduled(
                 5,
-                new Fault.KillController(Fault.Target.ALL, Duration.ofMillis(9), Fault.Disk.KEPT),
-                false));
-  }
-
-  @Test
-  void aFaultThatWaitedMustStillMeetCommits() {
-    var pause = new Workload.Scheduled(270_000, new Fault.UpgradeControllers(), true);
-    assertThat(pause.isTooLate(299_000, 300_000)).isFalse();
-    assertThat(pause.isTooLate(301_000, 300_000)).isTrue();
-    assertThat(pause.isTooLate(331_000, 600_000)).isTrue();
+                new Fault.KillController(Fault.Target.ALL, Duration.ofMillis(9), Fault.Disk.KEPT)));
   }
 
   @ParameterizedTest
@@ -70,7 +61,7 @@ class WorkloadTest {
   }
 
   @Test
-  void commitKeepsItsTimeoutAndOneThatIsNoRequestKeepsItsFlaw() throws IOException {
+  void commitKeepsItsTimeoutAndOneThatIsNoRequestKeepsItsText() throws IOException {
     List<CommitLine> commits =
         with(
                 "commits.jsonl",
@@ -82,8 +73,8 @@ class WorkloadTest {
 
     assertThat(commits.getFirst().request("r").getTimeoutMs()).isEqualTo(70);
     assertThat(commits.getFirst().label()).isEqualTo("small");
-    assertThat(commits.getFirst().flaw()).isNull();
-    assertThat(commits.getLast().flaw()).contains("-1");
+    assertThat(commits.getFirst().unparsed()).isNull();
+    assertThat(commits.getLast().unparsed()).contains("-1");
   }
 
   private Workload with(String file, String lines) throws IOException {
