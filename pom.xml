@@ -62,7 +62,7 @@
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
-        <version>4.2.7.Final</version>
+        <version>4.2.21.Final</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -166,6 +166,22 @@
         <version>11.8.1</version>
         <classifier>linux64</classifier>
       </dependency>
+      <!-- Other libraries ask for older releases of these three. -->
+      <dependency>
+        <groupId>com.google.guava</groupId>
+        <artifactId>guava</artifactId>
+        <version>33.8.0-jre</version>
+      </dependency>
+      <dependency>
+        <groupId>org.msgpack</groupId>
+        <artifactId>msgpack-core</artifactId>
+        <version>0.9.12</version>
+      </dependency>
+      <dependency>
+        <groupId>com.aayushatharva.brotli4j</groupId>
+        <artifactId>brotli4j</artifactId>
+        <version>1.24.0</version>
+      </dependency>
       <dependency>
         <groupId>org.yaml</groupId>
         <artifactId>snakeyaml</artifactId>
@@ -209,7 +225,7 @@
       <dependency>
         <groupId>org.slf4j</groupId>
         <artifactId>jul-to-slf4j</artifactId>
-        <version>2.0.17</version>
+        <version>2.0.20</version>
       </dependency>
       <dependency>
         <groupId>ch.qos.logback</groupId>
@@ -238,7 +254,7 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
-      <version>2.0.17</version>
+      <version>2.0.20</version>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
@@ -313,6 +329,33 @@
       <id>strict</id>
       <build>
         <plugins>
+          <!-- Releases with published holes. docs/security.md says where this list comes from. -->
+          <plugin>
+            <artifactId>maven-enforcer-plugin</artifactId>
+            <version>3.7.0</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>enforce</goal>
+                </goals>
+                <configuration>
+                  <rules>
+                    <bannedDependencies>
+                      <excludes>
+                        <exclude>io.netty:*:[4,4.2.18.Final)</exclude>
+                        <exclude>io.grpc:grpc-netty-shaded</exclude>
+                        <exclude>org.apache.ratis:ratis-grpc:*:*:compile</exclude>
+                        <exclude>org.apache.ratis:ratis-netty</exclude>
+                        <exclude>com.linecorp.armeria:armeria-xds:(,1.40.0)</exclude>
+                        <exclude>org.msgpack:msgpack-core:(,0.9.11)</exclude>
+                      </excludes>
+                      <message>This release has a published hole, or serves through a copy of Netty that has one. Use a later one.</message>
+                    </bannedDependencies>
+                  </rules>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>

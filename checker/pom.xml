@@ -17,7 +17,6 @@
     <dependency>
       <groupId>org.msgpack</groupId>
       <artifactId>msgpack-core</artifactId>
-      <version>0.9.10</version>
     </dependency>
   </dependencies>
 </project>

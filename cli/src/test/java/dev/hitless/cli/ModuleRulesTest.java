@@ -110,6 +110,16 @@ class ModuleRulesTest {
         .check(CODE);
   }
 
+  /** That copy gets Netty's security fixes only when Ratis makes a release. */
+  @Test
+  void nothingGoesThroughTheNettyInsideRatis() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.ratis.thirdparty.io..")
+        .check(CODE);
+  }
+
   @Test
   void packagesAreNamedForWhatTheyDo() {
     noClasses().should().resideInAnyPackage("..util..", "..impl..", "..common..").check(CODE);

@@ -132,6 +132,19 @@ class HostileInputTest {
   }
 
   @Test
+  void endlessEmptyContinuationsEndTheConnectionOnEveryPort() throws Exception {
+    for (InetSocketAddress port :
+        List.of(ports.api(), ports.agents(), ports.peers(), ports.ledger())) {
+      SocketFactory sockets = tls(port.equals(ports.agents()) ? SPARE : C1);
+      try (var client = new RawHttp2(connect(sockets, port))) {
+        client.beginHeaders();
+        assertThatThrownBy(() -> client.continueHeaders(5_000_000), "%s", port)
+            .isInstanceOf(IOException.class);
+      }
+    }
+  }
+
+  @Test
   void bodyBeyondTheLimitIsRefusedInTheUsualForm() throws Exception {
     try (Socket socket = connect(tls(SPARE), ports.api(), "http/1.1")) {
       String head =

@@ -12,6 +12,7 @@ import dev.hitless.protocol.Release;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
 import dev.hitless.wire.replication.RollCallAnswer.GatePhase;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -20,7 +21,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /** Asks members how they stand, and answers when they ask. It works while the gate is shut. */
 final class RollCall {

@@ -1,11 +1,11 @@
 package dev.hitless.ledger.log.transport;
 
+import io.grpc.MethodDescriptor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.function.Function;
-import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 
 /** One kind of request, with its reply. */
 public final class Call<Q, R> {

@@ -2,6 +2,22 @@ package dev.hitless.ledger.log.transport;
 
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -15,21 +31,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
-import org.apache.ratis.thirdparty.io.grpc.Server;
-import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
-import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
-import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
-import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
-import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
-import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
-import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
-import org.apache.ratis.thirdparty.io.netty.channel.nio.NioEventLoopGroup;
-import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
-import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioSocketChannel;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.ClientAuth;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,7 @@ public final class Transport implements AutoCloseable {
   private static final int NETWORK_THREADS = 3;
 
   /** Held here because java.util.logging forgets the level of a logger that nobody holds. */
-  private static final Logger GRPC_LOG = Logger.getLogger("org.apache.ratis.thirdparty");
+  private static final Logger GRPC_LOG = Logger.getLogger("io.grpc");
 
   static {
     GRPC_LOG.setLevel(Level.WARNING);
@@ -83,9 +84,10 @@ public final class Transport implements AutoCloseable {
     this.fixedAddresses = Map.copyOf(fixedAddresses);
     addresses.putAll(fixedAddresses);
     network =
-        new NioEventLoopGroup(
+        new MultiThreadIoEventLoopGroup(
             NETWORK_THREADS,
-            Thread.ofPlatform().daemon().name(name + "-log-network-", 0).factory());
+            Thread.ofPlatform().daemon().name(name + "-log-network-", 0).factory(),
+            NioIoHandler.newFactory());
     handlers =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name(name + "-log-handler-", 0).factory());
