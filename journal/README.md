@@ -9,6 +9,7 @@ a commit of this repository. Read the first two entries first.
 - [Two-phase versioned updates](versioned-updates.md)
 - [Handover that is fenced by an epoch, and reconciles](fenced-handover.md)
 - [A write names slices by digest](writes-by-digest.md)
+- [Digests have a key](keyed-digests.md)
 - [Room and attachments are settled in the ledger](room-in-the-ledger.md)
 - [When an old version may go: a grace period, or barriers](draining.md)
 - [A busy tenant's commits share waves](waves.md)

@@ -28,5 +28,5 @@ just another write, which does nothing if all is well. The protocol has no way t
 
 ## The risk
 
-Digests are 64 bits: the sum of the entries' hashes. They guard against accidents, not against an operator
-who crafts two colliding slices, and who could harm only that tenant by it.
+Two slices with one digest are taken for each other. We first wrote here that a tenant who crafted such a pair could harm
+only itself. That was wrong, and digests are now [keyed](keyed-digests.md).

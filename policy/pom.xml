@@ -8,4 +8,10 @@
   </parent>
   <artifactId>hitless-policy</artifactId>
   <description>Rules, attachments, changes and the fabric; validation, diff and digests. No I/O.</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+  </dependencies>
 </project>

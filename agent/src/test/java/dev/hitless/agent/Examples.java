@@ -3,6 +3,7 @@ package dev.hitless.agent;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
@@ -11,6 +12,7 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Survey;
@@ -24,6 +26,7 @@ import java.util.stream.IntStream;
 public final class Examples {
   public static final int LINK = 49;
   public static final int SHARDS = 4;
+  public static final DigestKey KEY = new DigestKey(1, 2);
 
   private Examples() {}
 
@@ -72,12 +75,14 @@ public final class Examples {
   public static Order.Builder write(long epoch, int tenant, LiveSlice desired, Slice... held) {
     return Order.newBuilder()
         .setEpoch(epoch)
-        .setWrite(SliceWrites.describe(new TenantNumber(tenant), desired, List.of(held)));
+        .setWrite(SliceWrites.describe(new TenantNumber(tenant), desired, List.of(held), KEY));
   }
 
   public static Order.Builder survey(long epoch, int capacity) {
     var survey = Survey.newBuilder().setShardCount(SHARDS).setFabricRevision(1).addLinkPorts(LINK);
-    return Order.newBuilder().setEpoch(epoch).setSurvey(survey.setCapacity(capacity));
+    return Order.newBuilder()
+        .setEpoch(epoch)
+        .setSurvey(survey.setCapacity(capacity).setDigestKey(DigestKeys.write(KEY)));
   }
 
   public static byte[] frame(int vlan, int host) {

@@ -95,15 +95,17 @@ public record LiveSlice(List<Row> rows, boolean openEnded, Version stamp) {
   }
 
   /** 0 when absent. A shard's digest on a switch is the sum of its tenants'. */
-  public long digest(TenantNumber tenant) {
+  public long digest(TenantNumber tenant, DigestKey key) {
     if (isAbsent()) {
       return 0;
     }
-    long hash =
-        Digests.mix(Digests.mix(openEnded ? 1 : 0, (long) tenant.value() << 1), stamp.value());
+    long[] words = new long[1 + 2 * rows.size()];
+    int at = 0;
+    words[at++] = (long) tenant.value() << 32 | (long) stamp.value() << 1 | (openEnded ? 1 : 0);
     for (Row row : rows) {
-      hash = Digests.mix(Digests.mix(hash, row.version().value()), row.slice().digest());
+      words[at++] = row.version().value();
+      words[at++] = row.slice().digest(key);
     }
-    return hash;
+    return key.hash(words);
   }
 }

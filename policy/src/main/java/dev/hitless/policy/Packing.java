@@ -142,8 +142,4 @@ final class Packing {
   static boolean same(long[] left, int l, long[] right, int r) {
     return left[l] == right[r] && left[l + 1] == right[r + 1] && left[l + 2] == right[r + 2];
   }
-
-  static long hash(long[] words, int at) {
-    return Digests.mix(Digests.mix(Digests.mix(0, words[at]), words[at + 1]), words[at + 2]);
-  }
 }

@@ -24,8 +24,12 @@ public final class Slice implements Iterable<Entry> {
   private final long[] words;
   private final int attachmentCount;
 
-  /** 0 until it is asked for, which for the many slices made along the way it never is. */
-  private volatile long digest;
+  /**
+   * Absent until a digest is asked for, which for the many slices made along the way it never is.
+   */
+  private volatile @Nullable DigestKey digestedUnder;
+
+  private long digest;
 
   private Slice(long[] words) {
     this.words = words;
@@ -108,16 +112,21 @@ public final class Slice implements Iterable<Entry> {
     return size() - attachmentCount;
   }
 
-  /** The sum of the entries' hashes; 0 when empty. */
-  public long digest() {
-    long sum = digest;
-    if (sum == 0 && words.length > 0) {
-      for (int at = 0; at < words.length; at += WORDS) {
-        sum += Packing.hash(words, at);
-      }
-      digest = sum;
+  /**
+   * 0 when empty. A slice lies on one switch, so the first key's digest is the one worth keeping.
+   */
+  public long digest(DigestKey key) {
+    if (isEmpty() || key.equals(digestedUnder)) {
+      return digest;
     }
-    return sum;
+    long computed = key.hash(words);
+    synchronized (this) {
+      if (digestedUnder == null) {
+        digest = computed;
+        digestedUnder = key;
+      }
+    }
+    return computed;
   }
 
   public Entry get(int index) {
@@ -299,7 +308,7 @@ public final class Slice implements Iterable<Entry> {
 
   @Override
   public int hashCode() {
-    return Long.hashCode(digest());
+    return Arrays.hashCode(words);
   }
 
   @Override

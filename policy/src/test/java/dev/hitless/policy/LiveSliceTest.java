@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 class LiveSliceTest {
   private static final SwitchId HERE = new SwitchId("here");
   private static final SwitchId THERE = new SwitchId("there");
+  private static final DigestKey KEY = new DigestKey(1, 2);
   private static final TenantNumber TENANT = new TenantNumber(7);
 
   private static Rule rule(int priority) {
@@ -24,10 +25,11 @@ class LiveSliceTest {
   @Test
   void aSliceThatDoesNotChangeNeedsNoWrite() {
     Policy second = next(first, new Change.Builder().put(THERE, rule(1)));
-    long digest = LiveSlice.of(HERE, List.of(first), first).digest(TENANT);
+    long digest = LiveSlice.of(HERE, List.of(first), first).digest(TENANT, KEY);
 
-    assertThat(LiveSlice.of(HERE, List.of(first, second), second).digest(TENANT)).isEqualTo(digest);
-    assertThat(LiveSlice.of(HERE, List.of(second), second).digest(TENANT)).isEqualTo(digest);
+    assertThat(LiveSlice.of(HERE, List.of(first, second), second).digest(TENANT, KEY))
+        .isEqualTo(digest);
+    assertThat(LiveSlice.of(HERE, List.of(second), second).digest(TENANT, KEY)).isEqualTo(digest);
   }
 
   @Test

@@ -35,7 +35,8 @@ class SliceTest {
     Slice after = new Edit(Slice.of(delete), Slice.of(put)).applyTo(Slice.of(before));
 
     assertThat(after).containsExactlyInAnyOrderElementsOf(model.values());
-    assertThat(after.digest()).isEqualTo(Slice.of(model.values()).digest());
+    assertThat(after.digest(new DigestKey(1, 2)))
+        .isEqualTo(Slice.of(model.values()).digest(new DigestKey(1, 2)));
   }
 
   @Property

@@ -1,5 +1,6 @@
 package dev.hitless.protocol;
 
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
@@ -27,7 +28,8 @@ public final class SliceWrites {
    *
    * @param held the slices that the agent is expected to have, newest last; empty to send it whole
    */
-  public static Write.Builder describe(TenantNumber tenant, LiveSlice desired, List<Slice> held) {
+  public static Write.Builder describe(
+      TenantNumber tenant, LiveSlice desired, List<Slice> held, DigestKey key) {
     var write =
         Write.newBuilder()
             .setTenant(tenant.value())
@@ -36,13 +38,15 @@ public final class SliceWrites {
     var known = new ArrayList<>(held);
     for (LiveSlice.Row row : desired.rows()) {
       write.addRows(
-          RowName.newBuilder().setVersion(row.version().value()).setDigest(row.slice().digest()));
+          RowName.newBuilder()
+              .setVersion(row.version().value())
+              .setDigest(row.slice().digest(key)));
       if (!known.contains(row.slice())) {
         Slice base = known.isEmpty() ? Slice.EMPTY : known.getLast();
         Edit edit = Edit.between(base, row.slice());
         write.addDerivations(
             Derivation.newBuilder()
-                .setBaseDigest(base.digest())
+                .setBaseDigest(base.digest(key))
                 .setDelete(PackedChanges.pack(edit.delete()))
                 .setPut(PackedChanges.pack(edit.put())));
         known.add(row.slice());
@@ -58,17 +62,17 @@ public final class SliceWrites {
    * @return empty if the write names a digest that is neither held nor derived
    * @throws InvalidPolicyException if the write makes no sense
    */
-  public static Optional<LiveSlice> resolve(Write write, List<Slice> held) {
+  public static Optional<LiveSlice> resolve(Write write, List<Slice> held, DigestKey key) {
     requireSensible(write);
     var byDigest = new HashMap<Long, Slice>();
-    held.forEach(slice -> byDigest.put(slice.digest(), slice));
+    held.forEach(slice -> byDigest.put(slice.digest(key), slice));
     for (Derivation derivation : write.getDerivationsList()) {
       Slice base =
           derivation.getBaseDigest() == 0 ? Slice.EMPTY : byDigest.get(derivation.getBaseDigest());
       if (base != null) {
         Slice put = PackedChanges.unpack(derivation.getPut()).requireWellFormed();
         Slice derived = new Edit(PackedChanges.unpack(derivation.getDelete()), put).applyTo(base);
-        byDigest.putIfAbsent(derived.digest(), derived);
+        byDigest.putIfAbsent(derived.digest(key), derived);
       }
     }
     var rows = new ArrayList<LiveSlice.Row>(write.getRowsCount());

@@ -4,6 +4,7 @@ import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Release;
 import dev.hitless.wire.agent.Declined;
@@ -55,20 +56,24 @@ final class Answers {
   static Report.Builder surveyed(Survey survey, Tables tables) {
     if (!Settings.isSensible(survey)) {
       return declined(
-          Declined.Cause.FAILED, "a survey's shard count, capacity or port is out of range");
+          Declined.Cause.FAILED, "a survey's shard count, key, capacity or port is out of range");
     }
-    List<Long> digests = tables.shardDigests(survey.getShardCount());
+    List<Long> digests =
+        tables.shardDigests(survey.getShardCount(), DigestKeys.read(survey.getDigestKey()));
     return Report.newBuilder().setSurveyed(Surveyed.newBuilder().addAllDigests(digests));
   }
 
   static Report.Builder listed(ListSlices request, Tables tables) {
-    if (!Settings.isShardCount(request.getShardCount())) {
-      return declined(Declined.Cause.FAILED, "the shard count is out of range");
+    if (!Settings.isShardCount(request.getShardCount())
+        || !DigestKeys.isKey(request.getDigestKey())) {
+      return declined(Declined.Cause.FAILED, "the shard count or key is out of range");
     }
     var shards = new HashSet<>(request.getShardsList());
     var list = SliceList.newBuilder();
     tables
-        .digests(tenant -> shards.contains(tenant.shard(request.getShardCount())))
+        .digests(
+            tenant -> shards.contains(tenant.shard(request.getShardCount())),
+            DigestKeys.read(request.getDigestKey()))
         .forEach((tenant, digest) -> list.addTenants(tenant.value()).addDigests(digest));
     return Report.newBuilder().setSliceList(list);
   }

@@ -101,12 +101,12 @@ final class Batch {
     Settings settings =
         upkeep.settings().orElseThrow(() -> new InvalidPolicyException("a write before a survey"));
     var tenant = new TenantNumber(write.getTenant());
-    Holding held = tables.of(tenant);
-    Optional<LiveSlice> desired = SliceWrites.resolve(write, held.slices());
+    Holding held = tables.of(tenant).verified(tenant, settings.key());
+    Optional<LiveSlice> desired = SliceWrites.resolve(write, held.slices(), settings.key());
     if (desired.isEmpty()) {
       return Answers.declined(Declined.Cause.MISMATCH, "doesn't hold the slice that was expected");
     }
-    Placement placement = held.place(desired.get());
+    Placement placement = held.place(desired.get(), settings.key());
     Holding next = Holding.of(placement);
     Optional<Report.Builder> refusal = admit(tenant, next, settings.capacity());
     if (refusal.isPresent()) {

@@ -88,7 +88,7 @@ final class Fence {
     return order.hasSurvey()
         && order.getEpoch() == epoch.value()
         && Settings.isSensible(order.getSurvey())
-        && upkeep.isNews(order.getSurvey().getFabricRevision());
+        && upkeep.isNews(Settings.of(order.getSurvey()));
   }
 
   private void decline(Inbox inbox, OpenFlowError error) {

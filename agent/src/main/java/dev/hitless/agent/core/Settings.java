@@ -1,23 +1,29 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.tables.Tables;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Port;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.wire.agent.Survey;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** A switch's part of the fabric. */
-record Settings(long revision, SortedSet<Integer> linkPorts, int capacity) {
+record Settings(long revision, SortedSet<Integer> linkPorts, int capacity, DigestKey key) {
   private static final int MOST_SHARDS = 1 << 16;
 
   static Settings of(Survey survey) {
     return new Settings(
-        survey.getFabricRevision(), new TreeSet<>(survey.getLinkPortsList()), survey.getCapacity());
+        survey.getFabricRevision(),
+        new TreeSet<>(survey.getLinkPortsList()),
+        survey.getCapacity(),
+        DigestKeys.read(survey.getDigestKey()));
   }
 
   static boolean isSensible(Survey survey) {
     return isShardCount(survey.getShardCount())
         && survey.getCapacity() >= 0
+        && DigestKeys.isKey(survey.getDigestKey())
         && survey.getLinkPortsList().stream().allMatch(port -> port >= 1 && port <= Port.HIGHEST);
   }
 

@@ -54,8 +54,10 @@ final class Upkeep {
     return ruleLimit;
   }
 
-  boolean isNews(long revision) {
-    return settings == null || settings.revision() < revision;
+  boolean isNews(Settings offered) {
+    return settings == null
+        || settings.revision() < offered.revision()
+        || !settings.key().equals(offered.key());
   }
 
   /** Puts newer settings into effect. If the switch refuses, they count as not yet seen. */

@@ -3,7 +3,6 @@ package dev.hitless.agent.pipeline;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.Match;
-import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
 import java.util.List;
 
@@ -88,8 +87,12 @@ public final class Layout {
     return tenant.value();
   }
 
-  static long rowCookie(TenantNumber tenant, Slice slice) {
-    return slice.digest() & ~TENANT_COOKIE_MASK | tenant.value();
+  static long rowCookie(TenantNumber tenant, int label) {
+    return (long) label << 32 | tenant.value();
+  }
+
+  static int labelIn(long rowCookie) {
+    return (int) (rowCookie >>> 32);
   }
 
   static Match packetsOf(TenantNumber tenant) {

@@ -1,9 +1,11 @@
 package dev.hitless.agent.pipeline;
 
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A live slice as it lies on one switch: each of its generations has a bit of the metadata.
@@ -13,33 +15,47 @@ import java.util.List;
 public record Placement(LiveSlice live, List<Generation> generations) {
   public static final Placement ABSENT = new Placement(LiveSlice.ABSENT, List.of());
 
-  /** A distinct slice among the rows, and a word with its one bit set. */
-  public record Generation(Slice slice, int bit) {}
+  /**
+   * A distinct slice among the rows.
+   *
+   * @param bit a word with its one bit set
+   * @param label half of the slice's digest, so that a row changes whenever its slice does. It is
+   *     read back as it was written, because an agent reads its tables before it has the key
+   */
+  public record Generation(Slice slice, int bit, int label) {
+    private static int labelOf(Slice slice, DigestKey key) {
+      return (int) slice.digest(key);
+    }
+  }
 
   /** Places the slice that follows this one. A generation that stays keeps its bit. */
-  public Placement next(LiveSlice desired) {
+  public Placement next(LiveSlice desired, DigestKey key) {
     List<Slice> slices = desired.generations();
     int taken = 0;
     for (Slice slice : slices) {
-      taken |= bitOf(slice);
+      taken |= find(slice).map(Generation::bit).orElse(0);
     }
     var placed = new ArrayList<Generation>(slices.size());
     for (Slice slice : slices) {
-      int kept = bitOf(slice);
-      int bit = kept == 0 ? Integer.lowestOneBit(~taken) : kept;
-      taken |= bit;
-      placed.add(new Generation(slice, bit));
+      int free = Integer.lowestOneBit(~taken);
+      placed.add(
+          find(slice).orElseGet(() -> new Generation(slice, free, Generation.labelOf(slice, key))));
+      taken |= placed.getLast().bit();
     }
     return new Placement(desired, List.copyOf(placed));
   }
 
-  /** 0 if that slice is not here. */
-  int bitOf(Slice slice) {
+  public boolean isLabelledUnder(DigestKey key) {
+    return generations.stream()
+        .allMatch(each -> each.label() == Generation.labelOf(each.slice(), key));
+  }
+
+  Optional<Generation> find(Slice slice) {
     for (Generation generation : generations) {
       if (generation.slice().equals(slice)) {
-        return generation.bit();
+        return Optional.of(generation);
       }
     }
-    return 0;
+    return Optional.empty();
   }
 }

@@ -125,13 +125,14 @@ public final class SliceFlows {
     for (LiveSlice.Row row : live.rows()) {
       boolean open = live.openEnded() && row.version().equals(live.rows().getLast().version());
       int version = row.version().value();
-      long generation = Layout.generationMetadata(placement.bitOf(row.slice()));
+      Generation placed = placement.find(row.slice()).orElseThrow();
+      long generation = Layout.generationMetadata(placed.bit());
       Match packets = Layout.packetsOf(tenant);
       flows.accept(
           new Flow(
               Layout.VERSIONS,
               open ? OPEN_ROW_PRIORITY : EXACT_ROW_PRIORITY,
-              Layout.rowCookie(tenant, row.slice()),
+              Layout.rowCookie(tenant, placed.label()),
               open ? packets : packets.with(Field.ETH_SRC, Layout.tag(version)),
               List.of(
                   new WriteMetadata(generation | (open ? Layout.floorMetadata(version) : 0), -1L),

@@ -19,7 +19,7 @@ import java.util.Optional;
 
 /** Recovers a tenant's live slice from its flow entries. */
 public final class SliceReader {
-  private record Row(Version version, boolean open, int bit) {}
+  private record Row(Version version, boolean open, int bit, int label) {}
 
   private record Versioned(Entry entry, int lacking) {}
 
@@ -93,7 +93,8 @@ public final class SliceReader {
     boolean open = flow.priority() == SliceFlows.OPEN_ROW_PRIORITY;
     int version =
         open ? Layout.floorIn(metadata) : Layout.numberIn(flow.match().value(Field.ETH_SRC));
-    return new Row(new Version(version), open, Layout.generationsIn(metadata));
+    return new Row(
+        new Version(version), open, Layout.generationsIn(metadata), Layout.labelIn(flow.cookie()));
   }
 
   private Optional<Placement> placement() {
@@ -104,7 +105,7 @@ public final class SliceReader {
     var generations = new LinkedHashMap<Integer, Generation>();
     var liveRows = new ArrayList<LiveSlice.Row>(rows.size());
     for (Row row : rows) {
-      Slice slice = generations.computeIfAbsent(row.bit(), this::generationOf).slice();
+      Slice slice = generations.computeIfAbsent(row.bit(), _ -> generationOf(row)).slice();
       if (Integer.bitCount(row.bit()) != 1 || slice.isEmpty()) {
         return Optional.empty();
       }
@@ -114,13 +115,13 @@ public final class SliceReader {
     return Optional.of(new Placement(live, List.copyOf(generations.values())));
   }
 
-  private Generation generationOf(int bit) {
+  private Generation generationOf(Row row) {
     var seen = new ArrayList<Entry>(entries.size());
     for (Versioned versioned : entries) {
-      if ((versioned.lacking() & bit) == 0) {
+      if ((versioned.lacking() & row.bit()) == 0) {
         seen.add(versioned.entry());
       }
     }
-    return new Generation(Slice.of(seen), bit);
+    return new Generation(Slice.of(seen), row.bit(), row.label());
   }
 }

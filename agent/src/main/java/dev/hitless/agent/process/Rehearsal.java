@@ -10,6 +10,7 @@ import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.openflow.wire.FlowModCodec;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
@@ -18,6 +19,7 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Order;
@@ -36,6 +38,7 @@ import java.util.List;
  */
 final class Rehearsal {
   private static final int COMMITS = 100;
+  private static final DigestKey KEY = new DigestKey(1, 2);
   private static final int LINK = 2;
   private static final long STREAM = 1;
   private static final TenantNumber TENANT = new TenantNumber(1);
@@ -51,7 +54,12 @@ final class Rehearsal {
     var rehearsal = new Rehearsal();
     rehearsal.play(rehearsal.agent.start());
     rehearsal.play(rehearsal.agent.on(new Event.StreamOpened(STREAM, "nobody")));
-    var survey = Survey.newBuilder().setShardCount(2).setCapacity(COMMITS).addLinkPorts(LINK);
+    var survey =
+        Survey.newBuilder()
+            .setShardCount(2)
+            .setCapacity(COMMITS)
+            .addLinkPorts(LINK)
+            .setDigestKey(DigestKeys.write(KEY));
     rehearsal.order(Order.newBuilder().setSurvey(survey));
     for (int version = 2; version <= COMMITS; version++) {
       rehearsal.commit(version);
@@ -71,7 +79,7 @@ final class Rehearsal {
   }
 
   private void write(LiveSlice desired, List<Slice> held) {
-    order(Order.newBuilder().setWrite(SliceWrites.describe(TENANT, desired, held)));
+    order(Order.newBuilder().setWrite(SliceWrites.describe(TENANT, desired, held, KEY)));
   }
 
   private void order(Order.Builder order) {

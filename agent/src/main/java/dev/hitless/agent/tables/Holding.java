@@ -9,6 +9,7 @@ import dev.hitless.agent.pipeline.SliceFlows;
 import dev.hitless.agent.pipeline.SliceReader;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
@@ -23,7 +24,7 @@ public sealed interface Holding {
   Holding NOTHING = new Layered(Placement.ABSENT, Usage.NONE);
 
   /** 0 for nothing. */
-  long digest(TenantNumber tenant);
+  long digest(TenantNumber tenant, DigestKey key);
 
   Usage usage();
 
@@ -34,11 +35,18 @@ public sealed interface Holding {
   List<Slice> slices();
 
   /** Where the next slice goes. */
-  Placement place(LiveSlice desired);
+  Placement place(LiveSlice desired, DigestKey key);
 
   FlowDiff changesFor(TenantNumber tenant, Placement next);
 
   List<Flow> flows(TenantNumber tenant);
+
+  /** Damaged, if its rows name other slices than it has. That takes the key to tell. */
+  default Holding verified(TenantNumber tenant, DigestKey key) {
+    return this instanceof Intact intact && !intact.placement().isLabelledUnder(key)
+        ? new Damaged(flows(tenant))
+        : this;
+  }
 
   static Holding of(Placement placement) {
     LiveSlice live = placement.live();
@@ -49,7 +57,7 @@ public sealed interface Holding {
     }
     Generation only = placement.generations().getFirst();
     int floor = live.rows().getFirst().version().value();
-    return new Tidy(only.slice(), only.bit(), floor, live.stamp().value());
+    return new Tidy(only.slice(), only.bit(), only.label(), floor, live.stamp().value());
   }
 
   static Holding read(TenantNumber tenant, List<Flow> flows) {
@@ -61,8 +69,8 @@ public sealed interface Holding {
     Placement placement();
 
     @Override
-    default long digest(TenantNumber tenant) {
-      return placement().live().digest(tenant);
+    default long digest(TenantNumber tenant, DigestKey key) {
+      return placement().live().digest(tenant, key);
     }
 
     @Override
@@ -78,8 +86,8 @@ public sealed interface Holding {
     }
 
     @Override
-    default Placement place(LiveSlice desired) {
-      return placement().next(desired);
+    default Placement place(LiveSlice desired, DigestKey key) {
+      return placement().next(desired, key);
     }
 
     @Override
@@ -94,7 +102,7 @@ public sealed interface Holding {
   }
 
   /** One open-ended row. Millions of slices are so at any time, hence the flat form. */
-  record Tidy(Slice slice, int bit, int floor, int stamp) implements Intact {
+  record Tidy(Slice slice, int bit, int label, int floor, int stamp) implements Intact {
     @Override
     public Usage usage() {
       return new Usage(slice.ruleCount(), slice.attachmentCount(), 1);
@@ -105,7 +113,7 @@ public sealed interface Holding {
       var row = new LiveSlice.Row(new Version(floor), slice);
       return new Placement(
           new LiveSlice(List.of(row), true, new Version(stamp)),
-          List.of(new Generation(slice, bit)));
+          List.of(new Generation(slice, bit, label)));
     }
   }
 
@@ -118,7 +126,7 @@ public sealed interface Holding {
    */
   record Damaged(List<Flow> flows) implements Holding {
     @Override
-    public long digest(TenantNumber tenant) {
+    public long digest(TenantNumber tenant, DigestKey key) {
       return HashCommon.murmurHash3((long) tenant.value());
     }
 
@@ -151,8 +159,8 @@ public sealed interface Holding {
     }
 
     @Override
-    public Placement place(LiveSlice desired) {
-      return Placement.ABSENT.next(desired);
+    public Placement place(LiveSlice desired, DigestKey key) {
+      return Placement.ABSENT.next(desired, key);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.hitless.agent.tables;
 
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.TenantNumber;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The tenants' entries on one switch, with the sums over them kept up to date. */
 public final class Tables {
@@ -29,7 +31,11 @@ public final class Tables {
   private final Int2IntMap tenantByPlace = new Int2IntOpenHashMap();
   private final SortedMap<Integer, Integer> placesByPort = new TreeMap<>();
   private Usage usage = Usage.NONE;
-  private long[] shardDigests = new long[1];
+
+  /** The key of the sums, which are kept from when they are first asked for. */
+  private @Nullable DigestKey summedUnder;
+
+  private long[] shardDigests = new long[0];
 
   public Holding of(TenantNumber tenant) {
     return holdings.getOrDefault(tenant.value(), Holding.NOTHING);
@@ -65,7 +71,10 @@ public final class Tables {
     Holding old = of(tenant);
     fingerprints.remove(tenant.value());
     usage = usage.replace(old.usage(), next.usage());
-    shardDigests[tenant.shard(shardDigests.length)] += next.digest(tenant) - old.digest(tenant);
+    if (summedUnder != null) {
+      shardDigests[tenant.shard(shardDigests.length)] +=
+          next.digest(tenant, summedUnder) - old.digest(tenant, summedUnder);
+    }
     for (Attachment claim : old.claims()) {
       if (tenantByPlace.remove(claim.place(), tenant.value())) {
         placesByPort.computeIfPresent(claim.port(), (_, count) -> count == 1 ? null : count - 1);
@@ -122,33 +131,37 @@ public final class Tables {
     return found;
   }
 
-  /** Takes the switch's word, and says whether that changed any digest. */
+  /** Takes the switch's word, and says whether that changed any digest that was asked for. */
   public boolean adopt(Map<TenantNumber, Holding> drift) {
     boolean changed = false;
     for (var entry : drift.entrySet()) {
       TenantNumber tenant = entry.getKey();
-      changed |= of(tenant).digest(tenant) != entry.getValue().digest(tenant);
+      changed |=
+          summedUnder != null
+              && of(tenant).digest(tenant, summedUnder)
+                  != entry.getValue().digest(tenant, summedUnder);
       put(tenant, entry.getValue());
     }
     return changed;
   }
 
   /** For each shard, the sum of its slices' digests. */
-  public List<Long> shardDigests(int shardCount) {
-    if (shardDigests.length != shardCount) {
+  public List<Long> shardDigests(int shardCount, DigestKey key) {
+    if (shardDigests.length != shardCount || !key.equals(summedUnder)) {
+      summedUnder = key;
       shardDigests = new long[shardCount];
-      digests(_ -> true)
+      digests(_ -> true, key)
           .forEach((tenant, digest) -> shardDigests[tenant.shard(shardCount)] += digest);
     }
     return Arrays.stream(shardDigests).boxed().toList();
   }
 
-  public SortedMap<TenantNumber, Long> digests(Predicate<TenantNumber> wanted) {
+  public SortedMap<TenantNumber, Long> digests(Predicate<TenantNumber> wanted, DigestKey key) {
     var digests = new TreeMap<TenantNumber, Long>();
     for (var entry : holdings.int2ObjectEntrySet()) {
       var tenant = new TenantNumber(entry.getIntKey());
       if (wanted.test(tenant)) {
-        digests.put(tenant, entry.getValue().digest(tenant));
+        digests.put(tenant, entry.getValue().digest(tenant, key));
       }
     }
     return digests;

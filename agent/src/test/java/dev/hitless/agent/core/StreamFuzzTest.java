@@ -9,6 +9,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.hitless.agent.Examples;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.wire.agent.ListSlices;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
@@ -77,7 +78,11 @@ class StreamFuzzTest {
   private static Order.Builder sound(Random random) {
     long epoch = 1;
     int tenant = 1 + random.nextInt(3);
-    var list = ListSlices.newBuilder().setShardCount(SHARDS).addShards(1);
+    var list =
+        ListSlices.newBuilder()
+            .setShardCount(SHARDS)
+            .addShards(1)
+            .setDigestKey(DigestKeys.write(Examples.KEY));
     return switch (random.nextInt(8)) {
       case 0 -> survey(epoch, Rig.CAPACITY);
       case 1 -> Order.newBuilder().setEpoch(epoch).setListSlices(list);

@@ -62,7 +62,8 @@ class TakeoverTest {
         (tenant, live) ->
             expected.set(
                 tenant % SHARDS,
-                expected.get(tenant % SHARDS) + live.digest(new TenantNumber(tenant))));
+                expected.get(tenant % SHARDS)
+                    + live.digest(new TenantNumber(tenant), Examples.KEY)));
     assertThat(fresh.digests()).isEqualTo(expected);
     written.forEach((tenant, live) -> fresh.ask(write(1, tenant, live)));
     fresh.rereadAll();

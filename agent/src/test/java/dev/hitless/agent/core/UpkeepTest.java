@@ -13,6 +13,7 @@ import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.Match;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.wire.agent.ListSlices;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -53,13 +54,18 @@ class UpkeepTest {
 
     Rig.Running agent = restart ? rig.serving() : first;
     agent.rereadAll();
-    var everyShard = ListSlices.newBuilder().setShardCount(1).addShards(0);
+    var everyShard =
+        ListSlices.newBuilder()
+            .setShardCount(1)
+            .addShards(0)
+            .setDigestKey(DigestKeys.write(Examples.KEY));
     SliceList found =
         agent.ask(Order.newBuilder().setEpoch(1).setListSlices(everyShard)).getSliceList();
     intended.forEach(
         (tenant, live) -> {
           int at = found.getTenantsList().indexOf(tenant);
-          if ((at < 0 ? 0 : found.getDigests(at)) != live.digest(new TenantNumber(tenant))) {
+          if ((at < 0 ? 0 : found.getDigests(at))
+              != live.digest(new TenantNumber(tenant), Examples.KEY)) {
             assertThat(restart || agent.reports.stream().anyMatch(Report::hasDrifted)).isTrue();
             assertThat(agent.ask(write(1, tenant, live)).hasWritten()).isTrue();
           }

@@ -128,7 +128,7 @@ class SliceFlowsTest {
   void losingOrAlteringAnyEntryShows(@ForAll long seed) {
     var random = new Random(seed);
     LiveSlice live = Examples.randomLive(random, TENANT.value(), List.of());
-    var flows = new ArrayList<>(SliceFlows.of(TENANT, Placement.ABSENT.next(live)));
+    var flows = new ArrayList<>(SliceFlows.of(TENANT, Placement.ABSENT.next(live, Examples.KEY)));
     if (!flows.isEmpty()) {
       Flow victim = flows.remove(random.nextInt(flows.size()));
       if (random.nextBoolean()) {
@@ -137,8 +137,10 @@ class SliceFlowsTest {
                 victim.actions().isEmpty() ? List.of(new Action.Output(5)) : List.of()));
       }
 
-      assertThat(SliceReader.read(TENANT, flows).map(found -> found.live().digest(TENANT)))
-          .isNotEqualTo(Optional.of(live.digest(TENANT)));
+      assertThat(
+              SliceReader.read(TENANT, flows)
+                  .map(found -> found.live().digest(TENANT, Examples.KEY)))
+          .isNotEqualTo(Optional.of(live.digest(TENANT, Examples.KEY)));
     }
   }
 
@@ -202,7 +204,7 @@ class SliceFlowsTest {
   }
 
   private FlowDiff install(LiveSlice live) {
-    Placement next = placement.next(live);
+    Placement next = placement.next(live, Examples.KEY);
     FlowDiff diff = SliceFlows.between(TENANT, placement, next);
     var bundle = new ArrayList<FlowMod>();
     diff.addTo(bundle);

@@ -23,6 +23,7 @@ import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -52,13 +53,16 @@ public final class Controller {
   private final List<Surveys.Findings> findings = new ArrayList<>();
   private long seenFabricRevision;
 
-  /** The incarnation tells this start of the controller from all others, so should be random. */
-  public Controller(ControllerId self, long incarnation, Tuning tuning) {
+  /**
+   * @param incarnation tells this start of the controller from all others, so should be random
+   * @param foundingKey becomes the cluster's, if this controller writes the ledger's first record
+   */
+  public Controller(ControllerId self, long incarnation, DigestKey foundingKey, Tuning tuning) {
     replica = new Replica(self, incarnation, tuning.retention(), out);
     post = new Post(replica, out);
     switches = new Switchboard(replica, out, findings::add);
     var around = new Surroundings(replica, switches, post, out, tuning);
-    steward = new Steward(around);
+    steward = new Steward(around, foundingKey);
     reception = new Reception(around);
     administrator = new Administrator(around);
     rollouts = new Rollouts(around);

@@ -19,6 +19,7 @@ import dev.hitless.controller.service.Parts;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.log.LogFailure;
 import dev.hitless.ledger.log.ReplicatedLog;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.trust.AdminToken;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -68,7 +69,14 @@ public final class Node implements AutoCloseable {
     logger = LoggerFactory.getLogger("controller." + name);
     credentials = Credentials.load(settings.certificates(), Identity.controller(name));
     long incarnation = new SecureRandom().nextLong();
-    decider = new Decider(new Controller(settings.name(), incarnation, settings.tuning()), onFatal);
+    decider =
+        new Decider(
+            new Controller(
+                settings.name(),
+                incarnation,
+                DigestKey.drawnFrom(new SecureRandom()),
+                settings.tuning()),
+            onFatal);
     scrapes = new Scrapes(settings.name(), decider);
     audit = new AuditLog(settings.dataDirectory().resolve("audit"), name);
     var tokens = new Tokens(new AdminToken(settings.certificates()));

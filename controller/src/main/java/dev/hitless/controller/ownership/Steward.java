@@ -7,7 +7,9 @@ import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Epoch;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.Founding;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -44,6 +46,7 @@ public final class Steward {
   private record Handover(CallId id, long deadlineMs) {}
 
   private final Surroundings around;
+  private final DigestKey foundingKey;
   private final ControllerId self;
   private final Liveness liveness;
   private final List<Handover> handovers = new ArrayList<>();
@@ -56,7 +59,8 @@ public final class Steward {
   private long nextHeartbeatMs;
   private long nextLookMs;
 
-  public Steward(Surroundings around) {
+  public Steward(Surroundings around, DigestKey foundingKey) {
+    this.foundingKey = foundingKey;
     this.around = around;
     this.self = around.replica().self();
     this.liveness = new Liveness(around.tuning().silenceMs());
@@ -194,8 +198,10 @@ public final class Steward {
             .addAllMembers(joined);
     owners.forEach(owner -> record.addOwners(owner.value()));
     if (read.equals(Epoch.NONE)) {
-      // The incarnation is the core's one random number.
-      record.setFounding(Founding.newBuilder().setClusterId(around.replica().incarnation()));
+      record.setFounding(
+          Founding.newBuilder()
+              .setClusterId(around.replica().incarnation())
+              .setDigestKey(DigestKeys.write(foundingKey)));
     }
     proposing = true;
     around

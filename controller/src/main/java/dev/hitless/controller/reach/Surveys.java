@@ -4,6 +4,7 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Survey;
@@ -49,7 +50,8 @@ public final class Surveys {
         .setShardCount(ledger.ownership().shardCount())
         .setFabricRevision(ledger.fabricRevision())
         .addAllLinkPorts(spec.links().keySet())
-        .setCapacity(spec.capacity());
+        .setCapacity(spec.capacity())
+        .setDigestKey(DigestKeys.write(ledger.digestKey(switchId)));
   }
 
   int dueCount() {

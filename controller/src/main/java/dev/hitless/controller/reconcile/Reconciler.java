@@ -10,6 +10,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.wire.agent.ListSlices;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -102,7 +103,8 @@ public final class Reconciler {
             .setListSlices(
                 ListSlices.newBuilder()
                     .setShardCount(around.ledger().ownership().shardCount())
-                    .addAllShards(shards));
+                    .addAllShards(shards)
+                    .setDigestKey(DigestKeys.write(around.ledger().digestKey(id))));
     around
         .switches()
         .send(
@@ -126,7 +128,10 @@ public final class Reconciler {
       var number = new TenantNumber(list.getTenants(i));
       if (number.value() > 0 && listed.add(number)) {
         long expected =
-            ledger.tenant(number).map(tenant -> tenant.sliceOn(id).digest(number)).orElse(0L);
+            ledger
+                .tenant(number)
+                .map(tenant -> tenant.sliceOn(id).digest(number, ledger.digestKey(id)))
+                .orElse(0L);
         if (expected != list.getDigests(i)) {
           repairs.add(id, new Repair(number, false));
         }

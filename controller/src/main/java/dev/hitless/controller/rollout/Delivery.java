@@ -73,7 +73,7 @@ final class Delivery {
   }
 
   private Target target(SwitchId id) {
-    return targets.computeIfAbsent(id, _ -> new Target(id, tenant));
+    return targets.computeIfAbsent(id, _ -> new Target(id, around.ledger().digestKey(id), tenant));
   }
 
   Collection<Target> targets() {
@@ -131,7 +131,7 @@ final class Delivery {
       tenant.live().forEach(policy -> held.add(policy.sliceOn(target.id)));
     }
     var write =
-        SliceWrites.describe(tenant.number(), target.desired(), held)
+        SliceWrites.describe(tenant.number(), target.desired(), held, target.key)
             .setBackground(target.isSuspect() && !tenant.isUnfinished());
     long digest = target.desiredDigest();
     Target.Proof proof = current;

@@ -3,6 +3,7 @@ package dev.hitless.controller.rollout;
 import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
@@ -32,6 +33,7 @@ final class Target {
   }
 
   final SwitchId id;
+  final DigestKey key;
   private LiveSlice desired = LiveSlice.ABSENT;
   private long desiredDigest;
   private boolean edge;
@@ -44,8 +46,9 @@ final class Target {
   private long retryAtMs;
   private Optional<Declined> lastDecline = Optional.empty();
 
-  Target(SwitchId id, Tenant tenant) {
+  Target(SwitchId id, DigestKey key, Tenant tenant) {
     this.id = id;
+    this.key = key;
     Pin pin = tenant.pins().get(id);
     this.proven =
         new Proof(
@@ -57,7 +60,7 @@ final class Target {
   /** Takes up a new state of the tenant. */
   void follow(Tenant tenant, Proof current) {
     desired = tenant.sliceOn(id);
-    long digest = desired.digest(tenant.number());
+    long digest = desired.digest(tenant.number(), key);
     if (digest != desiredDigest) {
       desiredDigest = digest;
       retryAtMs = 0;

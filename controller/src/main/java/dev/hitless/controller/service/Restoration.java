@@ -127,7 +127,15 @@ public final class Restoration {
       parts
           .agents()
           .find(each.id())
-          .flatMap(link -> Optional.ofNullable(echoed).flatMap(e -> comparison.of(link, e)))
+          .flatMap(
+              link ->
+                  Optional.ofNullable(echoed)
+                      .flatMap(
+                          e ->
+                              comparison.of(
+                                  link,
+                                  e,
+                                  parts.desk().peek(core -> core.ledger().digestKey(each.id())))))
           .ifPresentOrElse(
               rewrite -> {
                 if (rewrite.getChangedTenantsCount() + rewrite.getUnknownSlices() > 0) {

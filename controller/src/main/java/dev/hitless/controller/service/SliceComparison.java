@@ -2,8 +2,10 @@ package dev.hitless.controller.service;
 
 import dev.hitless.controller.link.AgentLink;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.ListSlices;
 import dev.hitless.wire.agent.Order;
@@ -48,12 +50,15 @@ final class SliceComparison {
   }
 
   /** Asks under the agent's own epoch, which passes its fence without moving it. */
-  Optional<SwitchRewrite> of(AgentLink link, Echoed agent) {
+  Optional<SwitchRewrite> of(AgentLink link, Echoed agent, DigestKey key) {
     return link.ask(
-            Order.newBuilder().setEpoch(agent.getEpoch()).setListSlices(everyShard), PATIENCE)
+            Order.newBuilder()
+                .setEpoch(agent.getEpoch())
+                .setListSlices(everyShard.toBuilder().setDigestKey(DigestKeys.write(key))),
+            PATIENCE)
         .join()
         .filter(Report::hasSliceList)
-        .map(report -> compare(link.switchId(), report.getSliceList()));
+        .map(report -> compare(link.switchId(), report.getSliceList(), key));
   }
 
   /** Of the switches compared so far: all that they hold of any tenant that differs anywhere. */
@@ -71,7 +76,7 @@ final class SliceComparison {
     return slices;
   }
 
-  private SwitchRewrite compare(SwitchId id, SliceList listed) {
+  private SwitchRewrite compare(SwitchId id, SliceList listed, DigestKey key) {
     lists.put(id, listed);
     var held = new HashMap<TenantNumber, Long>();
     bySwitch.getOrDefault(id, List.of()).forEach(tenant -> held.put(tenant.number(), 0L));
@@ -85,7 +90,7 @@ final class SliceComparison {
       if (tenant == null) {
         unknown++;
         differing.add(slice.getKey());
-      } else if (tenant.sliceOn(id).digest(tenant.number()) != slice.getValue()) {
+      } else if (tenant.sliceOn(id).digest(tenant.number(), key) != slice.getValue()) {
         changed.add(tenant.id().value());
         differing.add(slice.getKey());
       }

@@ -12,6 +12,7 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
@@ -74,7 +75,10 @@ final class Bench {
     this.tuning = tuning;
     Stream.of("c1", "c2", "c3")
         .map(ControllerId::new)
-        .forEach(id -> controllers.put(id, new Controller(id, ++lastId, tuning)));
+        .forEach(
+            id ->
+                controllers.put(
+                    id, new Controller(id, ++lastId, new DigestKey(1, lastId), tuning)));
     controllers.keySet().forEach(this::restore);
     tellAll(new Event.MembersChanged(Set.copyOf(controllers.keySet())));
     tellAll(new Event.LeaderChanged(Optional.of(controllers.firstKey())));
@@ -147,7 +151,7 @@ final class Bench {
 
   /** Starts a killed controller again, with no agent connected to it. */
   Controller restart(ControllerId id) {
-    var controller = new Controller(id, ++lastId, tuning);
+    var controller = new Controller(id, ++lastId, new DigestKey(1, lastId), tuning);
     controllers.put(id, controller);
     restore(id);
     tell(id, new Event.MembersChanged(Set.copyOf(controllers.keySet())));

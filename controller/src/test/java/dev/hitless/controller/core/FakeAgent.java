@@ -1,7 +1,9 @@
 package dev.hitless.controller.core;
 
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Fenced;
@@ -27,6 +29,7 @@ final class FakeAgent {
   boolean connected;
   boolean declinesSurveys;
   int surveys;
+  private DigestKey key = new DigestKey(0, 0);
 
   /** Each takes the place of the next answer, after the order has been carried out. */
   final Deque<Report> forged = new ArrayDeque<>();
@@ -48,10 +51,11 @@ final class FakeAgent {
     }
     switch (order.getKindCase()) {
       case SURVEY -> {
+        key = DigestKeys.read(order.getSurvey().getDigestKey());
         long[] digests = new long[order.getSurvey().getShardCount()];
         slices.forEach(
             (tenant, slice) ->
-                digests[tenant % digests.length] += slice.digest(new TenantNumber(tenant)));
+                digests[tenant % digests.length] += slice.digest(new TenantNumber(tenant), key));
         report.setSurveyed(
             Surveyed.newBuilder().addAllDigests(Arrays.stream(digests).boxed().toList()));
       }
@@ -66,7 +70,7 @@ final class FakeAgent {
                 report
                     .getSliceListBuilder()
                     .addTenants(tenant)
-                    .addDigests(slice.digest(new TenantNumber(tenant)));
+                    .addDigests(slice.digest(new TenantNumber(tenant), key));
               }
             });
       }
@@ -78,7 +82,7 @@ final class FakeAgent {
   private void write(Write write, Report.Builder report) {
     writes.add(write);
     SliceWrites.resolve(
-            write, slices.getOrDefault(write.getTenant(), LiveSlice.ABSENT).generations())
+            write, slices.getOrDefault(write.getTenant(), LiveSlice.ABSENT).generations(), key)
         .ifPresentOrElse(
             slice -> {
               slices.compute(write.getTenant(), (_, _) -> slice.isAbsent() ? null : slice);

@@ -5,7 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hitless.controller.link.ControllerAddresses;
+import dev.hitless.policy.DigestKey;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.Founding;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Member;
 import dev.hitless.wire.ledger.OwnershipRecord;
@@ -64,6 +67,10 @@ class MembershipApiTest {
     var map =
         OwnershipRecord.newBuilder()
             .setEpoch(1)
+            .setFounding(
+                Founding.newBuilder()
+                    .setClusterId(1)
+                    .setDigestKey(DigestKeys.write(new DigestKey(1, 2))))
             .addMembers(Member.newBuilder().setName("c1").setLevel(1))
             .addOwners("c1");
     node.parts.log().append(LedgerRecord.newBuilder().setOwnership(map).build().toByteArray());

@@ -1,6 +1,7 @@
 package dev.hitless.ledger.state;
 
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
@@ -15,11 +16,13 @@ import java.util.Optional;
 /** What one switch should hold, summed over its tenants and kept up to date record by record. */
 final class Holdings {
   final Room room = new Room();
+  final DigestKey key;
   private final long[] digestByShard;
   private final Int2IntOpenHashMap tenantByPlace = new Int2IntOpenHashMap();
   private final IntOpenHashSet tenants = new IntOpenHashSet();
 
-  Holdings(int shardCount) {
+  Holdings(int shardCount, DigestKey key) {
+    this.key = key;
     digestByShard = new long[shardCount];
   }
 
@@ -28,7 +31,8 @@ final class Holdings {
     TenantNumber number = after.number();
     LiveSlice was = before.sliceOn(switchId);
     LiveSlice is = after.sliceOn(switchId);
-    digestByShard[number.shard(digestByShard.length)] += is.digest(number) - was.digest(number);
+    digestByShard[number.shard(digestByShard.length)] +=
+        is.digest(number, key) - was.digest(number, key);
     room.expect(was.at(before.version()), nextOf(before, was), -1);
     room.expect(is.at(after.version()), nextOf(after, is), 1);
     // A commit changes only the stamp, and what follows is most of the work.
@@ -66,7 +70,7 @@ final class Holdings {
   void restamp(TenantNumber tenant, LiveSlice flipped, Version before) {
     var unflipped = new LiveSlice(flipped.rows(), flipped.openEnded(), before);
     digestByShard[tenant.shard(digestByShard.length)] +=
-        flipped.digest(tenant) - unflipped.digest(tenant);
+        flipped.digest(tenant, key) - unflipped.digest(tenant, key);
   }
 
   long digest(int shard) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.ClusterId;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
@@ -51,7 +52,7 @@ public final class Ledger {
         map == null ? Ownership.NONE : new Ownership(Keys.parse(StoredOwnership.parser(), map));
     requireUnderstood(ownership.level());
     tenants = new Tenants(store);
-    tenants.divideInto(ownership.shardCount());
+    tenants.found(ownership);
     tenants.load(fabric(), archive);
   }
 
@@ -82,7 +83,7 @@ public final class Ledger {
       return new Applied.Stale();
     }
     ownership = next.get();
-    tenants.divideInto(ownership.shardCount());
+    tenants.found(ownership);
     store.put(Keys.OWNERSHIP, ownership.stored().toByteArray());
     return new Applied.Reassigned();
   }
@@ -201,6 +202,11 @@ public final class Ledger {
   /** The sum of the digests of the slices that a shard should have on a switch. */
   public long digest(SwitchId switchId, int shard) {
     return tenants.on(switchId).digest(shard);
+  }
+
+  /** The key of that switch's digests. */
+  public DigestKey digestKey(SwitchId switchId) {
+    return tenants.on(switchId).key;
   }
 
   public Room.Use use(SwitchId switchId) {

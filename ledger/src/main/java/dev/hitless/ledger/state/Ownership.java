@@ -1,7 +1,9 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.wire.ledger.Member;
 import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.ledger.StoredOwnership;
@@ -78,6 +80,15 @@ public final class Ownership {
   /** The epoch since which the same start of the same controller has owned the shard. */
   public Epoch since(int shard) {
     return new Epoch(stored.getSince(shard));
+  }
+
+  DigestKey digestKey() {
+    if (stored.getFounding().getDigestKey().isEmpty()) {
+      throw new IllegalStateException(
+          "this ledger was written before release 0.2.0, and can't be read. Found a new cluster in"
+              + " empty folders, and commit the policies to it");
+    }
+    return DigestKeys.read(stored.getFounding().getDigestKey());
   }
 
   StoredOwnership stored() {

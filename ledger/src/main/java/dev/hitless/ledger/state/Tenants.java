@@ -1,6 +1,7 @@
 package dev.hitless.ledger.state;
 
 import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
@@ -35,14 +36,20 @@ final class Tenants {
   private final List<Map<TenantNumber, Tenant>> byShard = new ArrayList<>();
   private final Map<SwitchId, Holdings> holdings = new HashMap<>();
 
+  private DigestKey key = new DigestKey(0, 0);
+
   Tenants(Store store) {
     this.store = store;
   }
 
-  /** The number of shards is fixed by the first ownership map, before there is any tenant. */
-  void divideInto(int shardCount) {
-    while (byShard.size() < shardCount) {
+  /**
+   * The number of shards and the key are fixed by the first ownership map, before there is any
+   * tenant.
+   */
+  void found(Ownership map) {
+    while (byShard.size() < map.shardCount()) {
       byShard.add(new HashMap<>());
+      key = map.digestKey();
       holdings.clear();
     }
   }
@@ -84,7 +91,8 @@ final class Tenants {
   }
 
   Holdings on(SwitchId switchId) {
-    return holdings.computeIfAbsent(switchId, _ -> new Holdings(byShard.size()));
+    return holdings.computeIfAbsent(
+        switchId, _ -> new Holdings(byShard.size(), key.forSwitch(switchId)));
   }
 
   /** A new tenant with the shard's next number. */

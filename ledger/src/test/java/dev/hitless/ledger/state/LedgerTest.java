@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hitless.policy.ClusterId;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -28,6 +30,15 @@ class LedgerTest extends OneSwitchLedger {
 
     assertThat(ledger.clusterId()).isEqualTo(new ClusterId(100));
     assertThat(new Ledger(store.copy()).clusterId()).isEqualTo(new ClusterId(100));
+  }
+
+  @Test
+  void eachSwitchHasADigestKeyOfItsOwnThatTheFirstRecordFixes() {
+    DigestKey key = ledger.digestKey(LEAF);
+    giveAllTo("c2");
+
+    assertThat(new Ledger(store.copy()).digestKey(LEAF)).isEqualTo(key);
+    assertThat(ledger.digestKey(new SwitchId("spine"))).isNotEqualTo(key);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
@@ -13,6 +14,7 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
@@ -60,7 +62,10 @@ abstract class OneSwitchLedger {
                 OwnershipRecord.newBuilder()
                     .setReadEpoch(epoch)
                     .setEpoch(epoch + 1)
-                    .setFounding(Founding.newBuilder().setClusterId(100 + epoch))
+                    .setFounding(
+                        Founding.newBuilder()
+                            .setClusterId(100 + epoch)
+                            .setDigestKey(DigestKeys.write(new DigestKey(1, epoch))))
                     .addMembers(Member.newBuilder().setName(owner).setLevel(FormatLevel.SUPPORTED))
                     .addOwners(owner))
             .build());

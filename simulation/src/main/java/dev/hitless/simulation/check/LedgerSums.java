@@ -22,7 +22,8 @@ final class LedgerSums {
   static long[] digests(Ledger ledger, SwitchId on) {
     var digests = new long[ledger.ownership().shardCount()];
     for (Tenant tenant : ledger.tenants()) {
-      digests[tenant.number().shard(digests.length)] += tenant.sliceOn(on).digest(tenant.number());
+      digests[tenant.number().shard(digests.length)] +=
+          tenant.sliceOn(on).digest(tenant.number(), ledger.digestKey(on));
     }
     return digests;
   }

@@ -7,6 +7,7 @@ import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.StreamId;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.simulation.cluster.Tripwire.Moment;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
@@ -45,7 +46,12 @@ public final class ControllerProcess {
     this.cluster = cluster;
     this.engine = cluster.engine();
     this.node = node;
-    core = new Controller(node.id(), engine.dice().anyLong(), cluster.scenario().tuning());
+    core =
+        new Controller(
+            node.id(),
+            engine.dice().anyLong(),
+            new DigestKey(engine.dice().anyLong(), engine.dice().anyLong()),
+            cluster.scenario().tuning());
     replica = new StandInReplica(cluster, node, disk, this::deliver);
     requests = new Pipe(engine, cluster.network()::latencyMicros, this::isRunning);
     int skewMs = cluster.isStormy() ? engine.dice().oneOf(0, 20, 3_000) : 0;

@@ -42,6 +42,8 @@ final class Amendments {
     LEAVE,
     /** Back to an earlier version's content, so that old digests return. */
     REVERT,
+    /** One rule gives way to another that a careless digest would take for it. */
+    FORGE,
     NOTHING,
     EMPTY,
     INVALID
@@ -82,6 +84,7 @@ final class Amendments {
       case DETACH -> detach();
       case LEAVE -> leave(aim);
       case REVERT -> Amendment.replacingWith(dice.oneOf(history).items());
+      case FORGE -> oneRule().map(Forgery::replacing).orElse(Amendment.NOTHING);
       case NOTHING -> Amendment.NOTHING;
       case EMPTY -> Amendment.replacingWith(List.of());
       case INVALID ->

@@ -1,0 +1,42 @@
+package dev.hitless.policy;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.random.RandomGenerator;
+
+/**
+ * The secret behind all digests. Two slices with one digest would be taken for each other, and
+ * tenants choose their slices, so a tenant must never see a key or a digest.
+ */
+public record DigestKey(long high, long low) {
+  public static DigestKey drawnFrom(RandomGenerator random) {
+    return new DigestKey(random.nextLong(), random.nextLong());
+  }
+
+  /** The key that one switch's agent is given. It tells nothing about any other. */
+  public DigestKey forSwitch(SwitchId id) {
+    return new DigestKey(hash("high " + id.value()), hash("low " + id.value()));
+  }
+
+  long hash(long[] words) {
+    var bytes = ByteBuffer.allocate(words.length * Long.BYTES);
+    bytes.asLongBuffer().put(words);
+    return function().hashBytes(bytes.array()).asLong();
+  }
+
+  private long hash(String text) {
+    return function().hashString(text, StandardCharsets.UTF_8).asLong();
+  }
+
+  /** Releases compare their digests, so this must never change. */
+  private HashFunction function() {
+    return Hashing.sipHash24(high, low);
+  }
+
+  @Override
+  public String toString() {
+    return "a digest key";
+  }
+}
