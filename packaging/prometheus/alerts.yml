@@ -17,7 +17,7 @@ groups:
           summary: "No controller takes commits. Switches still forward."
           runbook: docs/runbook.md#hitlessnomajority
       - alert: HitlessLedgerBehindFabric
-        expr: hitless_ledger_behind == 1
+        expr: hitless_held == 1
         labels: {severity: critical}
         annotations:
           summary: "A switch has seen a later epoch than the ledger. The controller writes nothing."

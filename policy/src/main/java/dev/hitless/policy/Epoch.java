@@ -5,11 +5,11 @@ public record Epoch(long value) {
   public static final Epoch NONE = new Epoch(0);
 
   public boolean isBefore(Epoch other) {
-    return value < other.value;
+    return Long.compareUnsigned(value, other.value) < 0;
   }
 
   @Override
   public String toString() {
-    return Long.toString(value);
+    return Long.toUnsignedString(value);
   }
 }

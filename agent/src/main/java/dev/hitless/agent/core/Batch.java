@@ -93,7 +93,8 @@ final class Batch {
       case SURVEY -> Answers.surveyed(order.getSurvey(), tables);
       case LIST_SLICES -> Answers.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite());
-      case KIND_NOT_SET -> throw new InvalidPolicyException("this agent doesn't know the order");
+      case RELEASE, KIND_NOT_SET ->
+          throw new InvalidPolicyException("this agent doesn't know the order");
     };
   }
 

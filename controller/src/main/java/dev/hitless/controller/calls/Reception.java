@@ -101,7 +101,11 @@ public final class Reception {
     String why =
         cutOff
             ? "this controller can't reach a majority of the ledger"
-            : "the tenant's owner did not answer in time";
+            : around
+                .switches()
+                .quarantines()
+                .whyHeld()
+                .orElse("the tenant's owner did not answer in time");
     hopeless.forEach(id -> onAnswer(id, Answers.undecided(why)));
   }
 

@@ -15,4 +15,4 @@ public record Activity(
     int repairsQueued,
     int reachableSwitches,
     int unreconciledSwitches,
-    boolean alarmed) {}
+    boolean held) {}

@@ -51,7 +51,6 @@ public final class Controller {
   private final Rollouts rollouts;
   private final Reconciler reconciler;
   private final List<Surveys.Findings> findings = new ArrayList<>();
-  private long seenFabricRevision;
 
   /**
    * @param incarnation tells this start of the controller from all others, so should be random
@@ -114,6 +113,7 @@ public final class Controller {
     rollouts.dropAll();
     replica.restore(store);
     administrator.onRestored();
+    switches.onRestored();
     onApplied(new Applied.Reassigned());
     // Repairs went with the rollouts, and the ledger has no trace of them.
     ledger().fabric().switches().forEach(each -> switches.surveyAgain(each.id()));
@@ -128,10 +128,7 @@ public final class Controller {
         reception.onOwnershipChanged();
       }
       case Applied.Administered _ -> {
-        if (seenFabricRevision != ledger().fabricRevision()) {
-          seenFabricRevision = ledger().fabricRevision();
-          switches.surveyAll();
-        }
+        switches.surveyAll();
         rollouts.stirAll();
       }
       case Applied.Stale _ -> {}
@@ -197,6 +194,6 @@ public final class Controller {
         reconciler.queuedRepairs(),
         switches.reachableCount(),
         switches.unsurveyedCount() + reconciler.differingSwitches(),
-        switches.isAlarmed());
+        switches.quarantines().isHeld());
   }
 }

@@ -73,7 +73,7 @@ public final class CoreMeters {
     busy("repairs.queued", "Slices that wait to be put right", Activity::repairsQueued);
     busy("switches.reachable", "Switches that it can write to", Activity::reachableSwitches);
     busy("switches.unreconciled", "Switches not known to be right", Activity::unreconciledSwitches);
-    busy("ledger.behind", "1 if a switch has seen a later epoch", now -> now.alarmed() ? 1 : 0);
+    busy("held", "1 while the cluster writes to no switch", now -> now.held() ? 1 : 0);
     Map.<String, ToDoubleFunction<Activity>>of(
             "queue", Activity::queued,
             "begin", Activity::beginning,

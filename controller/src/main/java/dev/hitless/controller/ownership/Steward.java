@@ -100,7 +100,7 @@ public final class Steward {
       nextHeartbeatMs = nowMs + around.tuning().silenceMs() / 8;
       beat();
     }
-    if (!proposing && around.replica().isInTouch() && !around.switches().isAlarmed()) {
+    if (!proposing && around.replica().isInTouch()) {
       decide(around.ledger().ownership());
     }
     handovers.removeIf(this::answerIfOver);

@@ -3,7 +3,9 @@ package dev.hitless.controller.reach;
 import dev.hitless.controller.event.StreamId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.ledger.Quarantine;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +16,12 @@ final class Line {
   final StreamId stream;
   final SwitchId switchId;
   final Map<Long, Consumer<Optional<Report>>> awaited = new LinkedHashMap<>();
-  Epoch agentEpoch = Epoch.NONE;
+
+  /** What the agent said last of its epoch and mark, and what the ledger has against that. */
+  Hello hello = Hello.getDefaultInstance();
+
+  Optional<Quarantine> finding = Optional.empty();
+  boolean releaseSent;
   int readsAwaited;
   boolean open;
   Epoch surveyedEpoch = Epoch.NONE;

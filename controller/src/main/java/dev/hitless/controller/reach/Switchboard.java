@@ -4,20 +4,18 @@ import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Outbox;
 import dev.hitless.controller.event.StreamId;
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
-import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Fenced;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Release;
 import dev.hitless.wire.agent.Report;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -30,7 +28,7 @@ public final class Switchboard {
   private final Surveys surveys;
   private final Map<SwitchId, Line> lines = new LinkedHashMap<>();
   private final Map<StreamId, Line> byStream = new HashMap<>();
-  private final SortedSet<SwitchId> aheadOfLedger = new TreeSet<>();
+  private final QuarantineKeeper quarantines;
   private final Gathering gathering = new Gathering();
   private int openLines;
   private int unanswered;
@@ -40,16 +38,17 @@ public final class Switchboard {
   public Switchboard(Replica replica, Outbox out, Consumer<Surveys.Findings> onFindings) {
     this.replica = replica;
     this.out = out;
+    quarantines = new QuarantineKeeper(replica);
     surveys = new Surveys(replica, this::send, onFindings);
   }
 
   public boolean reaches(SwitchId switchId) {
     Line line = lines.get(switchId);
-    return line != null && line.open && !isAlarmed();
+    return line != null && line.open && !quarantines.isHeld();
   }
 
   public int reachableCount() {
-    return isAlarmed() ? 0 : openLines;
+    return quarantines.isHeld() ? 0 : openLines;
   }
 
   /** Whether this controller has just started, and agents are still arriving. */
@@ -70,9 +69,8 @@ public final class Switchboard {
     return changes;
   }
 
-  /** Whether the fabric has seen an epoch that the ledger hasn't. Then nothing is written. */
-  public boolean isAlarmed() {
-    return !aheadOfLedger.isEmpty();
+  public QuarantineKeeper quarantines() {
+    return quarantines;
   }
 
   /**
@@ -95,6 +93,7 @@ public final class Switchboard {
             order
                 .setId(lastOrderId)
                 .setEpoch(replica.ledger().ownership().epoch().value())
+                .setMark(replica.ledger().marks().newest())
                 .build()));
   }
 
@@ -109,7 +108,7 @@ public final class Switchboard {
     } else {
       Consumer<Optional<Report>> then = line.awaited.remove(report.getId());
       if (report.hasFenced()) {
-        onFenced(line, new Epoch(report.getFenced().getEpoch()));
+        onFenced(line, report.getFenced());
       }
       if (then != null) {
         unanswered--;
@@ -127,15 +126,18 @@ public final class Switchboard {
     }
     lines.put(line.switchId, line);
     byStream.put(stream, line);
-    readBeforeWriting(line, new Epoch(hello.getEpoch()));
+    readBeforeWriting(line, hello);
   }
 
   /** Either this replica lags, or it is a zombie; the ledger will say which. */
-  private void onFenced(Line line, Epoch agentEpoch) {
+  private void onFenced(Line line, Fenced fenced) {
+    var agentEpoch = new Epoch(fenced.getEpoch());
     out.count(Counters.Name.ORDERS_FENCED);
     if (replica.ledger().ownership().epoch().isBefore(agentEpoch)
-        && line.agentEpoch.isBefore(agentEpoch)) {
-      readBeforeWriting(line, agentEpoch);
+        && new Epoch(line.hello.getEpoch()).isBefore(agentEpoch)) {
+      readBeforeWriting(
+          line,
+          line.hello.toBuilder().setEpoch(fenced.getEpoch()).setMark(fenced.getMark()).build());
     }
   }
 
@@ -149,14 +151,15 @@ public final class Switchboard {
     }
   }
 
-  private void readBeforeWriting(Line line, Epoch agentEpoch) {
+  private void readBeforeWriting(Line line, Hello hello) {
     setOpen(line, false);
-    line.agentEpoch = agentEpoch;
+    line.hello = hello;
     line.readsAwaited++;
     replica.afterRead(
         () -> {
           line.readsAwaited--;
-          if (byStream.containsKey(line.stream)) {
+          if (line.readsAwaited == 0 && byStream.containsKey(line.stream)) {
+            line.finding = HelloCheck.examine(line.hello, replica.ledger());
             admit(line);
             surveyIfStale(line);
           }
@@ -167,26 +170,25 @@ public final class Switchboard {
     if (line.readsAwaited > 0) {
       return;
     }
-    Ledger ledger = replica.ledger();
-    boolean known = ledger.fabric().find(line.switchId).isPresent();
-    Epoch epoch = ledger.ownership().epoch();
-    if (epoch.isBefore(line.agentEpoch) && (known || ledger.fabricRevision() == 0)) {
-      if (aheadOfLedger.add(line.switchId) && aheadOfLedger.size() == 1) {
-        out.emit(
-            new Effect.Alarm(
-                "switch "
-                    + line.switchId
-                    + " has accepted epoch "
-                    + line.agentEpoch
-                    + " and the ledger is at "
-                    + epoch
-                    + ", so the ledger has lost data. This controller writes to no switch. Restore the ledger"));
-        changes++;
-      }
-    } else if (aheadOfLedger.remove(line.switchId)) {
-      changes++;
+    line.finding.ifPresent(found -> quarantines.report(line.switchId, found));
+    QuarantineKeeper.Access access =
+        replica.ledger().fabric().find(line.switchId).isPresent()
+            ? quarantines.accessTo(line.switchId, line.finding)
+            : QuarantineKeeper.Access.NONE;
+    setOpen(line, access == QuarantineKeeper.Access.ALL);
+    if (access == QuarantineKeeper.Access.RELEASE && !quarantines.isHeld() && !line.releaseSent) {
+      release(line);
     }
-    setOpen(line, known && !aheadOfLedger.contains(line.switchId));
+  }
+
+  /** Whatever comes of it, only a new hello shows how the switch stands. */
+  private void release(Line line) {
+    line.releaseSent = true;
+    var seen = Release.newBuilder().setEpoch(line.hello.getEpoch()).setMark(line.hello.getMark());
+    send(
+        line,
+        Order.newBuilder().setRelease(seen),
+        _ -> out.emit(new Effect.CloseStream(line.stream)));
   }
 
   private void setOpen(Line line, boolean open) {
@@ -198,17 +200,16 @@ public final class Switchboard {
     surveys.follow(line);
   }
 
-  /** The epoch or the fabric has changed, and every switch is to hear of it. */
+  /** The epoch, the fabric, a quarantine or the hold may have changed, for any switch. */
   public void surveyAll() {
-    Fabric fabric = replica.ledger().fabric();
-    if (replica.ledger().fabricRevision() > 0
-        && aheadOfLedger.removeIf(each -> fabric.find(each).isEmpty())) {
-      changes++;
-    }
-    // An alarm must outlast later epochs: those are no sign that the lost data is back.
-    lines.values().stream()
-        .filter(line -> !aheadOfLedger.contains(line.switchId))
-        .forEach(this::admit);
+    boolean wasHeld = quarantines.isHeld();
+    quarantines.follow();
+    lines.values().forEach(this::admit);
+    changes += wasHeld == quarantines.isHeld() ? 0 : 1;
+  }
+
+  public void onRestored() {
+    quarantines.onRestored();
   }
 
   /** Asks a switch for its digests again, in the background. */
@@ -220,17 +221,21 @@ public final class Switchboard {
   }
 
   public void flush() {
+    quarantines.flush();
     if (isGathering() && replica.isInTouch()) {
       gathering.observe(
-          openLines, replica.ledger().fabric().switches().size(), out.nowMs(), replica.lagMs());
+          openLines + quarantines.count(),
+          replica.ledger().fabric().switches().size(),
+          out.nowMs(),
+          replica.lagMs());
     }
-    if (!isAlarmed()) {
+    if (!quarantines.isHeld()) {
       surveys.flush(out.nowMs());
     }
   }
 
   private void surveyIfStale(Line line) {
-    if (!isAlarmed()) {
+    if (!quarantines.isHeld()) {
       surveys.sendIfStale(line);
     }
   }

@@ -52,7 +52,7 @@ public final class StandIn implements StreamObserver<Orders> {
                   .addAllDigests(Collections.nCopies(order.getSurvey().getShardCount(), 0L)));
       case LIST_SLICES -> report.setSliceList(SliceList.getDefaultInstance());
       case WRITE -> report.setWritten(Written.getDefaultInstance());
-      case ECHO, KIND_NOT_SET -> report.setEchoed(Echoed.getDefaultInstance());
+      case ECHO, RELEASE, KIND_NOT_SET -> report.setEchoed(Echoed.getDefaultInstance());
     };
   }
 

@@ -1,6 +1,8 @@
 package dev.hitless.controller.rollout;
 
 import dev.hitless.controller.event.Answers;
+import dev.hitless.controller.reach.QuarantineKeeper;
+import dev.hitless.controller.reach.QuarantineText;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Obstacle;
@@ -12,6 +14,7 @@ import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
@@ -61,7 +64,7 @@ final class Admission {
     List<SwitchId> unreachable = unreachable(tenant, difference, result);
     return unreachable.isEmpty()
         ? judgement
-        : new Stop(unreachableObstacle(unreachable), unreachable);
+        : new Stop(unreachableObstacle(unreachable, around.switches().quarantines()), unreachable);
   }
 
   private Judgement validate(Request request, Tenant tenant, Policy base) {
@@ -110,7 +113,14 @@ final class Admission {
     return List.copyOf(needed);
   }
 
-  static Obstacle unreachableObstacle(List<SwitchId> switches) {
+  static Obstacle unreachableObstacle(List<SwitchId> switches, QuarantineKeeper quarantines) {
+    Optional<Quarantine> quarantine =
+        switches.stream().flatMap(id -> quarantines.find(id).stream()).findFirst();
+    if (quarantine.isPresent()) {
+      return Obstacle.passing(
+          Refusal.Reason.SWITCH_UNREACHABLE,
+          "this change needs " + named(switches) + ", but " + QuarantineText.of(quarantine.get()));
+    }
     return Obstacle.passing(
         Refusal.Reason.SWITCH_UNREACHABLE,
         "this change needs "

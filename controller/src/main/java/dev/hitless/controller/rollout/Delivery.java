@@ -182,7 +182,7 @@ final class Delivery {
     List<SwitchId> unreachable =
         unprepared.stream().filter(id -> !around.switches().reaches(id)).toList();
     if (!unreachable.isEmpty()) {
-      return Admission.unreachableObstacle(unreachable).refusal();
+      return Admission.unreachableObstacle(unreachable, around.switches().quarantines()).refusal();
     }
     for (SwitchId id : unprepared) {
       Optional<Declined> declined = find(id).flatMap(Target::lastDecline);

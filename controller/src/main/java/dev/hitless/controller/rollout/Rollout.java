@@ -105,6 +105,8 @@ final class Rollout {
           Answers.undecided("too many commits are under way for tenant " + tenant.id()));
     } else if (!isNew) {
       return Optional.empty();
+    } else if (around.switches().quarantines().isHeld()) {
+      return around.switches().quarantines().whyHeld().map(Answers::undecided);
     } else if (around.switches().isGathering()) {
       return Optional.of(
           Answers.undecided("the controllers have just started, and wait for the agents"));
@@ -184,7 +186,7 @@ final class Rollout {
       flipBeganMs = OptionalLong.empty();
     }
     waiters.answer(tenant);
-    if (proposal == null) {
+    if (proposal == null && !around.switches().quarantines().isHeld()) {
       decide();
     }
   }

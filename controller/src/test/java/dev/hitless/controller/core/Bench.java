@@ -125,7 +125,11 @@ final class Bench {
         new Event.AgentSaid(
             stream,
             Report.newBuilder()
-                .setHello(Hello.newBuilder().setSwitch(id.value()).setEpoch(agent(id).epoch))
+                .setHello(
+                    Hello.newBuilder()
+                        .setSwitch(id.value())
+                        .setEpoch(agent(id).epoch)
+                        .setMark(agent(id).mark))
                 .build()));
   }
 
@@ -157,6 +161,20 @@ final class Bench {
     tell(id, new Event.MembersChanged(Set.copyOf(controllers.keySet())));
     tell(id, new Event.LeaderChanged(Optional.of(controllers.firstKey())));
     return controller;
+  }
+
+  MemoryStore copyLedger() {
+    return Objects.requireNonNull(stores.get(controllers.lastKey())).copy();
+  }
+
+  /** Starts all controllers again from that ledger, with no agent connected. */
+  void startFrom(MemoryStore ledger) {
+    inFlight.clear();
+    streams.clear();
+    for (ControllerId id : List.copyOf(controllers.keySet())) {
+      stores.put(id, ledger.copy());
+      restart(id);
+    }
   }
 
   CallId call(ControllerId at, Call.Builder call) {

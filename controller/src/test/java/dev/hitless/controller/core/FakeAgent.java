@@ -6,7 +6,9 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Fenced;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.SliceList;
@@ -26,6 +28,7 @@ final class FakeAgent {
   final Map<Integer, LiveSlice> slices = new HashMap<>();
   final List<Write> writes = new ArrayList<>();
   long epoch;
+  Mark mark = Mark.getDefaultInstance();
   boolean connected;
   boolean declinesSurveys;
   int surveys;
@@ -41,8 +44,14 @@ final class FakeAgent {
 
   Report handle(Order order) {
     var report = Report.newBuilder().setId(order.getId());
-    if (order.getEpoch() < epoch) {
-      return report.setFenced(Fenced.newBuilder().setEpoch(epoch)).build();
+    if (order.hasRelease()) {
+      epoch = order.getEpoch();
+      mark = order.getMark();
+      return report.build();
+    } else if (order.hasEcho()) {
+      return report.setEchoed(Echoed.newBuilder().setEpoch(epoch).setMark(mark)).build();
+    } else if (Long.compareUnsigned(order.getEpoch(), epoch) < 0) {
+      return report.setFenced(Fenced.newBuilder().setEpoch(epoch).setMark(mark)).build();
     }
     epoch = order.getEpoch();
     surveys += order.hasSurvey() ? 1 : 0;
@@ -74,7 +83,10 @@ final class FakeAgent {
               }
             });
       }
-      default -> write(order.getWrite(), report);
+      default -> {
+        write(order.getWrite(), report);
+        mark = order.getMark();
+      }
     }
     return report.build();
   }

@@ -60,16 +60,4 @@ class RepairTest extends ThreeSwitches {
     agent.declinesSurveys = false;
     bench.runUntil(() -> !agent.slices.isEmpty());
   }
-
-  @Test
-  void aLedgerThatIsBehindTheFabricWritesNothing() {
-    bench.agent(CORE).epoch = 1_000;
-    bench.agent(WEST).slices.clear();
-    bench.connect(CORE);
-    bench.connect(WEST);
-    bench.run(1_000);
-
-    assertThat(bench.alarms).isNotEmpty().allMatch(alarm -> alarm.contains("epoch 1000"));
-    assertThat(bench.agent(WEST).writes).isEmpty();
-  }
 }

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 /** What administrators decide: the fabric, evictions and settings. */
 final class Administration {
   private final Store store;
+  private final Quarantines quarantines;
   private long revision;
   private long fabricRevision;
   private Fabric fabric;
@@ -32,6 +33,7 @@ final class Administration {
 
   Administration(Store store) {
     this.store = store;
+    quarantines = new Quarantines(store);
     StoredAdmin stored = Keys.parse(StoredAdmin.parser(), store.get(Keys.ADMIN));
     revision = stored.getRevision();
     fabricRevision = stored.getFabricRevision();
@@ -71,7 +73,11 @@ final class Administration {
     return settings;
   }
 
-  Applied apply(AdminRecord record, Tenants tenants) {
+  Quarantines quarantines() {
+    return quarantines;
+  }
+
+  Applied apply(AdminRecord record, long timeMs, Tenants tenants) {
     if (record.getReadRevision() != revision) {
       return new Applied.Stale();
     }
@@ -84,6 +90,12 @@ final class Administration {
         case EVICT -> evicted.add(fabric.require(new SwitchId(record.getEvict())).id());
         case SWITCHES_READY -> admit(record.getSwitchesReady());
         case SETTING -> put(record.getSetting());
+        case QUARANTINE ->
+            quarantines.add(record.getQuarantine().getSwitchesList(), fabric, timeMs);
+        case RELEASE ->
+            obstacle = quarantines.release(Tenant.idsOf(record.getRelease().getSwitchesList()));
+        case HOLD -> quarantines.hold(record.getHold(), timeMs);
+        case RESUME -> obstacle = quarantines.resume();
         case KIND_NOT_SET -> {}
       }
     } catch (InvalidPolicyException invalid) {
@@ -117,6 +129,7 @@ final class Administration {
       }
       evicted.removeAll(removed);
       unready.removeAll(removed);
+      removed.forEach(quarantines::forget);
       if (!tenants.all().isEmpty()) {
         unready.addAll(change.rewired());
       }

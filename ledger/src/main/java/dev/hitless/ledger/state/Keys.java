@@ -20,6 +20,9 @@ final class Keys {
   static final byte[] COMMIT_COUNT = {'n'};
   static final byte[] SETTINGS = {'k'};
   static final byte[] TENANTS = {'t'};
+  static final byte[] HOLD = {'H'};
+  static final byte[] QUARANTINES = {'Q'};
+  static final byte[] NEWEST_MARK = {'M'};
 
   /** In a tenant's own key, where its slices' keys have a switch. Sorts after any switch. */
   static final String NO_SWITCH = "~";
@@ -48,6 +51,19 @@ final class Keys {
         .putInt(tenant.value())
         .putInt(version.value())
         .array();
+  }
+
+  static byte[] quarantine(SwitchId switchId) {
+    return text("Q" + switchId);
+  }
+
+  static byte[] recordHash(int slot) {
+    return ByteBuffer.allocate(5).put((byte) 'R').putInt(slot).array();
+  }
+
+  /** Holds the mark of an epoch's last record. */
+  static byte[] lastMark(int slot) {
+    return ByteBuffer.allocate(5).put((byte) 'E').putInt(slot).array();
   }
 
   /** Lists outcomes by when they were recorded. */

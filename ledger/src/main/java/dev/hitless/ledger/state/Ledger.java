@@ -39,6 +39,7 @@ public final class Ledger {
   private final RecentCommits recentCommits;
   private final Administration administration;
   private final Tenants tenants;
+  private final Marks marks;
   private Ownership ownership;
 
   /** Takes up the state that the store holds. */
@@ -47,6 +48,7 @@ public final class Ledger {
     archive = new Archive(store);
     recentCommits = new RecentCommits(store);
     administration = new Administration(store);
+    marks = new Marks(store, Marks.MAX_RECORDS, Marks.MAX_EPOCHS);
     byte[] map = store.get(Keys.OWNERSHIP);
     ownership =
         map == null ? Ownership.NONE : new Ownership(Keys.parse(StoredOwnership.parser(), map));
@@ -57,11 +59,19 @@ public final class Ledger {
   }
 
   public Applied apply(LedgerRecord record) {
+    Applied applied = carryOut(record);
+    if (!(applied instanceof Applied.Stale)) {
+      marks.add(record, ownership.epoch());
+    }
+    return applied;
+  }
+
+  private Applied carryOut(LedgerRecord record) {
     requireUnderstood(record.getLevel());
     return switch (record.getKindCase()) {
       case OWNERSHIP -> reassign(record.getOwnership());
       case TENANT -> advance(record);
-      case ADMIN -> administration.apply(record.getAdmin(), tenants);
+      case ADMIN -> administration.apply(record.getAdmin(), record.getTimeMs(), tenants);
       case KIND_NOT_SET -> new Applied.Stale();
     };
   }
@@ -161,6 +171,16 @@ public final class Ledger {
   /** A live view. */
   public RecentCommits recentCommits() {
     return recentCommits;
+  }
+
+  /** A live view. */
+  public Marks marks() {
+    return marks;
+  }
+
+  /** A live view. */
+  public Quarantines quarantines() {
+    return administration.quarantines();
   }
 
   public Archive archive() {

@@ -157,10 +157,7 @@ public final class ControllerProcess {
       case Effect.CloseStream(var id) -> withStream(id, AgentStream::closeAtController);
       case Effect.TellPeer tell -> tell(tell);
       case Effect.Reply(var id, var answer) -> reply(id, answer);
-      case Effect.Alarm(String message) -> {
-        engine.note(node, () -> "raises an alarm: " + message);
-        Check.CORE_KEEPS_RUNNING.require(!core.activity().alarmed(), () -> message);
-      }
+      case Effect.Alarm(String message) -> engine.note(node, () -> "raises an alarm: " + message);
       case Effect.Timed _, Effect.Moving _, Effect.RolledBack _ -> {}
     }
   }
@@ -174,6 +171,7 @@ public final class ControllerProcess {
 
   private void propose(LedgerRecord record) {
     engine.note(node, () -> "proposes " + Transcript.of(record));
+    Check.CORE_KEEPS_RUNNING.require(!record.getAdmin().hasQuarantine(), record::toString);
     replica.propose(record);
     Moment moment =
         switch (record.getTenant().getStepCase()) {

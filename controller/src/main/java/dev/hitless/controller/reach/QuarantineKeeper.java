@@ -1,0 +1,120 @@
+package dev.hitless.controller.reach;
+
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Quarantines;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Quarantine;
+import dev.hitless.wire.ledger.QuarantineSwitches;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which switches this controller keeps away from, and has the ledger record those that it
+ * finds itself. A finding counts here at once, and so does the hold that it will bring.
+ */
+public final class QuarantineKeeper {
+  /** What may be sent to a switch. */
+  enum Access {
+    ALL,
+    /** Only the order to drop what it was quarantined for, since an operator has released it. */
+    RELEASE,
+    NONE
+  }
+
+  private final Replica replica;
+  private final SortedMap<SwitchId, Quarantine> unrecorded = new TreeMap<>();
+  private Replica.@Nullable Proposal proposal;
+  private boolean held;
+
+  QuarantineKeeper(Replica replica) {
+    this.replica = replica;
+  }
+
+  public boolean isHeld() {
+    return held;
+  }
+
+  /** Why nothing is written to any switch, and what to do about it. */
+  public Optional<String> whyHeld() {
+    Hold expected = Hold.newBuilder().setCause(Hold.Cause.SWITCHES_AHEAD).build();
+    return held
+        ? Optional.of(QuarantineText.of(quarantines().hold().orElse(expected)))
+        : Optional.empty();
+  }
+
+  public Optional<Quarantine> find(SwitchId id) {
+    return Optional.ofNullable(quarantines().current().getOrDefault(id, unrecorded.get(id)));
+  }
+
+  int count() {
+    return quarantines().current().size() + unrecorded.size();
+  }
+
+  Access accessTo(SwitchId id, Optional<Quarantine> found) {
+    if (find(id).isPresent()) {
+      return Access.NONE;
+    } else if (found.isEmpty() || quarantines().isGivenUp(found.get())) {
+      return Access.ALL;
+    }
+    return isReleased(id, found.get()) ? Access.RELEASE : Access.NONE;
+  }
+
+  /** Takes up what a hello has shown about a switch of the fabric, unless that is no news. */
+  void report(SwitchId id, Quarantine found) {
+    if (isNews(id, found) && unrecorded.putIfAbsent(id, found) == null) {
+      held = held || quarantines().wouldHold(unrecorded.values(), replica.ledger().fabric());
+    }
+  }
+
+  private boolean isNews(SwitchId id, Quarantine found) {
+    return replica.ledger().fabric().find(id).isPresent()
+        && !quarantines().current().containsKey(id)
+        && !quarantines().isGivenUp(found)
+        && !isReleased(id, found);
+  }
+
+  private boolean isReleased(SwitchId id, Quarantine found) {
+    return quarantines()
+        .released(id)
+        .filter(ended -> HelloCheck.covers(ended, found, replica.ledger().ownership().epoch()))
+        .isPresent();
+  }
+
+  /** The fabric, the quarantines or the hold may have changed. */
+  void follow() {
+    unrecorded.entrySet().removeIf(each -> !isNews(each.getKey(), each.getValue()));
+    held =
+        quarantines().isHeld()
+            || (!unrecorded.isEmpty()
+                && quarantines().wouldHold(unrecorded.values(), replica.ledger().fabric()));
+  }
+
+  /** A snapshot may hide that the record on its way has applied. */
+  void onRestored() {
+    if (proposal != null) {
+      proposal.abandon();
+      proposal = null;
+    }
+  }
+
+  /** Records what has been found. */
+  void flush() {
+    if (proposal == null && !unrecorded.isEmpty()) {
+      Ledger ledger = replica.ledger();
+      var record =
+          AdminRecord.newBuilder()
+              .setReadRevision(ledger.adminRevision())
+              .setQuarantine(QuarantineSwitches.newBuilder().addAllSwitches(unrecorded.values()));
+      proposal = replica.propose(LedgerRecord.newBuilder().setAdmin(record), _ -> proposal = null);
+    }
+  }
+
+  private Quarantines quarantines() {
+    return replica.ledger().quarantines();
+  }
+}

@@ -1,0 +1,45 @@
+package dev.hitless.controller.reach;
+
+import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.Quarantine;
+
+/** What alarms and refusals say of a quarantine or a hold: what happened, and what to do. */
+public final class QuarantineText {
+  private QuarantineText() {}
+
+  public static String of(Quarantine quarantine) {
+    String id = quarantine.getSwitch();
+    String advice =
+        switch (quarantine.getReason()) {
+          case EPOCH_AHEAD, UNRECOGNIZED ->
+              "Its agent's folder may be from another cluster. No commit is lost by: hitless switch release "
+                  + id;
+          case UNKNOWN_MARK ->
+              "The ledger may have lost commits, so look for newer disks of the controllers first."
+                  + " To give up what only this switch holds: hitless switch release --overwrite "
+                  + id;
+          case OTHER_CLUSTER ->
+              "Check which switch its agent is connected to. To erase the other cluster's rules:"
+                  + " hitless switch release --overwrite "
+                  + id;
+        };
+    return "switch %s is quarantined, and nothing is written to it: %s. %s"
+        .formatted(id, quarantine.getEvidence(), advice);
+  }
+
+  public static String of(Hold hold) {
+    String choices =
+        ". If the controllers have newer disks, start them from those. To go back to this ledger:"
+            + " hitless restore. If it is a false alarm: hitless cluster resume";
+    return "the cluster is held, and writes to no switch, because "
+        + switch (hold.getCause()) {
+          case RESTORED ->
+              "the ledger was restored from a backup. To see and confirm what would change: hitless restore";
+          case SWITCHES_AHEAD, UNRECOGNIZED ->
+              "several switches have seen what the ledger has not (hitless switch list), so it may have lost commits"
+                  + choices;
+          case FORCED_START -> "it was started by force, and may have lost commits" + choices;
+          case OPERATOR -> "an administrator asked for it. To end the hold: hitless cluster resume";
+        };
+  }
+}

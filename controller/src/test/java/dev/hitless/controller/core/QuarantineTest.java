@@ -1,0 +1,163 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.ledger.state.Quarantines;
+import dev.hitless.ledger.store.MemoryStore;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Quarantine;
+import dev.hitless.wire.ledger.ReleaseSwitches;
+import dev.hitless.wire.ledger.Resume;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Stage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Switches that have seen what the ledger has not. */
+class QuarantineTest extends ThreeSwitches {
+  private int priority = 10;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000_000, Long.MIN_VALUE, -1})
+  void oneAgentsEpochStopsOnlyItsOwnSwitchUntilItIsReleased(long epoch) {
+    returnWithEpoch(CORE, epoch);
+
+    assertThat(quarantines().current()).containsOnlyKeys(CORE);
+    assertThat(change(WEST).hasCommitted()).isTrue();
+    assertThat(change(CORE).getRefused().getMessage())
+        .contains("core is quarantined", Long.toUnsignedString(epoch), "switch release core");
+
+    release(CORE);
+    assertThat(change(CORE).hasCommitted()).isTrue();
+    assertThat(bench.agent(CORE).epoch).isEqualTo(bench.ledger().ownership().epoch().value());
+    assertSettles();
+  }
+
+  @Test
+  void aReleaseCoversOnlyWhatTheOperatorSaw() {
+    returnWithEpoch(CORE, 500);
+    release(CORE);
+    returnWithEpoch(CORE, 600);
+
+    assertThat(quarantines().current()).containsOnlyKeys(CORE);
+  }
+
+  @Test
+  void aQuarantineOutlastsRestartsAndAnAgentThatThinksBetterOfIt() {
+    returnWithEpoch(CORE, 500);
+    bench.agent(CORE).epoch = 0;
+    startFrom(bench.copyLedger());
+
+    assertThat(change(CORE).getRefused().getMessage()).contains("core is quarantined");
+  }
+
+  @Test
+  void aLedgerThatWentBackInTimeIsHeldThroughAnyNumberOfStarts() {
+    MemoryStore old = bench.copyLedger();
+    change(CORE);
+    assertSettles();
+    bench.agents.values().forEach(agent -> agent.writes.clear());
+
+    startFrom(old);
+    for (int start = 0; start < 3; start++) {
+      assertThat(quarantines().isHeld()).isTrue();
+      assertThat(change(WEST).getUndecided().getMessage()).contains("the cluster is held");
+      startFrom(bench.copyLedger());
+    }
+    bench.agents.values().forEach(agent -> assertThat(agent.writes).isEmpty());
+  }
+
+  @Test
+  void theOnlySwitchThatSawLostCommitsIsFoundOutAfterTheLedgerHasGrownPastThem() {
+    MemoryStore old = bench.copyLedger();
+    var lone = new Change.Builder().put(CORE, rule(5)).build(false);
+    bench.await(submit(Bench.commitOf(new TenantId("lone"), "r", lone, Stage.COLLECTED)));
+
+    bench.startFrom(old);
+    List.of(WEST, EAST).forEach(bench::connect);
+    bench.run(5_000);
+    while (bench.ledger().marks().newest().getPosition() <= bench.agent(CORE).mark.getPosition()) {
+      assertThat(change(WEST).hasCommitted()).isTrue();
+    }
+    bench.connect(CORE);
+    bench.run(1_000);
+
+    assertThat(quarantines().current().values())
+        .extracting(Quarantine::getReason)
+        .containsExactly(Quarantine.Reason.UNKNOWN_MARK);
+    assertThat(quarantines().isHeld()).isFalse();
+    assertThat(bench.agent(CORE).slices).hasSize(2);
+
+    release(CORE);
+    assertSettles();
+    assertThat(bench.agent(CORE).slices).hasSize(1);
+  }
+
+  @Test
+  void aControllerThatLagsRaisesNoFalseAlarm() {
+    bench.lag(bench.controllers.firstKey(), 200);
+    for (int round = 0; round < 5; round++) {
+      change(WEST);
+      bench.disconnect(WEST);
+      bench.connect(WEST);
+    }
+    bench.run(2_000);
+
+    assertThat(quarantines().current()).isEmpty();
+  }
+
+  @Test
+  void aHoldThatWasAFalseAlarmEndsAndItsSwitchesStayInQuarantine() {
+    returnWithEpoch(CORE, 500);
+    returnWithEpoch(EAST, 500);
+    assertThat(quarantines().isHeld()).isTrue();
+
+    administer(AdminRecord.newBuilder().setResume(Resume.getDefaultInstance()));
+    assertThat(quarantines().current()).containsOnlyKeys(CORE, EAST);
+    release(CORE);
+    release(EAST);
+    assertThat(change(CORE).hasCommitted()).isTrue();
+    assertSettles();
+  }
+
+  private Quarantines quarantines() {
+    return bench.ledger().quarantines();
+  }
+
+  private Answer change(SwitchId id) {
+    return commit(new Change.Builder().put(id, rule(++priority)), Stage.COMMITTED);
+  }
+
+  private void returnWithEpoch(SwitchId id, long epoch) {
+    bench.agent(id).epoch = epoch;
+    redial(id);
+  }
+
+  private void release(SwitchId id) {
+    administer(
+        AdminRecord.newBuilder().setRelease(ReleaseSwitches.newBuilder().addSwitches(id.value())));
+    bench.run(100);
+    redial(id);
+  }
+
+  private void redial(SwitchId id) {
+    bench.disconnect(id);
+    bench.connect(id);
+    bench.run(500);
+  }
+
+  private void administer(AdminRecord.Builder change) {
+    assertThat(bench.await(bench.administer(change)).hasDone()).isTrue();
+  }
+
+  private void startFrom(MemoryStore ledger) {
+    bench.startFrom(ledger);
+    List.of(WEST, CORE, EAST).forEach(bench::connect);
+    bench.run(5_000);
+  }
+}

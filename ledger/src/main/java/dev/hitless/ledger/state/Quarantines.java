@@ -1,0 +1,174 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.Epoch;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.Quarantine;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.StoredHold;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The switches that no controller may write to, because they have seen what this ledger has not,
+ * and the hold, during which none may write to any switch. Only an operator ends either.
+ */
+public final class Quarantines {
+  /** This many switches with marks that the ledger lacks hold a fabric of any size. */
+  private static final int MIN_TO_HOLD = 3;
+
+  /** For other reasons it takes this share of the fabric too, as a spare machine is none. */
+  private static final int MIN_PERCENT_TO_HOLD = 1;
+
+  private final Store store;
+  private final SortedMap<SwitchId, Quarantine> current = new TreeMap<>();
+  private final SortedMap<SwitchId, Quarantine> released = new TreeMap<>();
+  private StoredHold state;
+
+  Quarantines(Store store) {
+    this.store = store;
+    state = Keys.parse(StoredHold.parser(), store.get(Keys.HOLD));
+    store.scan(
+        Keys.QUARANTINES,
+        Keys.end(Keys.QUARANTINES),
+        (_, value) -> {
+          remember(Keys.parse(Quarantine.parser(), value));
+          return true;
+        });
+  }
+
+  public Optional<Hold> hold() {
+    return state.hasHold() ? Optional.of(state.getHold()) : Optional.empty();
+  }
+
+  public boolean isHeld() {
+    return state.hasHold();
+  }
+
+  /** A live view. */
+  public SortedMap<SwitchId, Quarantine> current() {
+    return Collections.unmodifiableSortedMap(current);
+  }
+
+  /** The switch's last quarantine, if an operator has ended it. */
+  public Optional<Quarantine> released(SwitchId id) {
+    return Optional.ofNullable(released.get(id));
+  }
+
+  /** Whether it shows only a history that an operator has since given up for this one. */
+  public boolean isGivenUp(Quarantine found) {
+    var accepted = new Epoch(state.getAcceptedEpoch());
+    return found.getReason() != Quarantine.Reason.OTHER_CLUSTER
+        && new Epoch(found.getEpoch()).isBefore(accepted)
+        && new Epoch(found.getMark().getEpoch()).isBefore(accepted);
+  }
+
+  /** Whether so many switches disagree with the ledger, with these, that it is the suspect. */
+  public boolean wouldHold(Collection<Quarantine> more, Fabric fabric) {
+    List<Quarantine> all =
+        Stream.concat(current.values().stream(), more.stream())
+            .filter(each -> !each.getReviewed())
+            .toList();
+    int switches = fabric.switches().size();
+    int few = Math.clamp(switches / 2 + 1, 2, MIN_TO_HOLD);
+    return all.stream().filter(each -> each.getReason() == Quarantine.Reason.UNKNOWN_MARK).count()
+            >= few
+        || all.size() >= Math.max(few, Math.ceilDiv(switches * MIN_PERCENT_TO_HOLD, 100));
+  }
+
+  void add(List<Quarantine> found, Fabric fabric, long timeMs) {
+    boolean added = false;
+    for (Quarantine each : found) {
+      var id = new SwitchId(each.getSwitch());
+      if (fabric.find(id).isPresent() && !current.containsKey(id)) {
+        save(each.toBuilder().setTimeMs(timeMs).build());
+        added = true;
+      }
+    }
+    if (added && wouldHold(List.of(), fabric)) {
+      hold(Hold.Cause.SWITCHES_AHEAD, timeMs);
+    }
+  }
+
+  /** A hold that is on keeps its cause, unless this one is harder to end. */
+  void hold(Hold.Cause cause, long timeMs) {
+    if (!isHeld() || cause == Hold.Cause.RESTORED) {
+      save(state.toBuilder().setHold(Hold.newBuilder().setCause(cause).setTimeMs(timeMs)));
+    }
+  }
+
+  Optional<Obstacle> release(Collection<SwitchId> switches) {
+    for (SwitchId id : switches) {
+      if (!current.containsKey(id)) {
+        return conflict(id + " is not quarantined. See: hitless switch list");
+      }
+    }
+    for (SwitchId id : switches) {
+      save(Objects.requireNonNull(current.get(id)).toBuilder().setReleased(true).build());
+    }
+    return Optional.empty();
+  }
+
+  /** Ends a hold that was a false alarm. Quarantines stay, but count towards no later hold. */
+  Optional<Obstacle> resume() {
+    if (!isHeld()) {
+      return conflict("the cluster is not held");
+    } else if (state.getHold().getCause() == Hold.Cause.RESTORED) {
+      return conflict(
+          "the ledger was restored from a backup, so this hold is no false alarm. See: hitless restore");
+    }
+    List.copyOf(current.values()).forEach(each -> save(each.toBuilder().setReviewed(true).build()));
+    save(state.toBuilder().clearHold());
+    return Optional.empty();
+  }
+
+  /**
+   * Ends the hold by giving up whatever the switches saw before that epoch, which the ledger has
+   * skipped to. That also goes for switches that are heard from only later.
+   */
+  void accept(Epoch epoch) {
+    save(state.toBuilder().clearHold().setAcceptedEpoch(epoch.value()));
+    for (Quarantine each : List.copyOf(current.values())) {
+      if (isGivenUp(each)) {
+        forget(new SwitchId(each.getSwitch()));
+      } else {
+        save(each.toBuilder().setReviewed(true).build());
+      }
+    }
+  }
+
+  void forget(SwitchId id) {
+    current.remove(id);
+    released.remove(id);
+    store.delete(Keys.quarantine(id));
+  }
+
+  private static Optional<Obstacle> conflict(String message) {
+    return Optional.of(Obstacle.lasting(Refusal.Reason.CONFLICT, message));
+  }
+
+  private void save(StoredHold.Builder next) {
+    state = next.build();
+    store.put(Keys.HOLD, state.toByteArray());
+  }
+
+  private void save(Quarantine quarantine) {
+    remember(quarantine);
+    store.put(Keys.quarantine(new SwitchId(quarantine.getSwitch())), quarantine.toByteArray());
+  }
+
+  private void remember(Quarantine quarantine) {
+    var id = new SwitchId(quarantine.getSwitch());
+    current.remove(id);
+    released.remove(id);
+    (quarantine.getReleased() ? released : current).put(id, quarantine);
+  }
+}
