@@ -20,11 +20,15 @@ class Commits(Case):
             answer = self.commit([rule(priority=1 + place)], [self.attachment()], wait=state)
             self.assertIn(answer["state"], states[place:])
 
+    def assert_reused(self, answer):
+        self.assert_refused(answer, "REQUEST_ID_REUSED")
+
     def test_a_request_id_commits_once_whatever_comes_with_it_later(self):
         with ThreadPoolExecutor(6) as pool:
             answers = list(pool.map(lambda _: self.commit([rule()], requestId="r"), range(6)))
-        answers.append(self.commit([rule(priority=7)], requestId="r"))
-        answers.append(self.commit([rule(priority=0)], requestId="r", baseVersion=9))
+        self.assert_reused(self.post([rule(priority=7)], requestId="r"))
+        self.assert_reused(self.post([rule(priority=0)], requestId="r", baseVersion=9))
+        answers.append(self.commit([rule()], requestId="r", wait="COLLECTED", timeoutMs=60_000))
         answers.append(self.get(f"{self.path}/commits/r"))
         self.assertEqual({1}, {each["version"] for each in answers})
         self.assert_holds([rule()])
@@ -33,7 +37,8 @@ class Commits(Case):
         for request, bad in {"a": rule(priority=0), "b": rule(switch="leaf-9")}.items():
             refusal = self.post([bad], requestId=request)
             self.assert_refused(refusal, "INVALID")
-            self.assertEqual(refusal, self.post([rule()], requestId=request))
+            self.assert_reused(self.post([rule()], requestId=request))
+            self.assertEqual(refusal, self.post([bad], requestId=request))
             self.assertEqual(refusal, self.call("GET", f"{self.path}/commits/{request}"))
         self.assertEqual(404, self.call("GET", self.path).status)
         self.assertEqual(1, self.commit()["version"])

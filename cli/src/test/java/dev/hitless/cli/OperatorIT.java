@@ -111,6 +111,40 @@ class OperatorIT {
   }
 
   @Test
+  void rollbackUndoesTheLastRealChangeOnceHoweverOftenItsRequestIsRepeated() throws IOException {
+    String first = shop("undone", 24);
+    String applyFirst = "apply -f " + lab.write("undone-1.yaml", first) + PATIENTLY;
+    String applySecond =
+        "apply -f " + lab.write("undone-2.yaml", first.replace("[80, 443]", "443")) + PATIENTLY;
+    lab.run(applyFirst + " --request-id ticket").succeeded();
+    assertThat(lab.run(applySecond + " --request-id ticket").exitedWith(REFUSED))
+        .contains("REQUEST_ID_REUSED", "made version 1");
+    lab.run(applySecond + " --confirm-within 1h").succeeded();
+    lab.run("confirm undone" + PATIENTLY).succeeded();
+
+    String rollback = "rollback undone" + PATIENTLY + " --request-id ";
+    assertThat(lab.run(rollback + "undo").succeeded()).contains("version 4");
+    assertThat(lab.run(rollback + "undo").succeeded()).contains("version 4");
+    assertThat(lab.run(rollback + "ticket").exitedWith(REFUSED)).contains("REQUEST_ID_REUSED");
+    assertThat(lab.run("diff undone 1").succeeded()).contains("No differences");
+  }
+
+  @Test
+  void repeatedApplyJoinsTheFirstThoughTheFabricHasChanged() throws IOException {
+    String apply =
+        "apply --request-id once -f " + lab.write("drained.yaml", shop("drained", 25)) + PATIENTLY;
+    lab.run(apply).succeeded();
+    String spine =
+        route("drained --from web-1 --to db --port 5432").replaceAll(".*(spine-\\d).*", "$1");
+    lab.run("fabric drain " + spine).succeeded();
+    try {
+      assertThat(lab.run(apply).succeeded()).contains("version 1");
+    } finally {
+      lab.run("fabric undrain " + spine).succeeded();
+    }
+  }
+
+  @Test
   void unconfirmedChangeRollsBackThoughItsControllerIsKilled() throws IOException {
     String safe = shop("careful", 12);
     Path kept = lab.write("safe.yaml", safe);

@@ -9,8 +9,8 @@ public sealed interface Outcome {
   record Committed(CommitStatus status) implements Outcome {}
 
   /**
-   * No attempt has taken or will take effect. A denial (unauthenticated, forbidden, not found)
-   * speaks for this call's attempts only, not for earlier uses of the request id.
+   * No attempt has taken or will take effect. A denial (unauthenticated, forbidden, not found) or a
+   * reused request id speaks for this call's attempts only, not for earlier uses of the request id.
    */
   record Refused(Problem problem) implements Outcome {}
 

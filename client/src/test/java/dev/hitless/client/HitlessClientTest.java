@@ -133,6 +133,17 @@ class HitlessClientTest {
   }
 
   @Test
+  void aReusedRequestIdIsARefusalAndIsNotRetried() {
+    behave(failWith(Problem.newBuilder().setReason(Reason.REQUEST_ID_REUSED)));
+    assertThat(client.commit(CHANGE).join())
+        .isInstanceOfSatisfying(
+            Refused.class,
+            refused ->
+                assertThat(refused.problem().getReason()).isEqualTo(Reason.REQUEST_ID_REUSED));
+    assertThat(client.counters().retries()).isZero();
+  }
+
+  @Test
   void bareStatusIsNeverARefusal() {
     behave((_, answer) -> answer.onError(Status.FAILED_PRECONDITION.asException()));
     assertThat(client.commit(CHANGE, Duration.ofMillis(500)).join())

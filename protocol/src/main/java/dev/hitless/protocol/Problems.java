@@ -36,6 +36,7 @@ public final class Problems {
       case INVALID -> Status.INVALID_ARGUMENT;
       case CONFLICT -> Status.ABORTED;
       case TABLE_FULL, SWITCH_UNREACHABLE, TIMED_OUT -> Status.FAILED_PRECONDITION;
+      case REQUEST_ID_REUSED -> Status.ALREADY_EXISTS;
       case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
       case FORBIDDEN -> Status.PERMISSION_DENIED;
       case NOT_FOUND -> Status.NOT_FOUND;

@@ -3,6 +3,9 @@ package dev.hitless.cli.change;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.Items;
+import dev.hitless.wire.api.TenantPolicy;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -28,6 +31,22 @@ public final class ApplyCommand extends OperatorCommand implements Runnable {
     if (request.getValidateOnly()) {
       throw CommandFailure.notSent("the file says validateOnly. Use hitless plan for that");
     }
-    Submission.commit(this, options.complete(request));
+    Submission.commit(this, options, request, version -> asCompiledFor(version, request));
+  }
+
+  /** The same network compiles to other rules once the fabric has changed. */
+  private Optional<CommitRequest.Builder> asCompiledFor(
+      int version, CommitRequest.Builder request) {
+    if (!file.isNetwork()) {
+      return Optional.empty();
+    }
+    TenantPolicy made = session().policy(request.getTenant(), version, true);
+    var put =
+        Items.newBuilder()
+            .addAllAttachments(made.getAttachmentsList())
+            .addAllRules(made.getRulesList());
+    return made.getSource().equals(request.getSource())
+        ? Optional.of(request.clone().setPut(put))
+        : Optional.empty();
   }
 }

@@ -22,6 +22,13 @@ final class ChangeFile {
       description = "A network in YAML, or a change or saved plan in JSON; - for standard input.")
   private Path file;
 
+  private boolean compiled;
+
+  /** Whether what was read is a network, and not a change or a plan. */
+  boolean isNetwork() {
+    return compiled;
+  }
+
   /** Mistakes that show without the fabric are reported without a cluster. */
   CommitRequest.Builder read(Supplier<Session> session) {
     String text = TextFiles.read(file);
@@ -33,6 +40,7 @@ final class ChangeFile {
       }
       return change;
     }
+    compiled = true;
     Network network = NetworkReader.read(file.toString(), text);
     Change policy = Compiler.compile(network, session.get().fabric());
     return CommitRequest.newBuilder()

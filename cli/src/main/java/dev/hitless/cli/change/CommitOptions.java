@@ -57,7 +57,7 @@ final class CommitOptions {
   @Option(
       names = "--request-id",
       paramLabel = "ID",
-      description = "Using an id again repeats its answer, and never commits twice.")
+      description = "The same change under this id again repeats its answer. Another is refused.")
   private @Nullable String requestId;
 
   Optional<String> givenRequestId() {

@@ -7,6 +7,7 @@ import dev.hitless.client.CallFailure;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.TenantPolicy;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,7 +43,12 @@ public final class ConfirmCommand extends OperatorCommand implements Runnable {
             .setBaseVersion(latest.getVersion())
             .setSource(latest.getSource())
             .setComment("confirm version " + latest.getVersion());
-    Submission.commit(this, options.complete(request));
+    var past = new Past(session(), tenant);
+    Submission.commit(
+        this,
+        options,
+        request,
+        made -> Optional.of(request.clone().setBaseVersion(past.versionBefore(made))));
   }
 
   /**

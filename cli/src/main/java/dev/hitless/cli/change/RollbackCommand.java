@@ -3,6 +3,7 @@ package dev.hitless.cli.change;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.CommitRequest;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,24 +21,40 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
   @Option(
       names = "--to",
       paramLabel = "VERSION",
-      description = "The one before the latest if left out; 0 is the empty policy.")
+      description =
+          "If left out, the last one whose policy differs from the latest; 0 is the empty policy.")
   private @Nullable Integer version;
 
   @Mixin private CommitOptions options;
 
   @Override
   public void run() {
-    var request = CommitRequest.newBuilder().setTenant(tenant);
-    if (version == null) {
-      int latest = session().summary(tenant, null).getVersion();
-      if (latest == 1) {
-        throw CommandFailure.notSent(tenant + " has no earlier version. To empty it, give --to 0");
-      }
-      request.setBaseVersion(latest).setRollbackTo(latest - 1);
-    } else {
-      request.setRollbackTo(version);
+    if (version != null) {
+      Submission.commit(this, options, backTo(version), _ -> Optional.empty());
+      return;
     }
-    request.setComment("roll back to version " + request.getRollbackTo());
-    Submission.commit(this, options.complete(request));
+    var past = new Past(session(), tenant);
+    int latest = session().summary(tenant, null).getVersion();
+    CommitRequest.Builder request =
+        undoing(latest, past)
+            .orElseThrow(
+                () ->
+                    CommandFailure.notSent(
+                        "the history of %s has no earlier version with another policy. To empty it, give --to 0"
+                            .formatted(tenant)));
+    Submission.commit(this, options, request, made -> undoing(past.versionBefore(made), past));
+  }
+
+  /** The base version keeps two who roll back at once from undoing each other. */
+  private Optional<CommitRequest.Builder> undoing(int latest, Past past) {
+    int target = past.lastDifferentFrom(latest).orElse(0);
+    return target == 0 ? Optional.empty() : Optional.of(backTo(target).setBaseVersion(latest));
+  }
+
+  private CommitRequest.Builder backTo(int target) {
+    return CommitRequest.newBuilder()
+        .setTenant(tenant)
+        .setRollbackTo(target)
+        .setComment("roll back to version " + target);
   }
 }

@@ -13,10 +13,14 @@ import dev.hitless.client.Outcome;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.GetCommitRequest;
+import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Problem;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Ansi;
 
@@ -35,15 +39,57 @@ final class Submission {
     this.request = request;
   }
 
-  /** Returns only if it was committed. */
-  static void commit(OperatorCommand command, CommitRequest request) {
+  /** What the same command would have sent when it made that version, if it can have made it. */
+  interface Earlier {
+    Optional<CommitRequest.Builder> requestThatMade(int version);
+  }
+
+  /**
+   * Returns only if it was committed. A command builds its request from what it reads, so one that
+   * is run again may ask for something else under the same request id. It then asks as it would
+   * have the first time, and the controller's fingerprint says whether it is the same command.
+   */
+  static void commit(
+      OperatorCommand command,
+      CommitOptions options,
+      CommitRequest.Builder wanted,
+      Earlier earlier) {
+    CommitRequest request = options.complete(wanted);
     var submission = new Submission(command, request);
     HitlessClient client = command.session().client();
     var onInterrupt = new Thread(() -> command.err().println("\n" + submission.howToFindOut()));
     Runtime.getRuntime().addShutdownHook(onInterrupt);
     Outcome outcome = submission.await(client);
+    if (outcome instanceof Outcome.Refused(Problem problem)
+        && problem.getReason() == Problem.Reason.REQUEST_ID_REUSED) {
+      outcome = submission.joinFirst(client, options, earlier).orElse(outcome);
+    }
     Runtime.getRuntime().removeShutdownHook(onInterrupt);
     submission.report(outcome);
+  }
+
+  /** Empty if the first request under this id was refused, or came from another command. */
+  private Optional<Outcome> joinFirst(
+      HitlessClient client, CommitOptions options, Earlier earlier) {
+    var lookup =
+        GetCommitRequest.newBuilder()
+            .setTenant(request.getTenant())
+            .setRequestId(request.getRequestId());
+    try {
+      int version =
+          command.session().call(OperatorGrpc.getGetCommitMethod(), lookup.build()).getVersion();
+      return earlier
+          .requestThatMade(version)
+          .map(first -> options.complete(first.setRequestId(request.getRequestId())))
+          .map(first -> new Submission(command, first).await(client));
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof CallFailure failure) {
+        return Optional.of(failure.problem())
+            .filter(problem -> problem.getReason() == Problem.Reason.UNKNOWN)
+            .map(Outcome.Unknown::new);
+      }
+      throw e;
+    }
   }
 
   private Outcome await(HitlessClient client) {

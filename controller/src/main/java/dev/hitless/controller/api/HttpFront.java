@@ -102,7 +102,7 @@ final class HttpFront implements HttpService {
     return switch (reason) {
       case UNKNOWN, UNRECOGNIZED -> HttpStatus.SERVICE_UNAVAILABLE;
       case INVALID -> HttpStatus.BAD_REQUEST;
-      case CONFLICT -> HttpStatus.CONFLICT;
+      case CONFLICT, REQUEST_ID_REUSED -> HttpStatus.CONFLICT;
       case TABLE_FULL, SWITCH_UNREACHABLE, TIMED_OUT -> HttpStatus.UNPROCESSABLE_ENTITY;
       case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
       case FORBIDDEN -> HttpStatus.FORBIDDEN;

@@ -1,8 +1,10 @@
 package dev.hitless.controller.rollout;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
@@ -11,6 +13,8 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Begin;
+import dev.hitless.wire.ledger.Binding;
+import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
@@ -36,6 +40,7 @@ final class Backlog {
   private final Runnable onNews;
   private final Admission admission;
   private final Map<String, Request> requests = new LinkedHashMap<>();
+  private final Map<String, ByteString> unbound = new LinkedHashMap<>();
 
   /** How many were waiting for a switch or for room when a wave was last planned. */
   private int heldBack;
@@ -64,7 +69,32 @@ final class Backlog {
     requests.computeIfAbsent(call.getRequestId(), _ -> new Request(call, around.nowMs()));
   }
 
-  void remove(String requestId, Throttle throttle) {
+  Optional<ByteString> fingerprintOf(String requestId) {
+    return find(requestId).map(request -> request.call().getFingerprint());
+  }
+
+  void bind(String requestId, ByteString fingerprint) {
+    unbound.putIfAbsent(requestId, fingerprint);
+  }
+
+  /** If the record is ignored, the calls that wait for it end as unknown and are sent again. */
+  void addBindings(TenantRecord.Builder record) {
+    unbound.forEach(
+        (requestId, fingerprint) ->
+            record.addBindings(
+                Binding.newBuilder().setRequestId(requestId).setFingerprint(fingerprint)));
+    unbound.clear();
+  }
+
+  /** A request stays if its id has only been bound to it. */
+  void onRecorded(String requestId, Outcome outcome, Throttle throttle) {
+    if (Archive.isDecided(outcome)
+        || !fingerprintOf(requestId).equals(Optional.of(outcome.getFingerprint()))) {
+      remove(requestId, throttle);
+    }
+  }
+
+  private void remove(String requestId, Throttle throttle) {
     Request decided = requests.remove(requestId);
     if (decided != null && decided.waitingFor.isEmpty()) {
       throttle.onDecided(around.nowMs() - decided.arrivedMs());
@@ -100,9 +130,17 @@ final class Backlog {
         tenant.version().equals(Version.NONE)
             ? ". Nothing has changed."
             : ". Version " + tenant.version() + " stays in force.";
+    ByteString fingerprint =
+        tenant
+            .open()
+            .flatMap(wave -> wave.step(requestId))
+            .map(Step::getFingerprint)
+            .or(() -> fingerprintOf(requestId))
+            .orElseThrow();
     record.addRefusals(
         Verdict.newBuilder()
             .setRequestId(requestId)
+            .setFingerprint(fingerprint)
             .setRefusal(refusal.toBuilder().setMessage(refusal.getMessage() + stays)));
     around.out().count(Counters.Name.COMMITS_REFUSED);
   }
@@ -234,6 +272,7 @@ final class Backlog {
     around.out().emit(new Effect.Timed(Effect.Phase.QUEUE, around.nowMs() - request.arrivedMs()));
     return Step.newBuilder()
         .setRequestId(request.id())
+        .setFingerprint(call.getFingerprint())
         .setDeadlineMs(request.deadlineMs())
         .setDifference(PackedChanges.pack(difference))
         .setProvenance(provenance)

@@ -1,11 +1,13 @@
 package dev.hitless.controller.rollout;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
@@ -17,6 +19,7 @@ import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
@@ -83,8 +86,18 @@ final class Rollout {
     if (waiters.includes(caller)) {
       return;
     }
-    Optional<Outcome> outcome = around.ledger().archive().outcome(tenant.id(), call.getRequestId());
-    boolean isNew = outcome.isEmpty() && backlog.find(call.getRequestId()).isEmpty();
+    follow();
+    String requestId = call.getRequestId();
+    Optional<Outcome> recorded = around.ledger().archive().recorded(tenant.id(), requestId);
+    Optional<ByteString> other =
+        recorded
+            .map(Outcome::getFingerprint)
+            .or(() -> tenant.open().flatMap(wave -> wave.step(requestId)).map(Step::getFingerprint))
+            .or(() -> backlog.fingerprintOf(requestId))
+            .filter(first -> !first.equals(call.getFingerprint()));
+    Optional<Outcome> outcome =
+        recorded.filter(first -> other.isPresent() || Archive.isDecided(first));
+    boolean isNew = outcome.isEmpty() && other.isEmpty() && backlog.find(requestId).isEmpty();
     Optional<Answer> objection = objectionTo(call, isNew, throttle);
     if (objection.isPresent()) {
       around.out().count(Counters.Name.CALLS_SHED);
@@ -93,6 +106,10 @@ final class Rollout {
     }
     if (isNew) {
       backlog.add(call);
+    } else if (other.isPresent() && recorded.isEmpty()) {
+      // A queue dies with its owner, and the next might take this call for the first. So it is
+      // turned away only once the ledger knows which change the id belongs to.
+      backlog.bind(requestId, other.get());
     }
     waiters.add(caller, call, outcome);
   }
@@ -153,7 +170,7 @@ final class Rollout {
   }
 
   void onOutcomes(Map<String, Outcome> outcomes, Throttle throttle) {
-    outcomes.keySet().forEach(requestId -> backlog.remove(requestId, throttle));
+    outcomes.forEach((requestId, outcome) -> backlog.onRecorded(requestId, outcome, throttle));
     waiters.onOutcomes(outcomes);
     tenant
         .rollback()
@@ -213,6 +230,7 @@ final class Rollout {
   private void decide() {
     var record = TenantRecord.newBuilder();
     tenant.rollback().ifPresent(this::rollBackIfDue);
+    backlog.addBindings(record);
     backlog.expire(tenant, record);
     Optional<Wave> open = tenant.open();
     if (open.isPresent()) {
@@ -229,6 +247,7 @@ final class Rollout {
     claims.addTo(record, tenant);
     if (record.hasProgress()
         || record.getRefusalsCount() > 0
+        || record.getBindingsCount() > 0
         || record.getStepCase() != TenantRecord.StepCase.STEP_NOT_SET) {
       propose(record);
     }

@@ -1,12 +1,15 @@
 package dev.hitless.controller.rollout;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Outcome;
+import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
@@ -24,6 +27,7 @@ final class Waiters {
 
   private static final class Waiter {
     final String requestId;
+    final ByteString fingerprint;
     final Stage wanted;
     final Call.Kind kind;
     final long deadlineMs;
@@ -31,10 +35,15 @@ final class Waiters {
 
     Waiter(Call call, Optional<Outcome> outcome, long nowMs) {
       this.requestId = call.getRequestId();
+      this.fingerprint = call.getFingerprint();
       this.wanted = call.getWait();
       this.kind = call.getKind();
       this.deadlineMs = nowMs + Integer.toUnsignedLong(call.getTimeoutMs());
       this.outcome = outcome;
+    }
+
+    boolean isAnotherChangeThan(Outcome first) {
+      return kind == Call.Kind.COMMIT && !fingerprint.equals(first.getFingerprint());
     }
   }
 
@@ -68,7 +77,9 @@ final class Waiters {
   void onOutcomes(Map<String, Outcome> outcomes) {
     for (Waiter waiter : waiters.values()) {
       if (waiter.outcome.isEmpty()) {
-        waiter.outcome = Optional.ofNullable(outcomes.get(waiter.requestId));
+        waiter.outcome =
+            Optional.ofNullable(outcomes.get(waiter.requestId))
+                .filter(first -> Archive.isDecided(first) || waiter.isAnotherChangeThan(first));
       }
     }
   }
@@ -83,12 +94,33 @@ final class Waiters {
       return timer.reached(waiter.deadlineMs + Answers.PATIENCE_MS);
     }
     Outcome outcome = waiter.outcome.get();
+    if (waiter.isAnotherChangeThan(outcome)) {
+      around.post().answer(caller, reused(outcome));
+      return true;
+    }
     Optional<Answer> answer =
         outcome.hasRefusal()
             ? Optional.of(Answers.refused(outcome.getRefusal()))
             : answerIfDue(tenant, waiter, new Version(outcome.getVersion()));
     answer.ifPresent(due -> around.post().answer(caller, due));
     return answer.isPresent();
+  }
+
+  private static Answer reused(Outcome first) {
+    String fate =
+        switch (first.getKindCase()) {
+          case VERSION -> "made version " + first.getVersion();
+          case REFUSAL -> "was refused (" + first.getRefusal().getReason() + ")";
+          case KIND_NOT_SET -> "has no outcome yet";
+        };
+    return Answers.refused(
+        Refusal.newBuilder()
+            .setReason(Refusal.Reason.REQUEST_ID_REUSED)
+            .setMessage(
+                "this requestId belongs to another change, which "
+                    + fate
+                    + ". This request has changed nothing. Send it under a new requestId")
+            .build());
   }
 
   private Optional<Answer> answerIfDue(Tenant tenant, Waiter waiter, Version version) {

@@ -3,6 +3,7 @@ package dev.hitless.controller.service;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.ledger.state.Rollback;
+import dev.hitless.policy.Change;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.PackedChanges;
@@ -41,9 +42,15 @@ final class CommitCalls {
             .setTimeoutMs(timeoutMs(request))
             .setWait(Stage.IN_FORCE);
     try {
-      describe(call, caller, request);
+      Change change =
+          PolicyReader.read(request.getPut(), request.getDelete(), request.getReplace());
+      call.setFingerprint(Fingerprints.of(request, change));
+      describe(call, caller, request, change);
     } catch (InvalidPolicyException e) {
       call.setMalformed(e.reason());
+      if (call.getFingerprint().isEmpty()) {
+        call.setFingerprint(Fingerprints.ofMalformed(request));
+      }
     }
     return call.build();
   }
@@ -70,7 +77,8 @@ final class CommitCalls {
     return asked == 0 ? DEFAULT_TIMEOUT_MS : (int) Math.min(asked, LONGEST_TIMEOUT_MS);
   }
 
-  private static void describe(Call.Builder call, Principal caller, CommitRequest request) {
+  private static void describe(
+      Call.Builder call, Principal caller, CommitRequest request, Change change) {
     call.setWait(stage(request));
     require(
         request.getComment().length() <= LONGEST_COMMENT,
@@ -86,9 +94,7 @@ final class CommitCalls {
           "rollbackTo stands in place of put, delete and replace. Leave those out");
       call.setRollbackTo(request.getRollbackTo());
     } else {
-      call.setChange(
-          PackedChanges.pack(
-              PolicyReader.read(request.getPut(), request.getDelete(), request.getReplace())));
+      call.setChange(PackedChanges.pack(change));
     }
     if (request.hasBaseVersion()) {
       call.setBaseVersion(request.getBaseVersion());

@@ -47,6 +47,15 @@ class RollbackTest extends ThreeSwitches {
     assertThat(acme().version()).isEqualTo(new Version(5));
   }
 
+  @Test
+  void aCommitWithAWindowOfItsOwnConfirmsTheOneBefore() {
+    commitUnconfirmed(2, 600_000);
+    commitUnconfirmed(3, 1_000);
+
+    assertSettles();
+    assertThat(acme().committed().sliceOn(CORE)).containsExactly(rule(1), rule(2));
+  }
+
   private void commitUnconfirmed(int priority, int confirmWithinMs) {
     var change = new Change.Builder().put(CORE, rule(priority));
     bench.await(submit(call(change, Stage.IN_FORCE).setConfirmWithinMs(confirmWithinMs)));

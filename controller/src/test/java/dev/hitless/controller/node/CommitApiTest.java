@@ -63,13 +63,15 @@ class CommitApiTest {
     String bad = "'put': " + drops("leaf-1", 60_000, 60_001) + "}";
     assertThat(one.commit("first", "{'requestId': 'a'," + bad).problem(400, "INVALID"))
         .contains("put.rules[1]", "leaf-1", "60001");
-    other.commit("first", "{'requestId': 'a'}").problem(400, "INVALID");
+    other.commit("first", "{'requestId': 'a'," + bad).problem(400, "INVALID");
+    other.commit("first", "{'requestId': 'a'}").problem(409, "REQUEST_ID_REUSED");
     other.get("/v1/tenants/first/commits/a").problem(400, "INVALID");
     other.get("/v1/tenants/first").problem(404, "NOT_FOUND");
 
     one.commit("first", "{'requestId': 'b'}").ok();
-    assertThat(other.commit("first", "{'requestId': 'b'," + bad).ok().get("version").asInt())
-        .isOne();
+    assertThat(other.commit("first", "{'requestId': 'b'," + bad).problem(409, "REQUEST_ID_REUSED"))
+        .contains("made version 1", "new requestId");
+    assertThat(other.get("/v1/tenants/first/commits/b").ok().get("version").asInt()).isOne();
   }
 
   @Test

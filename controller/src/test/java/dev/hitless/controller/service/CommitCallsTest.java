@@ -1,9 +1,15 @@
 package dev.hitless.controller.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.util.JsonFormat;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.wire.api.CommitRequest;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,5 +21,68 @@ class CommitCallsTest {
     var request = CommitRequest.newBuilder().setTenant("acme").setTimeoutMs(askedMs).build();
 
     assertThat(CommitCalls.of(Principal.FIRST_ADMIN, request).getTimeoutMs()).isEqualTo(givenMs);
+  }
+
+  private static final String WEB =
+      "{switch: 'a', priority: 1, match: {ipDst: '10.0.0.1'}, action: {drop: true}}";
+  private static final String WEB_SPELLED_OUT =
+      "{action: {drop: true}, match: {ipSrc: '0.0.0.0/0', ipDst: '10.0.0.1/32'}, priority: 1, switch: 'a'}";
+  private static final String REST = "{switch: 'a', priority: 2, action: {drop: true}}";
+  private static final String BAD = "{switch: 'a', priority: 0, action: {drop: true}}";
+
+  @Test
+  void spellingOrderWaitingAndDescriptionMakeNoOtherChange() {
+    assertThat(
+            fingerprints(
+                "put: {rules: [%s, %s]}".formatted(WEB, REST),
+                "put: {rules: [%s, %s, %s]}, delete: {}".formatted(REST, WEB_SPELLED_OUT, REST),
+                "put: {rules: [%s, %s]}, delete: {rules: [%s]}".formatted(WEB, REST, REST),
+                "put: {rules: [%s, %s]}, wait: 'COLLECTED', timeoutMs: 5".formatted(WEB, REST),
+                "put: {rules: [%s, %s]}, wait: 'VALIDATED', comment: 'x', source: 'y'"
+                    .formatted(WEB, REST)))
+        .hasSize(1);
+    assertThat(
+            fingerprints(
+                "delete: {attachments: [{switch: 'a', port: 1, vlan: 2}]}",
+                "delete: {attachments: [{switch: 'a', port: 1, vlan: 2, mac: '02:00:00:00:00:07'}]}"))
+        .hasSize(1);
+    assertThat(
+            fingerprints(
+                "put: {rules: [%s, %s]}".formatted(WEB, BAD),
+                "put: {rules: [%s, %s]}, delete: {}".formatted(BAD, WEB_SPELLED_OUT)))
+        .hasSize(1);
+  }
+
+  @Test
+  void whateverElseIsAskedForMakesAnotherChange() {
+    String[] changes = {
+      "",
+      "replace: true",
+      "baseVersion: 0",
+      "baseVersion: 1",
+      "rollbackTo: 0",
+      "rollbackTo: 1",
+      "confirmWithinMs: 1",
+      "put: {rules: [%s]}".formatted(WEB),
+      "put: {rules: [%s]}".formatted(WEB.replace("'a'", "'b'")),
+      "put: {rules: [%s]}".formatted(WEB.replace("drop: true", "output: 1")),
+      "delete: {rules: [%s]}".formatted(WEB),
+      "put: {rules: [%s]}".formatted(BAD),
+      "put: {rules: [%s, %s]}".formatted(BAD, WEB),
+      "delete: {rules: [%s]}".formatted(BAD)
+    };
+
+    assertThat(fingerprints(changes)).hasSameSizeAs(changes);
+  }
+
+  private static Set<ByteString> fingerprints(String... bodies) {
+    var found = new HashSet<ByteString>();
+    for (String body : bodies) {
+      var request = CommitRequest.newBuilder().setTenant("acme");
+      assertThatNoException()
+          .isThrownBy(() -> JsonFormat.parser().merge("{" + body + "}", request));
+      found.add(CommitCalls.of(Principal.FIRST_ADMIN, request.build()).getFingerprint());
+    }
+    return found;
   }
 }

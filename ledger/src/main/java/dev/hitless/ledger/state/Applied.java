@@ -14,7 +14,7 @@ public sealed interface Applied {
   /** The ownership map has changed. */
   record Reassigned() implements Applied {}
 
-  /** A tenant has moved on, and these requests of its have had their first outcome. */
+  /** A tenant has moved on, and these requests of its have had their first outcome or a binding. */
   record Advanced(TenantId tenant, Map<String, Outcome> outcomes) implements Applied {}
 
   /** An administrator's change was made, or refused. */

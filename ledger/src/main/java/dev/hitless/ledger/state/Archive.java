@@ -45,6 +45,15 @@ public final class Archive {
   }
 
   public Optional<Outcome> outcome(TenantId tenant, String requestId) {
+    return recorded(tenant, requestId).filter(Archive::isDecided);
+  }
+
+  public static boolean isDecided(Outcome outcome) {
+    return outcome.getKindCase() != Outcome.KindCase.KIND_NOT_SET;
+  }
+
+  /** Its outcome or, until there is one, its binding to a change. */
+  public Optional<Outcome> recorded(TenantId tenant, String requestId) {
     return Optional.ofNullable(store.get(Keys.outcome(tenant, requestId)))
         .map(value -> Keys.parse(Outcome.parser(), value));
   }
@@ -96,7 +105,7 @@ public final class Archive {
   }
 
   void add(TenantNumber tenant, Version version, Step step, long timeMs) {
-    var kept = step.toBuilder().setTimeMs(timeMs);
+    var kept = step.toBuilder().setTimeMs(timeMs).clearFingerprint();
     if (version.equals(FIRST)) {
       // It would be a second copy of nearly every rule in the fabric, and can be worked out.
       kept.clearDifference();

@@ -214,11 +214,10 @@ public final class Tenant {
           next.leftovers = without(leftovers, prepared::contains);
           Version before = version();
           for (Step step : wave.steps()) {
-            Version safe = next.rollback == null ? before : next.rollback.to();
             next.rollback =
                 step.getConfirmWithinMs() == 0
                     ? null
-                    : new Rollback(before.plus(1), safe, timeMs + step.getConfirmWithinMs());
+                    : new Rollback(before.plus(1), before, timeMs + step.getConfirmWithinMs());
             before = before.plus(1);
           }
         });

@@ -1,8 +1,10 @@
 package dev.hitless.ledger.state;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Begin;
+import dev.hitless.wire.ledger.Binding;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Progress;
 import dev.hitless.wire.ledger.Step;
@@ -11,13 +13,14 @@ import dev.hitless.wire.ledger.Verdict;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /** Carries out one tenant record that has passed the fence. */
 final class Transition {
   private final Ledger ledger;
   private final Tenants tenants;
   private final long timeMs;
-  private final Map<String, Outcome> outcomes = new LinkedHashMap<>();
+  private final SequencedMap<String, Outcome> outcomes = new LinkedHashMap<>();
 
   Transition(Ledger ledger, Tenants tenants, long timeMs) {
     this.ledger = ledger;
@@ -34,6 +37,9 @@ final class Transition {
     if (record.hasProgress()) {
       tenant = progress(tenant, record.getProgress());
     }
+    for (Binding binding : record.getBindingsList()) {
+      bind(tenant, binding);
+    }
     tenant =
         switch (record.getStepCase()) {
           case BEGIN -> begin(tenant, record.getBegin());
@@ -44,9 +50,15 @@ final class Transition {
         };
     for (Verdict verdict : record.getRefusalsList()) {
       String requestId = verdict.getRequestId();
-      if (!isDecided(tenant, requestId)
+      if (isOpenTo(tenant, requestId, verdict.getFingerprint())
           && tenant.open().filter(wave -> wave.includes(requestId)).isEmpty()) {
-        decide(tenant, requestId, Outcome.newBuilder().setRefusal(verdict.getRefusal()).build());
+        decide(
+            tenant,
+            requestId,
+            Outcome.newBuilder()
+                .setRefusal(verdict.getRefusal())
+                .setFingerprint(verdict.getFingerprint())
+                .build());
         if (tenant
             .rollback()
             .filter(due -> due.isGivenUpAt(requestId, verdict.getRefusal()))
@@ -71,7 +83,8 @@ final class Transition {
    */
   private Tenant begin(Tenant tenant, Begin begin) {
     if (begin.getReadFabricRevision() != ledger.fabricRevision()
-        || begin.getStepsList().stream().anyMatch(step -> isDecided(tenant, step.getRequestId()))) {
+        || !begin.getStepsList().stream()
+            .allMatch(step -> isOpenTo(tenant, step.getRequestId(), step.getFingerprint()))) {
       return tenant;
     }
     var wave = Wave.of(tenant.revision(), begin, tenant.committed(), ledger.fabric());
@@ -86,7 +99,13 @@ final class Transition {
       version = version.plus(1);
       ledger.archive().add(tenant.number(), version, step, timeMs);
       ledger.recentCommits().add(tenant.id(), version);
-      decide(tenant, step.getRequestId(), Outcome.newBuilder().setVersion(version.value()).build());
+      decide(
+          tenant,
+          step.getRequestId(),
+          Outcome.newBuilder()
+              .setVersion(version.value())
+              .setFingerprint(step.getFingerprint())
+              .build());
     }
     tenants.saveSlices(tenant.id(), wave);
     Tenant committed = tenant.committing(wave, ledger.fabric(), timeMs);
@@ -99,12 +118,31 @@ final class Transition {
     return tenants.recount(tenant, committed, wave.touched());
   }
 
-  private boolean isDecided(Tenant tenant, String requestId) {
-    return ledger.archive().outcome(tenant.id(), requestId).isPresent();
+  private void bind(Tenant tenant, Binding binding) {
+    String requestId = binding.getRequestId();
+    boolean begunAsAnother =
+        tenant
+            .open()
+            .flatMap(wave -> wave.step(requestId))
+            .filter(step -> !step.getFingerprint().equals(binding.getFingerprint()))
+            .isPresent();
+    if (!begunAsAnother && ledger.archive().recorded(tenant.id(), requestId).isEmpty()) {
+      decide(
+          tenant, requestId, Outcome.newBuilder().setFingerprint(binding.getFingerprint()).build());
+    }
+  }
+
+  /** Whether the request id has no outcome yet, and is bound to no other change. */
+  private boolean isOpenTo(Tenant tenant, String requestId, ByteString fingerprint) {
+    return ledger
+        .archive()
+        .recorded(tenant.id(), requestId)
+        .map(first -> !Archive.isDecided(first) && first.getFingerprint().equals(fingerprint))
+        .orElse(true);
   }
 
   private void decide(Tenant tenant, String requestId, Outcome outcome) {
     ledger.archive().add(tenant.id(), requestId, outcome, timeMs);
-    outcomes.put(requestId, outcome);
+    outcomes.putLast(requestId, outcome);
   }
 }

@@ -8,6 +8,7 @@ import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Step;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Commits of one tenant that have begun and are not yet decided. They take consecutive versions, of
@@ -35,7 +36,11 @@ public record Wave(long attempt, Begin begin, Policy result, List<SwitchId> touc
   }
 
   public boolean includes(String requestId) {
-    return steps().stream().anyMatch(step -> step.getRequestId().equals(requestId));
+    return step(requestId).isPresent();
+  }
+
+  public Optional<Step> step(String requestId) {
+    return steps().stream().filter(step -> step.getRequestId().equals(requestId)).findFirst();
   }
 
   public long deadlineMs() {

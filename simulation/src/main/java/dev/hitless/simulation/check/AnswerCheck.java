@@ -61,6 +61,7 @@ public final class AnswerCheck {
               "%s was acknowledged as version %d, and is not"
                   .formatted(call.getRequestId(), version));
     }
+    requireOwnOutcome();
     int inForce =
         Math.max(
             standing.getInForceVersion(), standing.getStage() == Stage.COMMITTED ? 0 : version);
@@ -93,12 +94,23 @@ public final class AnswerCheck {
     if (call.getKind() == Call.Kind.VALIDATE) {
       return;
     }
+    if (refusal.getReason() == Refusal.Reason.REQUEST_ID_REUSED) {
+      history.turnAway(call);
+      return;
+    }
+    requireOwnOutcome();
     history.refuse(call.getRequestId(), refusal);
     boolean late = TenantHistory.isForLateness(refusal);
     Check.RIGHT_VERDICT.require(
         !(calm && late && history.timeoutMsOf(call.getRequestId()) >= AMPLE_TIMEOUT_MS),
         () ->
             "nothing had failed, yet %s: %s".formatted(call.getRequestId(), refusal.getMessage()));
+  }
+
+  private void requireOwnOutcome() {
+    Check.ONE_CHANGE_PER_REQUEST_ID.require(
+        call.getKind() != Call.Kind.COMMIT || history.isFirstChange(call),
+        () -> call.getRequestId() + " was answered with the outcome of another change");
   }
 
   private void requireFresh(int version) {

@@ -1,6 +1,7 @@
 package dev.hitless.simulation.check;
 
 import dev.hitless.ledger.state.Applied;
+import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
@@ -93,6 +94,11 @@ final class LedgerWatch {
   }
 
   private void decide(TenantHistory history, String requestId, Outcome outcome) {
+    history.bind(requestId, outcome.getFingerprint());
+    if (!Archive.isDecided(outcome)) {
+      engine.reach(RarePath.REQUEST_ID_BOUND);
+      return;
+    }
     if (outcome.hasRefusal()) {
       history.refuse(requestId, outcome.getRefusal());
       return;

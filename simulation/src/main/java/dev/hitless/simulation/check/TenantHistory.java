@@ -1,5 +1,6 @@
 package dev.hitless.simulation.check;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
@@ -27,7 +28,9 @@ public final class TenantHistory {
   private final Fabric cabling;
   private final List<Intent> versions = new ArrayList<>(List.of(Intent.EMPTY));
   private final List<Set<SwitchId>> reached = new ArrayList<>(List.of(Set.of()));
-  private final Map<String, Request> submitted = new HashMap<>();
+  private final Map<ByteString, Request> submitted = new HashMap<>();
+  private final Map<String, ByteString> firstChanges = new HashMap<>();
+  private final Set<ByteString> turnedAway = new HashSet<>();
   private final Map<String, Integer> committed = new HashMap<>();
   private final Set<String> refused = new HashSet<>();
   private final BitSet waveEnds = new BitSet();
@@ -89,11 +92,31 @@ public final class TenantHistory {
   }
 
   public void submit(Request request) {
-    submitted.put(request.call().getRequestId(), request);
+    submitted.put(request.call().getFingerprint(), request);
+  }
+
+  /** The ledger has given the request id to that change. It never gives it to another. */
+  void bind(String requestId, ByteString fingerprint) {
+    Check.ONE_CHANGE_PER_REQUEST_ID.require(
+        firstChanges.computeIfAbsent(requestId, _ -> fingerprint).equals(fingerprint)
+            && !turnedAway.contains(fingerprint),
+        () -> requestId + " went to a change that it did not belong to");
+  }
+
+  boolean isFirstChange(Call call) {
+    return call.getFingerprint().equals(firstChanges.get(call.getRequestId()));
+  }
+
+  /** It was told that its request id is another change's. */
+  void turnAway(Call call) {
+    Check.ONE_CHANGE_PER_REQUEST_ID.require(
+        !isFirstChange(call),
+        () -> call.getRequestId() + " was called reused, and is the same change");
+    turnedAway.add(call.getFingerprint());
   }
 
   int timeoutMsOf(String requestId) {
-    Request request = submitted.get(requestId);
+    Request request = submitted.get(firstChanges.get(requestId));
     return request == null ? 0 : request.call().getTimeoutMs();
   }
 
@@ -129,7 +152,7 @@ public final class TenantHistory {
     Check.ACKNOWLEDGED_COMMIT_SURVIVES.require(
         committed.putIfAbsent(requestId, latest() + 1) == null,
         () -> requestId + " committed twice");
-    Request request = submitted.get(requestId);
+    Request request = submitted.get(firstChanges.get(requestId));
     if (request == null) {
       Check.RIGHT_VERDICT.require(
           unconfirmedSince >= 0, () -> requestId + " committed, and nobody asked for it");
@@ -143,11 +166,7 @@ public final class TenantHistory {
             && (!call.hasBaseVersion() || call.getBaseVersion() == latest())
             && call.getRollbackTo() <= latest(),
         () -> "%s may not follow version %d of %s".formatted(requestId, latest(), id));
-    if (call.getConfirmWithinMs() == 0) {
-      unconfirmedSince = -1;
-    } else if (unconfirmedSince < 0) {
-      unconfirmedSince = latest();
-    }
+    unconfirmedSince = call.getConfirmWithinMs() == 0 ? -1 : latest();
     add(call.hasRollbackTo() ? at(call.getRollbackTo()) : at(latest()).after(request.amendment()));
     return false;
   }

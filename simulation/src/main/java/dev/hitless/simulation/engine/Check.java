@@ -24,6 +24,8 @@ public enum Check {
   COLLECTED_IS_TRUE,
   /** A read shows every commit that was made before it was asked. */
   READS_ARE_LINEARIZABLE,
+  /** A request id goes to one change, which alone gets its outcome. Any other is told so. */
+  ONE_CHANGE_PER_REQUEST_ID,
   /** What was committed is valid, and what was refused had a cause. */
   RIGHT_VERDICT,
   /** Digests, room and flows that were kept up step by step equal those worked out afresh. */

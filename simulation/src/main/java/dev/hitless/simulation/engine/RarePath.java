@@ -27,6 +27,8 @@ public enum RarePath {
   AGENT_DEMOTED,
   /** A commit was sent again while an earlier attempt had no answer yet. */
   COMMIT_HEDGED,
+  /** Another change came under a request id that had no outcome yet. */
+  REQUEST_ID_BOUND,
   ANSWERED_WITH_PENDING_EDGES,
   /** A version was said to be in force before an edge that it doesn't concern had flipped. */
   IN_FORCE_AT_A_BYSTANDER,

@@ -3,6 +3,7 @@ package dev.hitless.simulation.workload;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.simulation.check.AnswerCheck;
@@ -106,6 +107,17 @@ public final class Operators {
     if (dice.percent(40)) {
       engine.after(dice.spread(MILLISECOND, 2 * SECOND), () -> askAgain(conversation.call()));
     }
+    if (dice.percent(8)) {
+      engine.after(dice.spread(100, 2 * SECOND), () -> reuse(tenant, call.getRequestId()));
+    }
+  }
+
+  /** Either of the two may come to be the first. */
+  private void reuse(TenantHistory tenant, String requestId) {
+    Amendment other =
+        amendments(tenant).draw(Amendments.Kind.FILTER, cluster.anyTroubledSwitch().id());
+    Call call = commit(tenant, other).setRequestId(requestId).build();
+    insisting.add(register(tenant, call, other).insist());
   }
 
   private Amendments amendments(TenantHistory tenant) {
@@ -135,6 +147,8 @@ public final class Operators {
     return Call.newBuilder()
         .setTenant(tenant.id().value())
         .setRequestId("r" + (commits.size() + 1))
+        // The core only compares fingerprints, so any that differ will do.
+        .setFingerprint(ByteString.copyFromUtf8("change " + (commits.size() + 1)))
         .setChange(PackedChanges.pack(amendment.toChange()))
         .setTimeoutMs(AnswerCheck.AMPLE_TIMEOUT_MS);
   }

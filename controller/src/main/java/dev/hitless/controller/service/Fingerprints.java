@@ -1,0 +1,121 @@
+package dev.hitless.controller.service;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Edit;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.protocol.PolicyReader;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.Items;
+import java.math.BigInteger;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Tells one change from another by a SHA-256 of what it asks for: its edits or the version to go
+ * back to, its base version and its confirm window. How it is spelled, ordered, described (comment
+ * and source) or waited for makes no difference, and nor does who sends it.
+ */
+final class Fingerprints {
+  private static final byte WELL_FORMED = 0;
+  private static final byte MALFORMED = 1;
+
+  private Fingerprints() {}
+
+  static ByteString of(CommitRequest request, Change change) {
+    return of(request, WELL_FORMED, hash(change));
+  }
+
+  /**
+   * For items that can't all be read. Adding their hashes up leaves their order out. A sum is
+   * easier to forge than a hash, but only to pass one malformed change off as another.
+   */
+  static ByteString ofMalformed(CommitRequest request) {
+    Items none = Items.getDefaultInstance();
+    BigInteger puts = sum(request.getPut(), item -> PolicyReader.read(item, none, false));
+    BigInteger deletes = sum(request.getDelete(), item -> PolicyReader.read(none, item, false));
+    return of(request, MALFORMED, puts.shiftLeft(320).add(deletes).toByteArray());
+  }
+
+  private static BigInteger sum(Items items, Function<Items, Change> reader) {
+    return Stream.concat(
+            items.getAttachmentsList().stream()
+                .map(each -> Items.newBuilder().addAttachments(each)),
+            items.getRulesList().stream().map(each -> Items.newBuilder().addRules(each)))
+        .map(item -> new BigInteger(1, hashOfItem(item.build(), reader)))
+        .reduce(BigInteger.ZERO, BigInteger::add);
+  }
+
+  private static byte[] hashOfItem(Items item, Function<Items, Change> reader) {
+    try {
+      return hash(reader.apply(item));
+    } catch (InvalidPolicyException _) {
+      return hash(item);
+    }
+  }
+
+  private static ByteString of(CommitRequest request, byte form, byte[] items) {
+    var terms =
+        CommitRequest.newBuilder()
+            .setReplace(request.getReplace())
+            .setConfirmWithinMs(request.getConfirmWithinMs());
+    if (request.hasBaseVersion()) {
+      terms.setBaseVersion(request.getBaseVersion());
+    }
+    if (request.hasRollbackTo()) {
+      terms.setRollbackTo(request.getRollbackTo());
+    }
+    MessageDigest digest = sha256();
+    digest.update(form);
+    digest.update(hash(terms.build()));
+    return ByteString.copyFrom(digest.digest(items));
+  }
+
+  /** Leaves out the deletes that a replace or a put makes idle. */
+  private static byte[] hash(Change change) {
+    var edits = new TreeMap<SwitchId, Edit>();
+    change
+        .edits()
+        .forEach(
+            (id, edit) -> {
+              Slice delete =
+                  change.replace()
+                      ? Slice.EMPTY
+                      : identities(edit.delete().withoutIdentities(edit.put()));
+              if (!delete.isEmpty() || !edit.put().isEmpty()) {
+                edits.put(id, new Edit(delete, edit.put()));
+              }
+            });
+    return hash(PackedChanges.pack(new Change(edits, false)));
+  }
+
+  /** Rules to delete are read without their actions already. */
+  private static Slice identities(Slice delete) {
+    List<Attachment> places =
+        delete.attachments().stream()
+            .map(each -> new Attachment(each.port(), each.vlan(), Attachment.NO_MAC))
+            .toList();
+    return delete.with(Slice.of(places));
+  }
+
+  private static byte[] hash(MessageLite message) {
+    return sha256().digest(message.toByteArray());
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java runtime has SHA-256", e);
+    }
+  }
+}
