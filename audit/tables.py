@@ -69,7 +69,7 @@ def _actions(text):
         return int(found[1], 0) if found else None
 
     set_dscp, vlan = number(r"set_field:(\d+)->ip_dscp"), number(r"set_field:(\d+)->vlan_vid")
-    if vlan is None:
-        return set_dscp, number(r"output:(\d+)"), None
-    # A delivery leaves the output to a later table, and names the port in the metadata.
-    return set_dscp, (number(r"write_metadata:(\w+)") or 0) >> 32, vlan & 0xFFF
+    # A rule leaves the output to a later table, and names the port in the metadata.
+    metadata = number(r"write_metadata:(\w+)")
+    port = None if metadata is None else metadata >> 32
+    return set_dscp, port, None if vlan is None else vlan & 0xFFF

@@ -79,7 +79,7 @@ public final class Examples {
   }
 
   public static Order.Builder survey(long epoch, int capacity) {
-    var survey = Survey.newBuilder().setShardCount(SHARDS).setFabricRevision(1).addLinkPorts(LINK);
+    var survey = Survey.newBuilder().setShardCount(SHARDS).setRevision(1).addLinkPorts(LINK);
     return Order.newBuilder()
         .setEpoch(epoch)
         .setSurvey(survey.setCapacity(capacity).setDigestKey(DigestKeys.write(KEY)));

@@ -14,7 +14,7 @@ record Settings(long revision, SortedSet<Integer> linkPorts, int capacity, Diges
 
   static Settings of(Survey survey) {
     return new Settings(
-        survey.getFabricRevision(),
+        survey.getRevision(),
         new TreeSet<>(survey.getLinkPortsList()),
         survey.getCapacity(),
         DigestKeys.read(survey.getDigestKey()));

@@ -59,7 +59,7 @@ public final class AttachmentFlows {
             new SetField(Field.ETH_SRC, Layout.GATEWAY_ADDRESS),
             new SetField(Field.ETH_DST, addressed ? attachment.mac() : Layout.BROADCAST_ADDRESS),
             new Output(attachment.port()),
-            new GotoTable(Layout.TURNBACK));
+            new GotoTable(Layout.EGRESS));
     // The priority tells a broadcast address that was asked for from one that stands for none.
     return new Flow(Layout.DELIVERY, addressed ? 2 : 1, Layout.cookie(tenant), match, actions);
   }

@@ -20,6 +20,7 @@ public final class Fixtures {
   public static List<Flow> of(SortedSet<Integer> linkPorts, SortedSet<Integer> portsInUse) {
     var flows = new ArrayList<>(CONSTANT);
     linkPorts.forEach(port -> flows.add(link(port)));
+    linkPorts.forEach(port -> flows.add(send(port)));
     flows.addAll(turnbacks(portsInUse));
     return flows;
   }
@@ -38,12 +39,18 @@ public final class Fixtures {
         Layout.PORTS, 1, Match.ANY.with(Field.IN_PORT, port), new GotoTable(Layout.VERSIONS));
   }
 
+  /** No rule outputs onto a link itself, so a link is closed without touching any tenant. */
+  private static Flow send(int port) {
+    Match match = Match.ANY.with(Field.METADATA, Layout.portMetadata(port), Layout.PORT_MASK);
+    return fixture(Layout.EGRESS, 1, match, new Output(port));
+  }
+
   private static Flow turnback(int port) {
     Match match =
         Match.ANY
             .with(Field.IN_PORT, port)
             .with(Field.METADATA, Layout.portMetadata(port), Layout.PORT_MASK);
-    return fixture(Layout.TURNBACK, 1, match, new Output(Output.IN_PORT));
+    return fixture(Layout.EGRESS, 2, match, new Output(Output.IN_PORT));
   }
 
   /** The highest bit in which version and floor differ says which of them is the greater. */

@@ -41,8 +41,11 @@ public final class Layout {
   /** Replaces the tag with addresses that a host accepts. */
   public static final int DELIVERY = 6;
 
-  /** Sends a packet back where it came from, which a plain output refuses to do. */
-  public static final int TURNBACK = 7;
+  /**
+   * Sends a packet over a link, if that is open; or back where it came from, which a plain output
+   * refuses to do.
+   */
+  public static final int EGRESS = 7;
 
   /** The tables after these are not the agent's, and it never writes to them. */
   public static final int TABLE_COUNT = 8;

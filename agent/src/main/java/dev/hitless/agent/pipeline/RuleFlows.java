@@ -59,10 +59,9 @@ public final class RuleFlows {
       actions.add(new SetField(Field.VLAN_VID, Layout.vlanField(output.vlan())));
     } else {
       actions.add(new DecrementTtl());
-      actions.add(new Action.Output(output.port()));
     }
     actions.add(new WriteMetadata(Layout.portMetadata(output.port()), Layout.PORT_MASK));
-    actions.add(new GotoTable(output.delivers() ? Layout.DELIVERY : Layout.TURNBACK));
+    actions.add(new GotoTable(output.delivers() ? Layout.DELIVERY : Layout.EGRESS));
     return actions;
   }
 

@@ -86,7 +86,7 @@ class OrdersTest {
   void anEmptiedTenantLeavesNothingBehind() {
     Set<Flow> blank = rig.flows();
     agent.ask(write(1, 7, settled(1, Slice.of(attachment(1, 20), deliver(1, 1, 20)))));
-    assertThat(rig.flowsIn(Layout.TURNBACK)).hasSize(2);
+    assertThat(rig.flowsIn(Layout.EGRESS)).hasSize(3);
     agent.ask(write(1, 7, LiveSlice.ABSENT));
 
     assertThat(rig.flows()).isEqualTo(blank);
@@ -129,7 +129,7 @@ class OrdersTest {
   @Test
   void linkPortsFollowTheNewestFabricOnly() {
     Order.Builder newer = survey(1, Rig.CAPACITY);
-    newer.getSurveyBuilder().setFabricRevision(2).addLinkPorts(50);
+    newer.getSurveyBuilder().setRevision(2).addLinkPorts(50);
     agent.ask(newer);
     agent.ask(survey(1, Rig.CAPACITY));
 

@@ -71,7 +71,7 @@ class SliceFlowsTest {
             0x1014->vlan_vid,write_metadata:0x100000000/0xffff00000000,goto_table:6
             5,priority=100,metadata=0x0/0x1,eth_dst=::07,ipv4_dst=10.0.0.2 actions=drop
             5,priority=100,metadata=0x0/0x2,eth_dst=::07,ipv4_dst=10.0.0.2 actions=dec_ttl,\
-            output:49,write_metadata:0x3100000000/0xffff00000000,goto_table:7
+            write_metadata:0x3100000000/0xffff00000000,goto_table:7
             6,priority=1,metadata=0x200000000/0xffff00000001,eth_dst=::07,vlan_vid=0x1014 \
             actions=::01->eth_src,ff:ff:ff:ff:ff:ff->eth_dst,output:2,goto_table:7
             6,priority=2,metadata=0x100000000/0xffff00000000,eth_dst=::07,vlan_vid=0x1014 \

@@ -165,12 +165,14 @@ class OpenVswitchTest {
     assertThat(old.awaitFinished()).isTrue();
     site.surveyed(1, CAPACITY);
     String rule = "table=5,ip,nw_dst=10.0.0.3";
+    String sendsOverTheLink =
+        "actions=dec_ttl,write_metadata:0x%x00000000/0xffff00000000,goto_table:7".formatted(LINK);
 
     for (String action : List.of("drop", "output:1", "NORMAL")) {
       assertThat(ofctl("mod-flows", rule + ",actions=" + action)).isEmpty();
       await()
           .atMost(Site.PATIENCE)
-          .until(() -> ofctl("dump-flows", rule).contains("output:" + LINK));
+          .until(() -> ofctl("dump-flows", rule).contains(sendsOverTheLink));
     }
     await()
         .atMost(Site.PATIENCE)

@@ -39,7 +39,8 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
                 each.getId(),
                 (each.getReachable() ? "reachable" : "unreachable")
                     + (each.getDraining() ? ",draining" : "")
-                    + (each.getEvicted() ? ",evicted" : ""),
+                    + (each.getEvicted() ? ",evicted" : "")
+                    + (each.getDistrusted() ? ",distrusted" : ""),
                 each.getEpoch(),
                 each.getUsed(),
                 each.getCapacity(),

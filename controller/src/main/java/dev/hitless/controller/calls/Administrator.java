@@ -67,20 +67,19 @@ public final class Administrator {
     }
   }
 
-  /** A switch that was added may hold rules from an earlier life, and isn't ready while it does. */
+  /** A distrusted switch may hold rules from an earlier life, and isn't ready while it does. */
   public void onFindings(Surveys.Findings findings) {
     Ledger ledger = around.ledger();
     SwitchId id = findings.switchId();
-    if (findings.fabricRevision() != ledger.fabricRevision()
+    if (findings.revision() != ledger.surveyRevision()
         || !(ledger.unready().contains(id) || ledger.evicted().contains(id))) {
       return;
     }
-    if (heardAtRevision != findings.fabricRevision()) {
-      heardAtRevision = findings.fabricRevision();
+    if (heardAtRevision != findings.revision()) {
+      heardAtRevision = findings.revision();
       heard.clear();
     }
-    if (ledger.use(id).tenants() > 0
-        || findings.digests().stream().allMatch(digest -> digest == 0)) {
+    if (!ledger.distrusts(id) || findings.areAsIn(ledger)) {
       heard.add(id);
     }
   }
@@ -94,7 +93,7 @@ public final class Administrator {
       if (first != null) {
         propose(first.change().toBuilder(), applied -> onApplied(first, applied));
       } else if (!heard.isEmpty()) {
-        var ready = SwitchesReady.newBuilder().setFabricRevision(heardAtRevision);
+        var ready = SwitchesReady.newBuilder().setSurveyRevision(heardAtRevision);
         heard.forEach(each -> ready.addSwitches(each.value()));
         heard.clear();
         propose(AdminRecord.newBuilder().setSwitchesReady(ready), _ -> {});

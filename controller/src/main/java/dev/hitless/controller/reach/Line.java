@@ -25,7 +25,7 @@ final class Line {
   int readsAwaited;
   boolean open;
   Epoch surveyedEpoch = Epoch.NONE;
-  long surveyedFabric;
+  long surveyedRevision;
 
   Line(StreamId stream, SwitchId switchId) {
     this.stream = stream;

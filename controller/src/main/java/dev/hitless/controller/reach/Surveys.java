@@ -10,8 +10,10 @@ import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Survey;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Tells each switch of a new epoch or fabric, and asks it for its digests. */
 public final class Surveys {
@@ -23,8 +25,14 @@ public final class Surveys {
   /** A switch that declines a survey is set up wrongly, and will be until somebody fixes it. */
   private static final int DECLINED_RETRY_MS = 1_000;
 
-  /** A switch's digests by shard, as they were when it accepted that revision of the fabric. */
-  public record Findings(SwitchId switchId, long fabricRevision, List<Long> digests) {}
+  /** A switch's digests by shard, as they were when it accepted a survey of that revision. */
+  public record Findings(SwitchId switchId, long revision, List<Long> digests) {
+    /** Whether the switch is reconciled: in every shard, whoever owns it. */
+    public boolean areAsIn(Ledger ledger) {
+      return IntStream.range(0, digests.size())
+          .allMatch(shard -> digests.get(shard) == ledger.digest(switchId, shard));
+    }
+  }
 
   interface Sender {
     void send(Line line, Order.Builder order, Consumer<Optional<Report>> then);
@@ -48,8 +56,12 @@ public final class Surveys {
     Fabric.Switch spec = ledger.fabric().require(switchId);
     return Survey.newBuilder()
         .setShardCount(ledger.ownership().shardCount())
-        .setFabricRevision(ledger.fabricRevision())
-        .addAllLinkPorts(spec.links().keySet())
+        .setRevision(ledger.surveyRevision())
+        .addAllLinkPorts(
+            spec.links().entrySet().stream()
+                .filter(link -> !ledger.distrusts(link.getValue().peer().switchId()))
+                .map(Map.Entry::getKey)
+                .toList())
         .setCapacity(spec.capacity())
         .setDigestKey(DigestKeys.write(ledger.digestKey(switchId)));
   }
@@ -90,12 +102,12 @@ public final class Surveys {
   void sendIfStale(Line line) {
     Ledger ledger = replica.ledger();
     Epoch epoch = ledger.ownership().epoch();
-    long revision = ledger.fabricRevision();
-    if (!line.open || (line.surveyedEpoch.equals(epoch) && line.surveyedFabric == revision)) {
+    long revision = ledger.surveyRevision();
+    if (!line.open || (line.surveyedEpoch.equals(epoch) && line.surveyedRevision == revision)) {
       return;
     }
     line.surveyedEpoch = epoch;
-    line.surveyedFabric = revision;
+    line.surveyedRevision = revision;
     due.remove(line);
     Survey.Builder survey = orderFor(ledger, line.switchId);
     sender.send(

@@ -92,6 +92,7 @@ final class Switches {
                     .setCapacity(each.capacity())
                     .setUsed(ledger.use(each.id()).heldRules())
                     .setDraining(each.draining())
+                    .setDistrusted(ledger.distrusts(each.id()))
                     .setEvicted(evicted.contains(each.id())))
         .toList();
   }

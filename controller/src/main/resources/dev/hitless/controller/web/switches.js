@@ -11,7 +11,8 @@ const byName = new Intl.Collator("en", { numeric: true }).compare;
 const percent = ({ used = 0, capacity }) => (100 * used) / capacity;
 const use = (each) => `${Math.floor(percent(each))}%`;
 const states = (each) =>
-  [each.reachable ? "" : "unreachable", each.draining ? "draining" : "", each.evicted ? "evicted" : ""].filter(Boolean);
+  [each.reachable ? "" : "unreachable", each.draining ? "draining" : "", each.evicted ? "evicted" : "",
+    each.distrusted ? "distrusted" : ""].filter(Boolean);
 
 export function showSwitches(all) {
   const wanted = byId("switch-filter").value.trim();

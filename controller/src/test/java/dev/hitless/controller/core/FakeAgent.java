@@ -33,6 +33,7 @@ final class FakeAgent {
   boolean declinesSurveys;
   int surveys;
   private DigestKey key = new DigestKey(0, 0);
+  List<Integer> openLinks = List.of();
 
   /** Each takes the place of the next answer, after the order has been carried out. */
   final Deque<Report> forged = new ArrayDeque<>();
@@ -61,6 +62,7 @@ final class FakeAgent {
     switch (order.getKindCase()) {
       case SURVEY -> {
         key = DigestKeys.read(order.getSurvey().getDigestKey());
+        openLinks = order.getSurvey().getLinkPortsList();
         long[] digests = new long[order.getSurvey().getShardCount()];
         slices.forEach(
             (tenant, slice) ->

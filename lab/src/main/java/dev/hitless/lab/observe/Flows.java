@@ -24,6 +24,7 @@ public final class Flows {
   static final int VERSIONS = 3;
   public static final int RULES = 5;
   static final int DELIVERY = 6;
+  private static final int EGRESS = 7;
 
   /** The tenant number of the entries that belong to nobody. */
   static final int NOBODY = 0;
@@ -82,7 +83,7 @@ public final class Flows {
         case SetField(Field field, long value) when field == Field.VLAN_VID ->
             vlan = (int) value & VLAN_ID;
         case WriteMetadata(long value, _) -> nextPort = (int) (value >>> 32) & 0xffff;
-        case GotoTable(int table) when table == DELIVERY -> output = nextPort;
+        case GotoTable(int table) when table == DELIVERY || table == EGRESS -> output = nextPort;
         default -> {}
       }
     }

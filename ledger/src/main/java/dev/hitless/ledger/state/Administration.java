@@ -26,9 +26,11 @@ final class Administration {
   private final Quarantines quarantines;
   private long revision;
   private long fabricRevision;
+  private long surveyRevision;
   private Fabric fabric;
   private final SortedSet<SwitchId> evicted;
   private final SortedSet<SwitchId> unready;
+  private final SortedSet<SwitchId> distrusted;
   private final SortedMap<String, ByteString> settings = new TreeMap<>();
 
   Administration(Store store) {
@@ -39,6 +41,8 @@ final class Administration {
     fabricRevision = stored.getFabricRevision();
     evicted = Tenant.idsOf(stored.getEvictedList());
     unready = Tenant.idsOf(stored.getUnreadyList());
+    distrusted = Tenant.idsOf(stored.getDistrustedList());
+    surveyRevision = stored.getSurveyRevision();
     fabric = FabricSpecs.read(Keys.parse(FabricSpec.parser(), store.get(Keys.FABRIC)));
     store.scan(
         Keys.SETTINGS,
@@ -55,6 +59,14 @@ final class Administration {
 
   long fabricRevision() {
     return fabricRevision;
+  }
+
+  long surveyRevision() {
+    return surveyRevision;
+  }
+
+  SortedSet<SwitchId> distrusted() {
+    return distrusted;
   }
 
   Fabric fabric() {
@@ -104,6 +116,8 @@ final class Administration {
     var stored = StoredAdmin.newBuilder().setRevision(revision).setFabricRevision(fabricRevision);
     evicted.forEach(each -> stored.addEvicted(each.value()));
     unready.forEach(each -> stored.addUnready(each.value()));
+    distrusted.forEach(each -> stored.addDistrusted(each.value()));
+    stored.setSurveyRevision(surveyRevision);
     store.put(Keys.ADMIN, stored.build().toByteArray());
     return new Applied.Administered(obstacle.map(Obstacle::refusal));
   }
@@ -130,22 +144,35 @@ final class Administration {
       evicted.removeAll(removed);
       unready.removeAll(removed);
       removed.forEach(quarantines::forget);
+      distrusted.removeAll(removed);
       if (!tenants.all().isEmpty()) {
         unready.addAll(change.rewired());
+        distrusted.addAll(change.entered());
       }
       fabric = change.after();
       fabricRevision++;
+      surveyRevision++;
       store.put(Keys.FABRIC, put.getFabric().toByteArray());
     }
     return obstacle;
   }
 
   private void admit(SwitchesReady ready) {
-    if (ready.getFabricRevision() == fabricRevision) {
+    if (ready.getSurveyRevision() == surveyRevision) {
       Set<SwitchId> switches = Tenant.idsOf(ready.getSwitchesList());
       unready.removeAll(switches);
       evicted.removeAll(switches);
+      trust(switches.stream().filter(distrusted::contains).toList());
     }
+  }
+
+  /** Opens the links to these switches. Commits that would use one wait until its end has heard. */
+  private void trust(List<SwitchId> reconciled) {
+    for (SwitchId id : reconciled) {
+      distrusted.remove(id);
+      fabric.require(id).links().values().forEach(link -> unready.add(link.peer().switchId()));
+    }
+    surveyRevision += reconciled.isEmpty() ? 0 : 1;
   }
 
   private void put(Setting setting) {

@@ -23,6 +23,13 @@ record FabricChange(Fabric before, Fabric after, Tenants tenants) {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
+  List<SwitchId> entered() {
+    return after.switches().stream()
+        .map(Fabric.Switch::id)
+        .filter(id -> before.find(id).isEmpty())
+        .toList();
+  }
+
   /** The switches that are new or have a new link, and must hear of it before anything uses it. */
   List<SwitchId> rewired() {
     return after.switches().stream()

@@ -241,6 +241,19 @@ public final class Ledger {
     return administration.fabricRevision();
   }
 
+  /** Rises whenever what a survey tells a switch may have changed: its links or its capacity. */
+  public long surveyRevision() {
+    return administration.surveyRevision();
+  }
+
+  /**
+   * Whether the switch may still hold slices from before it was entered, or from before a restore.
+   * Its neighbours neither send to it nor accept from it until it is reconciled, and it is unready.
+   */
+  public boolean distrusts(SwitchId switchId) {
+    return administration.distrusted().contains(switchId);
+  }
+
   public long adminRevision() {
     return administration.revision();
   }

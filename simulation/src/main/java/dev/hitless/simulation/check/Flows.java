@@ -1,5 +1,6 @@
 package dev.hitless.simulation.check;
 
+import dev.hitless.openflow.flow.Action.Output;
 import dev.hitless.openflow.flow.Action.SetField;
 import dev.hitless.openflow.flow.Action.WriteMetadata;
 import dev.hitless.openflow.flow.Field;
@@ -13,6 +14,7 @@ import dev.hitless.policy.Rule;
 
 /** All that the checks know of the agent's tables, read apart from the agent's own decoder. */
 final class Flows {
+  static final int PORTS = 0;
   static final int ATTACHMENTS = 1;
   static final int STAMPS = 2;
   static final int VERSIONS = 3;
@@ -54,6 +56,12 @@ final class Flows {
   static int placeOf(Flow attachment) {
     return new Attachment(field(attachment, Field.IN_PORT), vlanOf(attachment), Attachment.NO_MAC)
         .place();
+  }
+
+  /** Whether a fixture lets a link's frames in at that port, or sends frames out of it. */
+  static boolean usesPort(Flow fixture, int port) {
+    return (fixture.table() == PORTS && field(fixture, Field.IN_PORT) == port)
+        || fixture.actions().contains(new Output(port));
   }
 
   /** Reads a rule or a delivery. */

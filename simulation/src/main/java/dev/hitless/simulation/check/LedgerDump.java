@@ -20,6 +20,10 @@ final class LedgerDump {
     add("the members", ledger.ownership().members());
     add("the fabric", ledger.fabricRevision(), FabricSpecs.write(ledger.fabric()));
     add("what was administered", ledger.evicted(), ledger.unready(), ledger.settings());
+    add(
+        "the distrusted",
+        ledger.surveyRevision(),
+        switches.stream().map(ledger::distrusts).toList());
     add("the unfinished", ledger.unfinishedTenants().stream().map(Tenant::id).toList());
     for (SwitchId id : switches) {
       var shards = IntStream.range(0, ledger.ownership().shardCount());

@@ -21,24 +21,21 @@ import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.Call;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Hands each thing that happens to the check that it concerns. */
 public final class Referee implements Observer {
   private final Map<TenantId, TenantWatch> tenants = new TreeMap<>();
-  // Not in the fabric, or added and not yet ready: the ledger doesn't answer for what they hold.
-  private final Set<SwitchId> outsiders = new HashSet<>();
   private final Engine engine;
   private final Scenario scenario;
   private final LedgerWatch ledger;
   private final FenceWatch fence;
+  private final LinkWatch links;
   private final Rest rest;
 
   public Referee(Engine engine, Scenario scenario) {
@@ -50,6 +47,11 @@ public final class Referee implements Observer {
     }
     ledger = new LedgerWatch(engine, scenario.switchIds(), id -> watch(id).history());
     fence = new FenceWatch(engine);
+    links =
+        new LinkWatch(
+            engine,
+            scenario.cabling(),
+            id -> tenants.values().stream().anyMatch(tenant -> tenant.on(id).isStale()));
     rest = new Rest(ledger, tenants.values());
   }
 
@@ -103,16 +105,16 @@ public final class Referee implements Observer {
     }
     for (SwitchId id : scenario.switchIds()) {
       if (ledger().fabric().find(id).isEmpty()) {
-        outsiders.add(id);
-      } else if (!ledger().unready().contains(id)) {
-        outsiders.remove(id);
-      }
-      if (outsiders.contains(id)) {
+        links.turnedStale(id, ledger().surveyRevision());
         tenants.values().forEach(tenant -> tenant.on(id).noteOutsideFabric());
-      } else if (ledger().evicted().contains(id)) {
+      } else {
+        tenants.values().forEach(tenant -> tenant.on(id).noteInFabric());
+      }
+      if (ledger().evicted().contains(id)) {
         tenants.values().forEach(tenant -> tenant.on(id).noteEvicted());
       }
     }
+    links.judge(ledger());
   }
 
   @Override
@@ -136,6 +138,8 @@ public final class Referee implements Observer {
             .distinct()
             .toList();
     owners.forEach(owner -> owner.bundleApplied(on, of(owner, removed), of(owner, added)));
+    links.bundleApplied(on, removed, added);
+    links.judge(ledger());
   }
 
   private List<Flow> of(TenantWatch owner, Collection<Flow> flows) {
@@ -146,6 +150,7 @@ public final class Referee implements Observer {
 
   @Override
   public void tablesLost(SwitchId on) {
+    links.tablesLost(on);
     tenants.values().forEach(tenant -> tenant.on(on).wipe(engine.nowMicros()));
     for (Tenant tenant : ledger().tenants()) {
       if (tenant.open().filter(wave -> wave.touched().contains(on)).isPresent()) {
@@ -173,6 +178,10 @@ public final class Referee implements Observer {
   public void answered(SwitchId on, Order order, Report report, long decidedMicros) {
     fence.answered(on, order, report, decidedMicros);
     rest.answered(on, order, report);
+    if (report.hasSurveyed()) {
+      links.surveyed(on, order.getSurvey().getRevision());
+      links.judge(ledger());
+    }
     if (report.hasDeclined()) {
       engine.coverage().add(report.getDeclined().getCause(), 1);
     }

@@ -29,7 +29,7 @@ final class SliceWatch {
   private int newestShown;
   private int inForce;
   private int evictedThrough = -1;
-  private int disownedThrough = -1;
+  private boolean disowned;
   private boolean blank;
   private boolean corrupted;
 
@@ -78,10 +78,20 @@ final class SliceWatch {
     evictedThrough = tenant.latest();
   }
 
-  /** No answer about the versions so far speaks of a switch that is not in the fabric. */
+  /** No answer speaks of what a switch holds outside the fabric, which {@link LinkWatch} judges. */
   void noteOutsideFabric() {
     noteEvicted();
-    disownedThrough = tenant.latest();
+    disowned = true;
+  }
+
+  /** A slice that is there on entry stays stale until it has been removed. */
+  void noteInFabric() {
+    disowned = isStale();
+  }
+
+  /** Whether it still holds what it held outside the fabric. */
+  boolean isStale() {
+    return disowned && holding.flowCount() > 0;
   }
 
   /** Whether a packet that entered here under that version since that time must still be served. */
@@ -92,7 +102,7 @@ final class SliceWatch {
   }
 
   void requireInForce(int version) {
-    if (version > inForce && version > disownedThrough) {
+    if (version > inForce && !isStale()) {
       inForce = version;
       requireStampInOrder();
     }
@@ -168,7 +178,7 @@ final class SliceWatch {
   }
 
   void requireCollectedBefore(int version) {
-    if (isExcused() || version <= disownedThrough) {
+    if (isExcused() || isStale()) {
       return;
     }
     for (Flow row : holding.rows()) {

@@ -16,6 +16,8 @@ public enum Check {
   OLD_EPOCH_REJECTED,
   /** No packet meets another tenant's flow or leaves by another tenant's attachment. */
   TENANT_ISOLATION,
+  /** No link is open to a switch that still holds slices from before it was entered. */
+  STALE_SWITCH_IS_CUT_OFF,
   /** No bundle overflows a table, and no switch is promised more than its capacity. */
   TABLE_BOUNDS,
   /** From an answer IN_FORCE on, every edge stamps that version or a later one. */

@@ -18,6 +18,8 @@ public enum RarePath {
   PIN_WIDENED,
   PINNING_EDGE_EVICTED,
   SWITCH_REMOVED_FROM_FABRIC,
+  /** A switch was in the fabric again with its old slices, and a neighbour had been surveyed. */
+  LINK_CLOSED_TO_A_STALE_SWITCH,
   ATTACHMENT_CHANGED_HANDS,
   UNCONFIRMED_COMMIT_ROLLED_BACK,
   LIVE_VERSIONS_AT_BOUND,

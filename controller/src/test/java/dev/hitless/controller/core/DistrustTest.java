@@ -1,0 +1,73 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.peer.Stage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DistrustTest {
+  private static final SwitchId SPINE = new SwitchId("spine");
+  private static final SwitchId LEAF = Bench.LEAF;
+  private static final int LINK = 49;
+  private static final TenantId ACME = new TenantId("acme");
+
+  private final Bench bench = new Bench(linked());
+
+  @BeforeEach
+  void createTenant() {
+    var change = new Change.Builder().put(SPINE, ThreeSwitches.rule(1)).build(false);
+    bench.await(
+        bench.call(
+            bench.controllers.firstKey(), Bench.commitOf(ACME, "r1", change, Stage.COLLECTED)));
+  }
+
+  @Test
+  void silenceClosesNoLink() {
+    bench.disconnect(LEAF);
+    bench.run(5_000);
+
+    assertThat(bench.agent(SPINE).openLinks).containsExactly(LINK);
+  }
+
+  @Test
+  void theLinkToASwitchThatIsEnteredAgainOpensOnlyOnceItsOldSlicesAreGone() {
+    Tenant acme = bench.ledger().tenantOrUnborn(ACME);
+    FakeAgent leaf = bench.agent(LEAF);
+    leaf.slices.put(acme.number().value(), acme.sliceOn(SPINE));
+    bench.disconnect(LEAF);
+    put(new Fabric.Builder().add(SPINE, 100, false).build());
+    put(linked());
+    bench.run(5_000);
+    assertThat(bench.agent(SPINE).openLinks).isEmpty();
+
+    bench.connect(LEAF);
+    bench.runUntil(() -> !bench.agent(SPINE).openLinks.isEmpty());
+    assertThat(leaf.slices).isEmpty();
+    bench.runUntil(() -> bench.ledger().unready().isEmpty());
+  }
+
+  private void put(Fabric fabric) {
+    bench.await(
+        bench.administer(
+            AdminRecord.newBuilder()
+                .setPutFabric(PutFabric.newBuilder().setFabric(FabricSpecs.write(fabric)))));
+  }
+
+  private static Fabric linked() {
+    return new Fabric.Builder()
+        .add(LEAF, 100, false)
+        .add(SPINE, 100, false)
+        .link(new Port(LEAF, LINK), new Port(SPINE, LINK), false)
+        .build();
+  }
+}
