@@ -122,8 +122,8 @@ final class Submission {
         end();
       }
       case REFUSED -> end();
-      case IN_FORCE -> ask(again(CommitState.COLLECTED));
-      case COMMITTED -> AFTER_A_BREATH.execute(() -> ask(again(CommitState.IN_FORCE)));
+      case IN_FORCE -> ask(again(request, CommitState.COLLECTED));
+      case COMMITTED -> AFTER_A_BREATH.execute(() -> ask(again(request, CommitState.IN_FORCE)));
       case UNKNOWN, NOT_FOUND -> AFTER_A_BREATH.execute(() -> ask(request));
     }
   }
@@ -147,13 +147,9 @@ final class Submission {
                     Answers.describe(outcome)));
   }
 
-  /** Once it is committed the request id says it all, and a large change needn't travel again. */
-  private CommitRequest again(CommitState wait) {
-    return CommitRequest.newBuilder()
-        .setTenant(line.tenant())
-        .setRequestId(requestId)
-        .setWait(wait)
-        .build();
+  /** The change travels again, or it would be another one. The time to wait is the usual. */
+  private static CommitRequest again(CommitRequest request, CommitState wait) {
+    return request.toBuilder().clearTimeoutMs().setWait(wait).build();
   }
 
   private double nowMs() {
