@@ -94,7 +94,8 @@ public record Excuses(FaultLog log, int controllers) {
     long countedToNanos = fromNanos;
     long endNanos = fromNanos + length.toNanos();
     for (Span hindrance : hindrances.sorted(Comparator.comparingLong(Span::fromNanos)).toList()) {
-      if (hindrance.fromNanos() <= endNanos && hindrance.untilNanos() > countedToNanos) {
+      if (hindrance.contains(countedToNanos)
+          || hindrance.overlaps(new Span(countedToNanos, endNanos))) {
         endNanos += hindrance.untilNanos() - Math.max(countedToNanos, hindrance.fromNanos());
         countedToNanos = hindrance.untilNanos();
       }
