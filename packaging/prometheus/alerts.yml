@@ -16,12 +16,18 @@ groups:
         annotations:
           summary: "No controller takes commits. Switches still forward."
           runbook: docs/runbook.md#hitlessnomajority
-      - alert: HitlessLedgerBehindFabric
-        expr: hitless_held == 1
+      - alert: HitlessClusterHeld
+        expr: max(hitless_held) == 1
         labels: {severity: critical}
         annotations:
-          summary: "A switch has seen a later epoch than the ledger. The controller writes nothing."
-          runbook: docs/runbook.md#hitlessledgerbehindfabric
+          summary: "The ledger may be behind the switches, so the cluster takes no commits. Switches still forward."
+          runbook: docs/runbook.md#hitlessclusterheld
+      - alert: HitlessSwitchQuarantined
+        expr: max(hitless_switches_quarantined) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A switch has seen what the ledger has not. See: hitless switch list --quarantined"
+          runbook: docs/runbook.md#hitlessswitchquarantined
       - alert: HitlessAlarm
         expr: increase(hitless_alarms_total[15m]) > 0
         labels: {severity: warning}

@@ -12,10 +12,12 @@ import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.ControllerStatus;
 import dev.hitless.wire.api.ForceStartRequest;
 import dev.hitless.wire.api.HandOverRequest;
+import dev.hitless.wire.api.HoldClusterRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.RaiseLevelRequest;
 import dev.hitless.wire.api.RemoveControllerRequest;
+import dev.hitless.wire.api.ResumeClusterRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -35,6 +37,7 @@ import picocli.CommandLine.Parameters;
           + " --agent-address c4:7101",
       "  hitless cluster remove c3",
       "  hitless cluster handover c1",
+      "  hitless cluster resume",
       "  hitless cluster force-start --controller c1:7100",
       "  hitless cluster raise-level",
       "  ssh c1 systemctl restart hitless-controller && hitless cluster wait"
@@ -142,6 +145,22 @@ public final class ClusterCommand extends OperatorCommand {
           boolean acceptRisk) {
     var request = ForceStartRequest.newBuilder().setAcceptRisk(acceptRisk);
     Notice notice = session().call(OperatorGrpc.getForceStartMethod(), request.build());
+    print(notice, notice::getMessage);
+  }
+
+  @Command(description = "Stop all commits and all writes to switches, which forward as before.")
+  void hold() {
+    Notice notice =
+        session()
+            .call(OperatorGrpc.getHoldClusterMethod(), HoldClusterRequest.getDefaultInstance());
+    print(notice, notice::getMessage);
+  }
+
+  @Command(description = "End a hold that was a false alarm. Quarantined switches stay so.")
+  void resume() {
+    Notice notice =
+        session()
+            .call(OperatorGrpc.getResumeClusterMethod(), ResumeClusterRequest.getDefaultInstance());
     print(notice, notice::getMessage);
   }
 

@@ -6,6 +6,7 @@ import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.SwitchStatus;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -17,6 +18,9 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
   @Option(names = "--unreachable", description = "Only those that don't answer.")
   private boolean unreachable;
 
+  @Option(names = "--quarantined", description = "Only those in quarantine, each with the reason.")
+  private boolean quarantined;
+
   @Option(names = "--over", paramLabel = "PERCENT", description = "Only those at least this full.")
   private int percent;
 
@@ -25,9 +29,19 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
     List<SwitchStatus> switches =
         session().switches().getSwitchesList().stream()
             .filter(each -> !unreachable || !each.getReachable())
+            .filter(each -> !quarantined || each.hasQuarantine())
             .filter(each -> 100L * each.getUsed() >= (long) percent * each.getCapacity())
             .toList();
-    print(SwitchList.newBuilder().addAllSwitches(switches), () -> table(switches));
+    print(
+        SwitchList.newBuilder().addAllSwitches(switches),
+        () -> table(switches) + (quarantined ? reasons(switches) : ""));
+  }
+
+  static String reasons(List<SwitchStatus> switches) {
+    return switches.stream()
+        .filter(SwitchStatus::hasQuarantine)
+        .map(each -> "\nALARM: " + each.getQuarantine().getMessage() + "\n")
+        .collect(Collectors.joining());
   }
 
   static Table table(List<SwitchStatus> switches) {
@@ -38,6 +52,7 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
             List.of(
                 each.getId(),
                 (each.getReachable() ? "reachable" : "unreachable")
+                    + (each.hasQuarantine() ? ",quarantined" : "")
                     + (each.getDraining() ? ",draining" : "")
                     + (each.getEvicted() ? ",evicted" : "")
                     + (each.getDistrusted() ? ",distrusted" : ""),

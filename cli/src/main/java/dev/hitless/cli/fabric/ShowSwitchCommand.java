@@ -30,6 +30,7 @@ final class ShowSwitchCommand extends OperatorCommand implements Runnable {
         status,
         () ->
             ListSwitchesCommand.table(List.of(status))
+                + ListSwitchesCommand.reasons(List.of(status))
                 + "\n"
                 + Table.of(
                     "TENANT RULES",

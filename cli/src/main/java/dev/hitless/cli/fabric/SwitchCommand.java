@@ -6,12 +6,13 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "switch",
-    description = "List, show and evict switches, or run built-in ones.",
+    description = "List, show, evict and release switches, or run built-in ones.",
     mixinStandardHelpOptions = true,
     subcommands = {
       ListSwitchesCommand.class,
       ShowSwitchCommand.class,
       EvictSwitchCommand.class,
+      ReleaseSwitchCommand.class,
       RunSwitchCommand.class,
       AdminSwitchCommand.class
     })

@@ -46,6 +46,7 @@ public final class ApiServer implements AutoCloseable {
       Tokens tokens,
       Runnable catchUp,
       Supplier<Optional<String>> whyNotReady,
+      Supplier<List<String>> restrictions,
       Supplier<String> metrics) {}
 
   private final EventLoopGroup loops = EventLoopGroups.newEventLoopGroup(THREADS, "api", true);
@@ -119,7 +120,7 @@ public final class ApiServer implements AutoCloseable {
                 .whyNotReady()
                 .get()
                 .map(why -> text(HttpStatus.SERVICE_UNAVAILABLE, why + "\n"))
-                .orElseGet(() -> text(HttpStatus.OK, "ready\n"));
+                .orElseGet(() -> text(HttpStatus.OK, readyWith(content.restrictions().get())));
     HttpService noSuchCall =
         (context, _) ->
             HttpFront.respond(
@@ -136,6 +137,13 @@ public final class ApiServer implements AutoCloseable {
             "/openapi.json", (_, _) -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, description))
         .serviceUnder("/v1/", noSuchCall)
         .serviceUnder("/", FileService.of(ApiServer.class.getClassLoader(), WEB_PAGE));
+  }
+
+  /** Anybody may ask, so it names nothing. Operators need the API most when this has news. */
+  private static String readyWith(List<String> restrictions) {
+    return restrictions.isEmpty()
+        ? "ready\n"
+        : "ready, but the cluster is held or a switch is quarantined: see hitless cluster status\n";
   }
 
   private static HttpResponse text(HttpStatus status, String text) {

@@ -28,6 +28,7 @@ public final class CoreMeters {
       List<Tenant> unfinished,
       int switches,
       int evicted,
+      int quarantined,
       long rules,
       double fullest) {}
 
@@ -57,6 +58,7 @@ public final class CoreMeters {
     gauge("rules", "Committed rules on all switches", Sample::rules);
     gauge("switches", "Switches in the fabric", Sample::switches);
     gauge("switches.evicted", "Switches that are evicted", Sample::evicted);
+    gauge("switches.quarantined", "Switches that are in quarantine", Sample::quarantined);
     gauge("table.use.max.ratio", "The fullest rule table, all live versions", Sample::fullest);
     gauge(
         "versions.uncollected",
@@ -112,6 +114,7 @@ public final class CoreMeters {
             List.copyOf(ledger.unfinishedTenants()),
             switches.size(),
             ledger.evicted().size(),
+            ledger.quarantines().current().size(),
             rules,
             fullest);
   }

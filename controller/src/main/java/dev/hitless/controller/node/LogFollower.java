@@ -5,12 +5,14 @@ import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.link.AgentPort;
+import dev.hitless.controller.reach.QuarantineText;
 import dev.hitless.controller.service.Health;
 import dev.hitless.controller.service.Restoration;
 import dev.hitless.ledger.log.ReplicatedState;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -63,9 +65,17 @@ final class LogFollower implements ReplicatedState {
     adminRevision = ledger.adminRevision();
     if (caughtUp.isDone()) {
       tokens.follow(ledger.settings());
+      announce(QuarantineText.alarms(ledger.quarantines()));
     }
     agents.hold(Restoration.isHeld(ledger));
     health.setRestoring(Restoration.isHeld(ledger));
+  }
+
+  private void announce(List<String> restrictions) {
+    restrictions.stream()
+        .filter(each -> !health.restrictions().contains(each))
+        .forEach(each -> logger.error("{}", each));
+    health.setRestrictions(restrictions);
   }
 
   /** Only the leader moves shards, and one that is still warming up would not. */

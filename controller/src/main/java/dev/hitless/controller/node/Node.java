@@ -106,6 +106,7 @@ public final class Node implements AutoCloseable {
             tokens,
             this::catchUp,
             health::whyNotReady,
+            health::restrictions,
             scrapes::text);
     api = new ApiServer(settings.listening().api(), credentials, content);
   }

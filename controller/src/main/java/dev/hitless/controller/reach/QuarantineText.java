@@ -1,11 +1,28 @@
 package dev.hitless.controller.reach;
 
+import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.Quarantine;
+import java.util.ArrayList;
+import java.util.List;
 
 /** What alarms and refusals say of a quarantine or a hold: what happened, and what to do. */
 public final class QuarantineText {
+  private static final int MAX_LISTED = 5;
+
   private QuarantineText() {}
+
+  /** The hold, if there is one, and the first few quarantines. */
+  public static List<String> alarms(Quarantines quarantines) {
+    var alarms = new ArrayList<String>();
+    quarantines.hold().ifPresent(hold -> alarms.add(of(hold)));
+    quarantines.current().values().stream().limit(MAX_LISTED).forEach(each -> alarms.add(of(each)));
+    int more = quarantines.current().size() - MAX_LISTED;
+    if (more > 0) {
+      alarms.add(more + " more switches are quarantined: hitless switch list --quarantined");
+    }
+    return List.copyOf(alarms);
+  }
 
   public static String of(Quarantine quarantine) {
     String id = quarantine.getSwitch();
@@ -36,7 +53,7 @@ public final class QuarantineText {
           case RESTORED ->
               "the ledger was restored from a backup. To see and confirm what would change: hitless restore";
           case SWITCHES_AHEAD, UNRECOGNIZED ->
-              "several switches have seen what the ledger has not (hitless switch list), so it may have lost commits"
+              "several switches have seen what the ledger has not (hitless switch list --quarantined), so it may have lost commits"
                   + choices;
           case FORCED_START -> "it was started by force, and may have lost commits" + choices;
           case OPERATOR -> "an administrator asked for it. To end the hold: hitless cluster resume";

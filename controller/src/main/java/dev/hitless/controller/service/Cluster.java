@@ -49,6 +49,11 @@ final class Cluster {
             .setLevel(map.level())
             .setTerm((int) log.term())
             .addAllAlarms(parts.health().alarms());
+    parts
+        .desk()
+        .peek(core -> core.ledger().quarantines().hold())
+        .map(QuarantineCalls::describe)
+        .ifPresent(status::setHold);
     map.owners().forEach(owner -> status.addShardOwners(owner.value()));
     Desk.await(rollCall, ROLL_CALL_PATIENCE).stream()
         .map(member -> describe(member, map))

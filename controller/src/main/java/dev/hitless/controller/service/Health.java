@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Whether this controller should be sent requests, and whether it takes them. It stops being ready
@@ -31,6 +32,7 @@ public final class Health {
   private volatile boolean leaving;
   private volatile boolean closed;
   private volatile boolean restoring;
+  private volatile List<String> restrictions = List.of();
   private final Deque<String> alarms = new ArrayDeque<>();
 
   public void startingUp(Supplier<String> waitingFor) {
@@ -56,6 +58,15 @@ public final class Health {
 
   public void setRestoring(boolean held) {
     restoring = held;
+  }
+
+  public void setRestrictions(List<String> current) {
+    restrictions = current;
+  }
+
+  /** What the ledger says of the hold and of quarantines. They don't make a controller unready. */
+  public List<String> restrictions() {
+    return restrictions;
   }
 
   public synchronized void raise(String alarm) {
@@ -85,9 +96,11 @@ public final class Health {
     return hasLeader;
   }
 
-  /** The latest since this controller started. */
+  /** The restrictions, and the latest others since this controller started. */
   public synchronized List<String> alarms() {
-    return restoring ? List.of(Restoration.NOTICE) : List.copyOf(alarms);
+    return restoring
+        ? List.of(Restoration.NOTICE)
+        : Stream.concat(restrictions.stream(), alarms.stream()).toList();
   }
 
   public Optional<String> whyNotServing() {

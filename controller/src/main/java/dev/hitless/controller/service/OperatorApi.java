@@ -33,6 +33,7 @@ public final class OperatorApi {
     api.addTenants();
     api.addFabric();
     api.addCluster();
+    api.addQuarantine();
     api.addAccess();
     return List.copyOf(api.endpoints);
   }
@@ -103,6 +104,16 @@ public final class OperatorApi {
                 ADMINISTER,
                 (_, request) -> cluster.forceStart(request))
             .evenWithoutCluster());
+  }
+
+  private void addQuarantine() {
+    var calls = new QuarantineCalls(parts.desk());
+    add(
+        OperatorGrpc.getReleaseSwitchesMethod(),
+        ADMINISTER,
+        (_, request) -> calls.release(request));
+    add(OperatorGrpc.getHoldClusterMethod(), ADMINISTER, (_, _) -> calls.hold());
+    add(OperatorGrpc.getResumeClusterMethod(), ADMINISTER, (_, _) -> calls.resume());
   }
 
   private void addAccess() {

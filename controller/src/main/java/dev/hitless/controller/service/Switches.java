@@ -16,6 +16,7 @@ import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.SwitchStatus;
 import dev.hitless.wire.api.TenantUse;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Quarantine;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -94,7 +95,13 @@ final class Switches {
                     .setDraining(each.draining())
                     .setDistrusted(ledger.distrusts(each.id()))
                     .setEvicted(evicted.contains(each.id())))
+        .map(status -> withQuarantine(status, ledger))
         .toList();
+  }
+
+  private static SwitchStatus.Builder withQuarantine(SwitchStatus.Builder status, Ledger ledger) {
+    Quarantine quarantine = ledger.quarantines().current().get(new SwitchId(status.getId()));
+    return quarantine == null ? status : status.setQuarantine(QuarantineCalls.describe(quarantine));
   }
 
   private SwitchStatus.Builder observed(SwitchStatus.Builder status, Map<SwitchId, Echoed> echoes) {
@@ -104,9 +111,14 @@ final class Switches {
         ? status
         : status
             .setReachable(true)
-            .setEpoch((int) echoed.getEpoch())
+            .setEpoch((int) shown(echoed.getEpoch()))
             .setUsed(echoed.getUsed())
             .setRelease(agents.find(id).map(AgentLink::release).orElse(""));
+  }
+
+  /** A stray epoch may not fit in the API's field. The quarantine's message has it whole. */
+  private static long shown(long epoch) {
+    return epoch < 0 ? Integer.MAX_VALUE : Math.min(epoch, Integer.MAX_VALUE);
   }
 
   /** A round trip to each switch, all at once. Those that don't answer are left out. */

@@ -11,8 +11,8 @@ const byName = new Intl.Collator("en", { numeric: true }).compare;
 const percent = ({ used = 0, capacity }) => (100 * used) / capacity;
 const use = (each) => `${Math.floor(percent(each))}%`;
 const states = (each) =>
-  [each.reachable ? "" : "unreachable", each.draining ? "draining" : "", each.evicted ? "evicted" : "",
-    each.distrusted ? "distrusted" : ""].filter(Boolean);
+  [each.reachable ? "" : "unreachable", each.quarantine ? "quarantined" : "", each.draining ? "draining" : "",
+    each.evicted ? "evicted" : "", each.distrusted ? "distrusted" : ""].filter(Boolean);
 
 export function showSwitches(all) {
   const wanted = byId("switch-filter").value.trim();
@@ -24,7 +24,7 @@ export function showSwitches(all) {
   ]));
   show("heat-legend",
     HEAT_FROM_PERCENT.flatMap((from, step) => [key(`heat-${step}`), `from ${from}%`]),
-    key("unreachable"), "unreachable", key("draining"), "draining");
+    key("unreachable"), "unreachable", key("quarantined"), "quarantined", key("draining"), "draining");
   show("fullest", table(["Switch", "Use", "Free", "State"], toWatch(switches).map((each) =>
     [switchLink(each.id), use(each), each.capacity - (each.used ?? 0), element("span", { class: "bad" }, states(each).join(", "))])));
 }
@@ -50,9 +50,9 @@ function cell(each) {
   });
 }
 
-/** The unreachable take half the list at most, so that they can't hide the full ones. */
+/** The unreachable and quarantined take half the list at most, so that they can't hide the full ones. */
 function toWatch(switches) {
-  const down = switches.filter((each) => !each.reachable).slice(0, LISTED / 2);
+  const down = switches.filter((each) => !each.reachable || each.quarantine).slice(0, LISTED / 2);
   const fullest = switches.toSorted((a, b) => percent(b) - percent(a));
   return [...new Set([...down, ...fullest])].slice(0, LISTED);
 }
@@ -63,5 +63,6 @@ export async function showSelectedSwitch() {
   const status = await get(`switches/${encodeURIComponent(id)}`);
   show("switch",
     element("h3", {}, `${id}: ${status.used ?? 0} of ${status.capacity} rules, epoch ${status.epoch ?? 0}`),
+    status.quarantine ? element("p", { class: "bad" }, status.quarantine.message) : [],
     table(["Tenant", "Rules"], (status.topTenants ?? []).map((each) => [tenantLink(each.tenant), each.ruleCount]), "Its table is empty."));
 }

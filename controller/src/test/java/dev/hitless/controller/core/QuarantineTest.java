@@ -140,7 +140,8 @@ class QuarantineTest extends ThreeSwitches {
 
   private void release(SwitchId id) {
     administer(
-        AdminRecord.newBuilder().setRelease(ReleaseSwitches.newBuilder().addSwitches(id.value())));
+        AdminRecord.newBuilder()
+            .setRelease(ReleaseSwitches.newBuilder().addSwitches(id.value()).setOverwrite(true)));
     bench.run(100);
     redial(id);
   }

@@ -104,8 +104,7 @@ final class Administration {
         case SETTING -> put(record.getSetting());
         case QUARANTINE ->
             quarantines.add(record.getQuarantine().getSwitchesList(), fabric, timeMs);
-        case RELEASE ->
-            obstacle = quarantines.release(Tenant.idsOf(record.getRelease().getSwitchesList()));
+        case RELEASE -> obstacle = quarantines.release(record.getRelease());
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
         case RESUME -> obstacle = quarantines.resume();
         case KIND_NOT_SET -> {}

@@ -7,6 +7,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.ReleaseSwitches;
 import dev.hitless.wire.ledger.StoredHold;
 import java.util.Collection;
 import java.util.Collections;
@@ -105,10 +106,17 @@ public final class Quarantines {
     }
   }
 
-  Optional<Obstacle> release(Collection<SwitchId> switches) {
+  Optional<Obstacle> release(ReleaseSwitches release) {
+    Collection<SwitchId> switches = Tenant.idsOf(release.getSwitchesList());
     for (SwitchId id : switches) {
-      if (!current.containsKey(id)) {
-        return conflict(id + " is not quarantined. See: hitless switch list");
+      Quarantine quarantine = current.get(id);
+      if (quarantine == null) {
+        return conflict(id + " is not quarantined. See: hitless switch list --quarantined");
+      } else if (quarantine.getReason() != Quarantine.Reason.EPOCH_AHEAD
+          && !release.getOverwrite()) {
+        return conflict(
+            "releasing %s would erase rules that the ledger knows nothing of: %s. If you mean that, add --overwrite"
+                .formatted(id, quarantine.getEvidence()));
       }
     }
     for (SwitchId id : switches) {

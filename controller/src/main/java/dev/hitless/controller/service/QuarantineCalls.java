@@ -1,0 +1,81 @@
+package dev.hitless.controller.service;
+
+import com.google.protobuf.util.Timestamps;
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.reach.QuarantineText;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.api.Notice;
+import dev.hitless.wire.api.ReleaseSwitchesRequest;
+import dev.hitless.wire.api.Restriction;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.Quarantine;
+import dev.hitless.wire.ledger.ReleaseSwitches;
+import dev.hitless.wire.ledger.Resume;
+import java.util.List;
+
+/** Ends quarantines, and begins and ends the hold. */
+final class QuarantineCalls {
+  private final Desk desk;
+
+  QuarantineCalls(Desk desk) {
+    this.desk = desk;
+  }
+
+  Notice release(ReleaseSwitchesRequest request) {
+    if (request.getAll() == (request.getSwitchesCount() > 0)) {
+      throw ProblemException.invalid("name the switches to release, or ask for all");
+    }
+    List<SwitchId> switches =
+        request.getAll()
+            ? desk.read(ledger -> List.copyOf(ledger.quarantines().current().keySet()))
+            : request.getSwitchesList().stream().distinct().map(SwitchId::new).toList();
+    var release = ReleaseSwitches.newBuilder().setOverwrite(request.getOverwrite());
+    switches.forEach(id -> release.addSwitches(id.value()));
+    CoreAnswers.administer(desk, AdminRecord.newBuilder().setRelease(release));
+    return standing("Switches released: " + switches.size() + ".");
+  }
+
+  Notice hold() {
+    CoreAnswers.administer(desk, AdminRecord.newBuilder().setHold(Hold.Cause.OPERATOR));
+    return standing("Switches forward as before.");
+  }
+
+  Notice resume() {
+    CoreAnswers.administer(desk, AdminRecord.newBuilder().setResume(Resume.getDefaultInstance()));
+    return standing("The hold has ended.");
+  }
+
+  private Notice standing(String done) {
+    String rest =
+        desk.read(
+            ledger -> {
+              int count = ledger.quarantines().current().size();
+              return (count == 0
+                      ? ""
+                      : " Still in quarantine: " + count + " (hitless switch list --quarantined).")
+                  + (ledger.quarantines().isHeld()
+                      ? " The cluster is held (hitless cluster status)."
+                      : "");
+            });
+    return Notice.newBuilder().setMessage(done + rest).build();
+  }
+
+  static Restriction describe(Quarantine quarantine) {
+    return restriction(
+        quarantine.getReason(), QuarantineText.of(quarantine), quarantine.getTimeMs());
+  }
+
+  static Restriction describe(Hold hold) {
+    return restriction(hold.getCause(), QuarantineText.of(hold), hold.getTimeMs());
+  }
+
+  private static Restriction restriction(Enum<?> cause, String message, long timeMs) {
+    return Restriction.newBuilder()
+        .setCause(cause.name())
+        .setMessage(message)
+        .setSince(Timestamps.fromMillis(timeMs))
+        .build();
+  }
+}
