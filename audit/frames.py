@@ -8,15 +8,18 @@ import time
 
 _MARK = b"audit!"
 _EXECUTE = 5
+MORE_FRAGMENTS = 0x2000
 
 
-def frame(vlan, number, dst, src="10.9.0.1", protocol=17, ports=(1024, 53), dscp=0):
+def frame(vlan, number, dst, src="10.9.0.1", protocol=17, ports=(1024, 53), dscp=0, **fragment):
     payload = _MARK + struct.pack("!Q", number)
     if protocol == 6:
         body = struct.pack("!HHIIBBHHH", *ports, 0, 0, 0x50, 0x10, 1000, 0, 0) + payload
     else:
         body = struct.pack("!HHHH", *ports, 8 + len(payload), 0) + payload
-    ip = struct.pack("!BBHIBBH", 0x45, dscp << 2, 20 + len(body), 0, 64, protocol, 0)
+    # What a fragment's `length` leaves over stays in the frame, as Ethernet padding.
+    length, flags = 20 + fragment.get("length", len(body)), fragment.get("flags_and_offset", 0)
+    ip = struct.pack("!BBHIBBH", 0x45, dscp << 2, length, flags, 64, protocol, 0)
     ip += socket.inet_aton(src) + socket.inet_aton(dst)
     checksum = -sum(struct.unpack("!10H", ip)) % 0xFFFF
     ethernet = bytes.fromhex("020000000001020000000099") + struct.pack("!3H", 0x8100, vlan, 0x800)

@@ -123,6 +123,12 @@ public final class Examples {
 
   private static Slice randomSlice(Random random, int tenant) {
     var entries = new ArrayList<Entry>(List.of(forward(0), everyField()));
+    for (int laterFragment : List.of(Match.NOT_LATER, Match.LATER)) {
+      var match =
+          new Match(
+              -1, Prefix.ANY, Prefix.parse("192.0.2.1"), Match.UDP, -1, -1, -1, laterFragment);
+      entries.add(new Rule(1, match, Action.DROP));
+    }
     for (int host = 1; host < 8; host++) {
       switch (random.nextInt(5)) {
         case 0 -> entries.add(rule(host, Action.DROP));

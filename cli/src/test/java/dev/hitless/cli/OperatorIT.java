@@ -73,6 +73,15 @@ class OperatorIT {
 
     assertThat(lab.run("trace bank --from teller --to internet --port 25").exitedWith(DROPPED))
         .contains("Dropped by a rule on leaf-1");
+    for (String part : List.of("first", "later")) {
+      assertThat(route("bank --from teller --to accounts --port 8443 --fragment " + part))
+          .matches("leaf-1 spine-1 fw-. spine-1 leaf-3");
+    }
+    for (String command : List.of("trace", "probe")) {
+      String mail = command + " bank --from teller --to internet --port 25 --fragment ";
+      assertThat(lab.run(mail + "first").exitedWith(DROPPED)).contains("Dropped by a rule");
+      assertThat(lab.run(mail + "short").exitedWith(DROPPED)).contains("must hold its ports");
+    }
 
     assertThat(lab.run("get").succeeded()).containsPattern("bank +1 ");
     assertThat(lab.run("get raw").succeeded()).contains("setDscp=12 output=49");

@@ -39,6 +39,9 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
     }
   }
 
+  /** The lines name all but the last. */
+  private static final int PORTS = 3;
+
   // They nest, so that the longest prefix matters.
   private static final List<String> PREFIXES =
       List.of(
@@ -79,7 +82,7 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
         pick(random, names),
         pick(random, names),
         protocol,
-        protocol < 6 ? 0 : random.nextInt(3),
+        protocol < 6 ? 0 : random.nextInt(PORTS),
         random.nextBoolean());
   }
 
@@ -90,9 +93,10 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
         Prefix.parse(from).address(),
         Prefix.parse(pick(random, ADDRESSES)).address(),
         pick(random, List.of(1, 6, 6, 6, 17, 50)),
-        1 + random.nextInt(3),
-        1 + random.nextInt(3),
-        0);
+        1 + random.nextInt(PORTS),
+        1 + random.nextInt(PORTS),
+        0,
+        Packet.Part.WHOLE);
   }
 
   Optional<Host> receiver(Host source, Packet packet) {
@@ -101,6 +105,27 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
         .max(Comparator.comparingInt(host -> host.address().length()))
         .filter(target -> !target.equals(source) && source.address().contains(packet.ipSrc()))
         .filter(target -> allows(source, target, packet));
+  }
+
+  /** Whether the file allows this packet, or one that differs only in its ports. */
+  boolean allowsSomePort(Host source, Packet packet) {
+    for (int srcPort = 1; srcPort <= PORTS; srcPort++) {
+      for (int dstPort = 1; dstPort <= PORTS; dstPort++) {
+        var other =
+            new Packet(
+                packet.ipSrc(),
+                packet.ipDst(),
+                packet.ipProto(),
+                srcPort,
+                dstPort,
+                0,
+                Packet.Part.WHOLE);
+        if (receiver(source, other).isPresent()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean allows(Host source, Host target, Packet packet) {

@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
 /**
  * Finds where a packet can enter and be treated differently by two policies. Such a packet follows
  * rules that both have until it meets an entry that differs, so the search goes backwards from
- * those entries. It looks only at ports and addresses, and so may find too much, never too little.
+ * those entries. It looks only at switch ports and addresses, which all fragments of a datagram
+ * share, and so may find too much, never too little.
  */
 public final class Audience {
   /** A change that more traffic than this can meet isn't worth the search. */

@@ -2,10 +2,24 @@ package dev.hitless.policy;
 
 import java.util.StringJoiner;
 
-/** The packets that a rule applies to. A field that is {@link #ANY} matches every value. */
+/**
+ * The packets that a rule applies to. A field that is {@link #ANY} matches every value.
+ *
+ * @param laterFragment {@link #LATER} for IP fragments other than the first, {@link #NOT_LATER} for
+ *     all other packets. Later fragments have no ports, so naming a port implies {@link #NOT_LATER}
+ */
 public record Match(
-    int inPort, Prefix ipSrc, Prefix ipDst, int ipProto, int srcPort, int dstPort, int dscp) {
+    int inPort,
+    Prefix ipSrc,
+    Prefix ipDst,
+    int ipProto,
+    int srcPort,
+    int dstPort,
+    int dscp,
+    int laterFragment) {
   public static final int ANY = -1;
+  public static final int NOT_LATER = 0;
+  public static final int LATER = 1;
   public static final int TCP = 6;
   public static final int UDP = 17;
   public static final Match ALL = new Match(ANY, Prefix.ANY, Prefix.ANY, ANY, ANY, ANY, ANY);
@@ -16,9 +30,32 @@ public record Match(
     check("srcPort", srcPort, 0, 65_535);
     check("dstPort", dstPort, 0, 65_535);
     check("dscp", dscp, 0, 63);
-    if ((srcPort != ANY || dstPort != ANY) && ipProto != TCP && ipProto != UDP) {
-      throw new InvalidPolicyException("srcPort and dstPort need ipProto 6 (TCP) or 17 (UDP)");
+    check("laterFragment", laterFragment, NOT_LATER, LATER);
+    if (srcPort != ANY || dstPort != ANY) {
+      if (ipProto != TCP && ipProto != UDP) {
+        throw new InvalidPolicyException("srcPort and dstPort need ipProto 6 (TCP) or 17 (UDP)");
+      }
+      if (laterFragment == LATER) {
+        throw new InvalidPolicyException(
+            "a later fragment has no ports; leave out either laterFragment, or srcPort and dstPort");
+      }
+      laterFragment = NOT_LATER;
     }
+  }
+
+  /** A match that says nothing of fragments. */
+  public Match(
+      int inPort, Prefix ipSrc, Prefix ipDst, int ipProto, int srcPort, int dstPort, int dscp) {
+    this(inPort, ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, ANY);
+  }
+
+  public boolean namesPort() {
+    return srcPort != ANY || dstPort != ANY;
+  }
+
+  /** Whether {@link #laterFragment} says more than the ports imply, and so has to be written. */
+  public boolean namesLaterFragment() {
+    return laterFragment != ANY && !namesPort();
   }
 
   private static void check(String field, int value, int least, int most) {
@@ -37,6 +74,9 @@ public record Match(
     describe(text, "srcPort", srcPort, ANY);
     describe(text, "dstPort", dstPort, ANY);
     describe(text, "dscp", dscp, ANY);
+    if (namesLaterFragment()) {
+      text.add("laterFragment=" + (laterFragment == LATER));
+    }
     return text.toString();
   }
 

@@ -11,7 +11,9 @@ package dev.hitless.policy;
  *        output:16 vlan:12 setDscp:7
  * </pre>
  *
- * Ordered by identity, attachments come first, then rules by rising priority.
+ * A rule that names no port has laterFragment + 1 in the place of the ports.
+ *
+ * <p>Ordered by identity, attachments come first, then rules by rising priority.
  */
 final class Packing {
   static final int WORDS = 3;
@@ -33,10 +35,7 @@ final class Packing {
             (long) priority << 48
                 | orZero(match.inPort()) << 32
                 | Integer.toUnsignedLong(match.ipDst().address());
-        words[at + 1] =
-            (long) match.ipSrc().address() << 32
-                | orZero(match.srcPort()) << 16
-                | orZero(match.dstPort());
+        words[at + 1] = (long) match.ipSrc().address() << 32 | transportOf(match);
         words[at + 2] = shapeOf(match) << ACTION_BITS | actionOf(action);
       }
     }
@@ -44,6 +43,16 @@ final class Packing {
 
   private static long orZero(int field) {
     return Math.max(field, 0);
+  }
+
+  private static long transportOf(Match match) {
+    return match.namesPort()
+        ? orZero(match.srcPort()) << 16 | orZero(match.dstPort())
+        : match.laterFragment() + 1;
+  }
+
+  private static int laterFragmentOf(long second, int shape) {
+    return (shape & 3) == 0 ? (int) second - 1 : Match.NOT_LATER;
   }
 
   private static long shapeOf(Match match) {
@@ -77,7 +86,8 @@ final class Packing {
             (shape >>> 9 & 0x1ff) - 1,
             (shape & 2) == 0 ? Match.ANY : (int) (second >>> 16) & 0xffff,
             (shape & 1) == 0 ? Match.ANY : (int) second & 0xffff,
-            (shape >>> 2 & 0x7f) - 1);
+            (shape >>> 2 & 0x7f) - 1,
+            laterFragmentOf(second, shape));
     int output = outputOf(third);
     Action action =
         output == 0
@@ -86,24 +96,31 @@ final class Packing {
     return new Rule(priorityOf(first), match, action);
   }
 
-  /** The addresses are in the high word; the ports, the protocol and the DSCP in the low. */
+  /** The addresses are in the high word; all other fields are in the low. */
   static Ternary ternary(long[] words, int index) {
     long first = words[index * WORDS];
     long second = words[index * WORDS + 1];
     long third = words[index * WORDS + 2];
     int shape = (int) (third >>> ACTION_BITS);
     long inPort = first >>> 32 & 0xffff;
-    int protoAndDscp = shape >>> 2 & 0xffff;
+    int ipProto = (shape >>> 9 & 0x1ff) - 1;
+    int dscp = (shape >>> 2 & 0x7f) - 1;
+    int laterFragment = laterFragmentOf(second, shape);
     return new Ternary(
         index,
         (second & HIGH_HALF) | (first & ~HIGH_HALF),
-        inPort << 48 | (second & ~HIGH_HALF) << 16 | protoAndDscp,
+        inPort << 48
+            | (second & ~HIGH_HALF) << 16
+            | orZero(ipProto) << 8
+            | orZero(dscp) << 2
+            | orZero(laterFragment),
         prefixMask((shape >>> 18) / LENGTHS) << 32 | prefixMask((shape >>> 18) % LENGTHS),
         caredIf(inPort, 0xffffL << 48)
             | caredIf(shape & 2, 0xffffL << 32)
             | caredIf(shape & 1, 0xffffL << 16)
-            | caredIf(protoAndDscp >>> 7, 0xff80)
-            | caredIf(protoAndDscp & 0x7f, 0x7f),
+            | caredIf(ipProto + 1, 0xff00)
+            | caredIf(dscp + 1, 0xfc)
+            | caredIf(laterFragment + 1, 1),
         third & ((1L << ACTION_BITS) - 1));
   }
 

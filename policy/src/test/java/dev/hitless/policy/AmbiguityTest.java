@@ -29,7 +29,8 @@ class AmbiguityTest {
         && overlap(a.ipProto(), b.ipProto())
         && overlap(a.srcPort(), b.srcPort())
         && overlap(a.dstPort(), b.dstPort())
-        && overlap(a.dscp(), b.dscp());
+        && overlap(a.dscp(), b.dscp())
+        && overlap(a.laterFragment(), b.laterFragment());
   }
 
   @Property
@@ -62,5 +63,17 @@ class AmbiguityTest {
   private static Rule to(Prefix destination, int port) {
     return new Rule(
         5, new Match(-1, Prefix.ANY, destination, -1, -1, -1, -1), new Action.Output(port, 0, -1));
+  }
+
+  @Test
+  void aRuleForLaterFragmentsOverlapsNoRuleThatNamesAPort() {
+    var later = new Match(-1, Prefix.ANY, Prefix.ANY, Match.UDP, -1, -1, -1, Match.LATER);
+    var portZero = new Match(-1, Prefix.ANY, Prefix.ANY, Match.UDP, -1, 0, -1);
+    var passLater = new Rule(5, later, new Action.Output(1, 0, -1));
+    Slice apart = Slice.of(passLater, new Rule(5, portZero, Action.DROP));
+    Slice overlapping = Slice.of(passLater, new Rule(5, Match.ALL, Action.DROP));
+
+    assertThat(Ambiguity.find(apart, apart)).isEmpty();
+    assertThat(Ambiguity.find(overlapping, overlapping)).isPresent();
   }
 }

@@ -11,15 +11,19 @@ final class Samples {
   static Rule rule(Random random) {
     int proto = pick(random, Match.ANY, 0, Match.TCP, Match.UDP, 255);
     boolean ports = proto == Match.TCP || proto == Match.UDP;
+    int srcPort = ports ? pick(random, Match.ANY, 0, 65_535) : Match.ANY;
+    int dstPort = ports ? pick(random, Match.ANY, 0, 1, 2, 443) : Match.ANY;
+    boolean portless = srcPort == Match.ANY && dstPort == Match.ANY;
     var match =
         new Match(
             pick(random, Match.ANY, 1, Port.HIGHEST),
             prefix(random),
             prefix(random),
             proto,
-            ports ? pick(random, Match.ANY, 0, 65_535) : Match.ANY,
-            ports ? pick(random, Match.ANY, 0, 443) : Match.ANY,
-            pick(random, Match.ANY, 0, 63));
+            srcPort,
+            dstPort,
+            pick(random, Match.ANY, 0, 63),
+            pick(random, Match.ANY, Match.NOT_LATER, portless ? Match.LATER : Match.ANY));
     Action action =
         random.nextInt(4) == 0
             ? Action.DROP

@@ -103,7 +103,12 @@ public final class PolicyReader {
         spec.hasIpProto() ? number("ipProto", spec.getIpProto()) : Match.ANY,
         spec.hasSrcPort() ? number("srcPort", spec.getSrcPort()) : Match.ANY,
         spec.hasDstPort() ? number("dstPort", spec.getDstPort()) : Match.ANY,
-        spec.hasDscp() ? number("dscp", spec.getDscp()) : Match.ANY);
+        spec.hasDscp() ? number("dscp", spec.getDscp()) : Match.ANY,
+        spec.hasLaterFragment() ? laterFragment(spec.getLaterFragment()) : Match.ANY);
+  }
+
+  private static int laterFragment(boolean later) {
+    return later ? Match.LATER : Match.NOT_LATER;
   }
 
   private static Action action(ActionSpec spec) {

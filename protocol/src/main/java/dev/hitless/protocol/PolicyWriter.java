@@ -72,6 +72,9 @@ public final class PolicyWriter {
     setUnless(Match.ANY, match.srcPort(), spec::setSrcPort);
     setUnless(Match.ANY, match.dstPort(), spec::setDstPort);
     setUnless(Match.ANY, match.dscp(), spec::setDscp);
+    if (match.namesLaterFragment()) {
+      spec.setLaterFragment(match.laterFragment() == Match.LATER);
+    }
     return spec.build();
   }
 

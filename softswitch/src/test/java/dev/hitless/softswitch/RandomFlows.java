@@ -100,6 +100,14 @@ public final class RandomFlows {
     Headers.write(frame, 0, 6, pick(ADDRESSES));
     Headers.write(frame, 6, 6, pick(ADDRESSES));
     Checksum.replace(frame, ip, 1, (int) pick(DSCPS) << 2 | random.nextInt(4));
+    if (oneIn(4)) {
+      // The first, the last, one in the middle, and the one that RFC 1858 warns of.
+      long flagsAndOffset = pick(0x2000, 0x2000, 0x0100, 0x2005, 0x0001);
+      Checksum.replace(frame, ip, 6, (int) flagsAndOffset >> 8);
+      Checksum.replace(frame, ip, 7, (int) flagsAndOffset & 0xff);
+      // Around the lengths at which the ports, a UDP header and a TCP header end.
+      Checksum.replace(frame, ip, 3, 20 + (int) pick(0, 2, 4, 7, 8, 16, 19, 20, 44, 44, 44));
+    }
     switch (random.nextInt(16)) {
       case 0 -> Checksum.replace(frame, ip, 8, random.nextInt(4));
       case 1 -> Checksum.replace(frame, ip, 6, (int) pick(0x20, 0x01, 0x40));
@@ -138,6 +146,14 @@ public final class RandomFlows {
     match = maybe(match, Field.IPV4_SRC, pick(HOSTS), 0xff000000L, 0xffffff00L, 0xffffffffL);
     match = maybe(match, Field.IPV4_DST, pick(HOSTS), 0x80000000L, 0x00ff00ffL, 0xffffffffL);
     match = maybe(match, Field.IP_DSCP, pick(DSCPS));
+    match =
+        maybe(
+            match,
+            Field.IP_FRAG,
+            pick(0, Field.FRAGMENT, Field.FRAGMENT | Field.LATER),
+            Field.FRAGMENT,
+            Field.LATER,
+            Field.IP_FRAG.fullMask());
     match = oneIn(2) ? match : match.with(Field.IP_PROTO, pick(PROTOCOLS));
     if (match.guarantees(Field.SRC_PORT)) {
       match = maybe(match, Field.SRC_PORT, pick(TRANSPORT_PORTS));

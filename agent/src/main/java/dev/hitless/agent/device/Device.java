@@ -92,12 +92,31 @@ public final class Device implements AutoCloseable {
         .thenApply(_ -> new Event.FlowsRead(dump));
   }
 
-  /** A new master settles too: its predecessor may have died between a bundle and its purge. */
+  /**
+   * A new master sets the fragment mode. It settles too: its predecessor may have died between a
+   * bundle and its purge.
+   */
   public CompletableFuture<Event.Reply> requestRole(Role role, long generation) {
     CompletableFuture<RoleState> state = client.requestRole(role, generation);
     return orRefused(
-        (role == Role.MASTER ? state.thenCompose(_ -> vendor.settle()) : state)
+        (role == Role.MASTER
+                ? state.thenCompose(_ -> setFragmentMode()).thenCompose(_ -> vendor.settle())
+                : state)
             .thenApply(_ -> new Event.RoleKnown(state.join())));
+  }
+
+  private CompletableFuture<Void> setFragmentMode() {
+    return client
+        .setFragmentMode(Layout.FRAGMENT_MODE)
+        .thenAccept(
+            mode -> {
+              if (mode != Layout.FRAGMENT_MODE) {
+                throw new UnfitSwitchException(
+                    ("it keeps the fragment mode %s, so it can't match first fragments by their"
+                            + " ports. Use a switch that has Open vSwitch's mode nx-match")
+                        .formatted(mode));
+              }
+            });
   }
 
   public CompletableFuture<Event.Reply> apply(Effect.Apply apply) {

@@ -53,11 +53,29 @@ public final class Fixtures {
     return fixture(Layout.EGRESS, 2, match, new Output(Output.IN_PORT));
   }
 
+  /**
+   * A first fragment that is too short for its transport header reads as having ports of zero, and
+   * could pass a deny of its real port (RFC 1858, RFC 3128). So does every first fragment while the
+   * switch is not in {@link Layout#FRAGMENT_MODE}, which therefore loses fragments and leaks none.
+   */
+  private static Flow dropFirstFragmentsWithoutPorts(int ipProto) {
+    Match match =
+        Match.ANY
+            .with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4)
+            .with(Field.IP_PROTO, ipProto)
+            .with(Field.IP_FRAG, Field.FRAGMENT)
+            .with(Field.SRC_PORT, 0)
+            .with(Field.DST_PORT, 0);
+    return fixture(Layout.PORTS, 2, match);
+  }
+
   /** The highest bit in which version and floor differ says which of them is the greater. */
   private static List<Flow> constant() {
     var flows = new ArrayList<Flow>();
     var pass = new GotoTable(Layout.RULES);
     flows.add(fixture(Layout.PORTS, 0, Match.ANY, new GotoTable(Layout.ATTACHMENTS)));
+    flows.add(dropFirstFragmentsWithoutPorts(Field.IP_PROTO_TCP));
+    flows.add(dropFirstFragmentsWithoutPorts(Field.IP_PROTO_UDP));
     flows.add(fixture(Layout.FLOOR, 0, Match.ANY, pass));
     for (int bit = 0; bit < Layout.VERSION_BITS; bit++) {
       long version = 1L << bit;

@@ -2,6 +2,7 @@ package dev.hitless.agent.pipeline;
 
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.flow.Match;
 import dev.hitless.policy.TenantNumber;
 import java.util.List;
@@ -53,6 +54,11 @@ public final class Layout {
   /** The tables that grow with the tenants, and that a switch's capacity bounds. */
   public static final List<Integer> TENANT_TABLES =
       List.of(ATTACHMENTS, STAMPS, VERSIONS, RULES, DELIVERY);
+
+  /**
+   * In this mode a first fragment is matched by its ports. A switch forgets it when it restarts.
+   */
+  public static final FragmentMode FRAGMENT_MODE = FragmentMode.NX_MATCH;
 
   public static final long TENANT_COOKIE_MASK = 0xffff_ffffL;
 

@@ -1,6 +1,8 @@
 package dev.hitless.agent.pipeline;
 
 import static dev.hitless.policy.Match.ANY;
+import static dev.hitless.policy.Match.LATER;
+import static dev.hitless.policy.Match.NOT_LATER;
 
 import dev.hitless.openflow.flow.Action;
 import dev.hitless.openflow.flow.Action.DecrementTtl;
@@ -36,6 +38,7 @@ public final class RuleFlows {
     match = narrow(match, Field.SRC_PORT, packets.srcPort());
     match = narrow(match, Field.DST_PORT, packets.dstPort());
     match = narrow(match, Field.IP_DSCP, packets.dscp());
+    match = narrowFragments(match, packets.laterFragment());
     List<Action> actions = rule.action() instanceof Output output ? actionsOf(output) : List.of();
     return new Flow(Layout.RULES, rule.priority(), Layout.cookie(tenant), match, actions);
   }
@@ -47,6 +50,19 @@ public final class RuleFlows {
   private static Match narrow(Match match, Field field, Prefix prefix) {
     return match.with(
         field, Integer.toUnsignedLong(prefix.address()), Integer.toUnsignedLong(prefix.mask()));
+  }
+
+  /**
+   * A switch gives later fragments ports of zero, so an entry with ports has to shut them out. The
+   * masks are those that ovs-ofctl reads "later" and "not_later" as, so saved flows come back
+   * alike.
+   */
+  private static Match narrowFragments(Match match, int laterFragment) {
+    return switch (laterFragment) {
+      case LATER -> match.with(Field.IP_FRAG, Field.FRAGMENT | Field.LATER);
+      case NOT_LATER -> match.with(Field.IP_FRAG, 0, Field.LATER);
+      default -> match;
+    };
   }
 
   private static List<Action> actionsOf(Output output) {
@@ -80,7 +96,8 @@ public final class RuleFlows {
             number(match, Field.IP_PROTO),
             number(match, Field.SRC_PORT),
             number(match, Field.DST_PORT),
-            number(match, Field.IP_DSCP));
+            number(match, Field.IP_DSCP),
+            laterFragment(match));
     if (flow.actions().isEmpty()) {
       return new Rule(flow.priority(), packets, dev.hitless.policy.Action.DROP);
     }
@@ -94,6 +111,13 @@ public final class RuleFlows {
 
   private static int number(Match match, Field field) {
     return match.has(field) ? (int) match.value(field) : ANY;
+  }
+
+  private static int laterFragment(Match match) {
+    if (!match.has(Field.IP_FRAG)) {
+      return ANY;
+    }
+    return (match.value(Field.IP_FRAG) & Field.LATER) == 0 ? NOT_LATER : LATER;
   }
 
   private static Prefix prefix(Match match, Field field) {

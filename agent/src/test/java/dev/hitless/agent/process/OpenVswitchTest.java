@@ -20,6 +20,7 @@ import dev.hitless.agent.process.FakeController.Peer;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
@@ -34,6 +35,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -177,6 +179,48 @@ class OpenVswitchTest {
     await()
         .atMost(Site.PATIENCE)
         .until(() -> site.witnessed().stream().anyMatch(line -> line.startsWith("repaired")));
+  }
+
+  @Test
+  void aFirstFragmentPassesOnlyWhileItsPortsCanBeSeen() throws Exception {
+    ovs.addPorts(List.of(1, LINK), Map.of());
+    ovs.vsctl("set", "Open_vSwitch", ".", "other_config:flow-limit=0");
+    Host agent = site.startAgent(ovs.openflow());
+    Slice slice = forwarding(0, 1).with(Slice.of(attachment(1, 20)));
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, slice))).join();
+    SocketChannel link = connect(LINK);
+    SocketChannel edge = connect(1);
+    ovs.appctl("version"); // Its main loop has accepted both connections by the time it answers.
+    assertThat(partsThatPass(edge, link))
+        .containsExactly(Probe.Part.FIRST_FRAGMENT, Probe.Part.LATER_FRAGMENT);
+
+    // As after a restart of Open vSwitch that restores its flows, until an agent connects.
+    agent.stop(Site.ID);
+    ofctl("set-frags", "normal");
+    assertThat(partsThatPass(edge, link)).containsExactly(Probe.Part.LATER_FRAGMENT);
+
+    site.startAgent(ovs.openflow());
+    site.nextHello();
+    assertThat(partsThatPass(edge, link)).contains(Probe.Part.FIRST_FRAGMENT);
+  }
+
+  /** The whole datagram is sent last, and shows that the others are done. */
+  private static List<Probe.Part> partsThatPass(SocketChannel edge, SocketChannel link)
+      throws IOException {
+    List<Probe.Part> parts = List.of(Probe.Part.values());
+    for (Probe.Part part : parts.reversed()) {
+      send(
+          edge,
+          new Probe(part.ordinal(), 0, 20, 1, Examples.address(0), Field.IP_PROTO_TCP, 1024, 80)
+              .toFrame(part));
+    }
+    var in = new DataInputStream(Channels.newInputStream(link));
+    var passed = new ArrayList<Probe.Part>();
+    do {
+      passed.addFirst(
+          parts.get((int) Probe.idOf(in.readNBytes(in.readUnsignedShort())).orElseThrow()));
+    } while (passed.getFirst() != Probe.Part.WHOLE);
+    return passed.subList(1, passed.size());
   }
 
   @Test

@@ -132,7 +132,7 @@ final class EventReader implements Closeable {
     return new Rule(
         name(),
         number(),
-        new Match(number(), prefix(), prefix(), number(), number(), number(), number()),
+        new Match(number(), prefix(), prefix(), number(), number(), number(), number(), number()),
         new Action(number(), number(), number()));
   }
 
@@ -142,7 +142,7 @@ final class EventReader implements Closeable {
   }
 
   private Packet packet() throws IOException {
-    return new Packet(number(), number(), number(), number(), number());
+    return new Packet(number(), number(), number(), number(), number(), flag());
   }
 
   private Attachment attachment() throws IOException {

@@ -112,6 +112,7 @@ final class EventWriter implements Closeable {
     Packet packet = probe.packet();
     name(probe.tenant()).attachment(probe.entry());
     numbers(packet.ipSrc(), packet.ipDst(), packet.ipProto(), packet.srcPort(), packet.dstPort());
+    flag(packet.laterFragment());
     numbers(probe.sentNanos(), probe.endedNanos()).flag(probe.traced());
     numbers(probe.hops().size());
     for (Event.Hop hop : probe.hops()) {
@@ -150,7 +151,7 @@ final class EventWriter implements Closeable {
     name(rule.switchId()).numbers(rule.priority(), match.inPort());
     numbers(match.ipSrc().address(), match.ipSrc().length());
     numbers(match.ipDst().address(), match.ipDst().length());
-    numbers(match.ipProto(), match.srcPort(), match.dstPort(), match.dscp());
+    numbers(match.ipProto(), match.srcPort(), match.dstPort(), match.dscp(), match.laterFragment());
     numbers(action.output(), action.vlan(), action.setDscp());
   }
 

@@ -74,7 +74,19 @@ public final class Json {
         number(node, "ipProto"),
         number(node, "srcPort"),
         number(node, "dstPort"),
-        number(node, "dscp"));
+        number(node, "dscp"),
+        truth(node, "laterFragment"));
+  }
+
+  private static int truth(JsonNode parent, String field) {
+    if (!parent.hasNonNull(field)) {
+      return Match.ANY;
+    }
+    return switch (parent.path(field).asText()) {
+      case "true" -> 1;
+      case "false" -> 0;
+      default -> throw new IllegalArgumentException(field + " can't be " + parent.path(field));
+    };
   }
 
   private static Action action(JsonNode node) {

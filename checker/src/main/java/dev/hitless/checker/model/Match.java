@@ -2,30 +2,53 @@ package dev.hitless.checker.model;
 
 import java.util.StringJoiner;
 
-/** The packets that a rule sees. An absent number is {@link #ANY}. */
+/**
+ * The packets that a rule sees. An absent number is {@link #ANY}.
+ *
+ * @param laterFragment 1 for true and 0 for false, which naming a port implies
+ */
 public record Match(
-    int inPort, Prefix ipSrc, Prefix ipDst, int ipProto, int srcPort, int dstPort, int dscp) {
+    int inPort,
+    Prefix ipSrc,
+    Prefix ipDst,
+    int ipProto,
+    int srcPort,
+    int dstPort,
+    int dscp,
+    int laterFragment) {
   public static final int ANY = -1;
   public static final Match ALL = to(Prefix.ANY);
+
+  public Match {
+    if (laterFragment == ANY && (srcPort != ANY || dstPort != ANY)) {
+      laterFragment = 0;
+    }
+  }
+
+  /** A match that says nothing of fragments. */
+  public Match(
+      int inPort, Prefix ipSrc, Prefix ipDst, int ipProto, int srcPort, int dstPort, int dscp) {
+    this(inPort, ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, ANY);
+  }
 
   public static Match to(Prefix ipDst) {
     return new Match(ANY, Prefix.ANY, ipDst, ANY, ANY, ANY, ANY);
   }
 
   public Match from(Prefix source) {
-    return new Match(inPort, source, ipDst, ipProto, srcPort, dstPort, dscp);
+    return new Match(inPort, source, ipDst, ipProto, srcPort, dstPort, dscp, laterFragment);
   }
 
   public Match arrivingAt(int port) {
-    return new Match(port, ipSrc, ipDst, ipProto, srcPort, dstPort, dscp);
+    return new Match(port, ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, laterFragment);
   }
 
   public Match forService(int protocol, int port) {
-    return new Match(inPort, ipSrc, ipDst, protocol, srcPort, port, dscp);
+    return new Match(inPort, ipSrc, ipDst, protocol, srcPort, port, dscp, laterFragment);
   }
 
   public Match marked(int mark) {
-    return new Match(inPort, ipSrc, ipDst, ipProto, srcPort, dstPort, mark);
+    return new Match(inPort, ipSrc, ipDst, ipProto, srcPort, dstPort, mark, laterFragment);
   }
 
   boolean matches(Packet packet, int arrivalPort, int currentDscp) {
@@ -35,7 +58,8 @@ public record Match(
         && admits(ipProto, packet.ipProto())
         && admits(srcPort, packet.srcPort())
         && admits(dstPort, packet.dstPort())
-        && admits(dscp, currentDscp);
+        && admits(dscp, currentDscp)
+        && admits(laterFragment, packet.laterFragment() ? 1 : 0);
   }
 
   boolean overlaps(Match other) {
@@ -45,7 +69,8 @@ public record Match(
         && agree(ipProto, other.ipProto)
         && agree(srcPort, other.srcPort)
         && agree(dstPort, other.dstPort)
-        && agree(dscp, other.dscp);
+        && agree(dscp, other.dscp)
+        && agree(laterFragment, other.laterFragment);
   }
 
   /** Which fields it has and how long its prefixes are, as a match whose values are all 0. */
@@ -57,7 +82,8 @@ public record Match(
         Math.min(ipProto, 0),
         Math.min(srcPort, 0),
         Math.min(dstPort, 0),
-        Math.min(dscp, 0));
+        Math.min(dscp, 0),
+        Math.min(laterFragment, 0));
   }
 
   /** This match without the fields and bits that the other lacks. */
@@ -69,7 +95,8 @@ public record Match(
         other.ipProto == ANY ? ANY : ipProto,
         other.srcPort == ANY ? ANY : srcPort,
         other.dstPort == ANY ? ANY : dstPort,
-        other.dscp == ANY ? ANY : dscp);
+        other.dscp == ANY ? ANY : dscp,
+        other.laterFragment == ANY ? ANY : laterFragment);
   }
 
   private static boolean admits(int field, int value) {
@@ -90,6 +117,9 @@ public record Match(
     show(fields, "srcPort", srcPort, ANY);
     show(fields, "dstPort", dstPort, ANY);
     show(fields, "dscp", dscp, ANY);
+    if (laterFragment == 1 || (laterFragment == 0 && srcPort == ANY && dstPort == ANY)) {
+      fields.add("laterFragment=" + (laterFragment == 1));
+    }
     return fields.toString();
   }
 

@@ -22,6 +22,7 @@ public record Rule(String switchId, int priority, Match match, Action action) im
         && match.srcPort() == m.srcPort()
         && match.dstPort() == m.dstPort()
         && match.dscp() == m.dscp()
+        && match.laterFragment() == m.laterFragment()
         && action.output() == a.output()
         && action.vlan() == a.vlan()
         && action.setDscp() == a.setDscp();

@@ -91,6 +91,7 @@ public final class Validity {
         && match.ipProto() <= 255
         && Math.max(match.srcPort(), match.dstPort()) <= 65_535
         && match.dscp() <= LAST_DSCP
+        && (!hasPorts || match.laterFragment() != 1)
         && (!hasPorts || List.of(TCP, UDP).contains(match.ipProto()));
   }
 

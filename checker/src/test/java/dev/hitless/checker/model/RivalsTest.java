@@ -31,7 +31,7 @@ class RivalsTest {
   }
 
   private Rule rule() {
-    var match = new Match(field(), prefix(), prefix(), field(), field(), field(), field());
+    var match = new Match(field(), prefix(), prefix(), field(), field(), field(), field(), field());
     return new Rule("west", 5, match, Action.forward(1 + random.nextInt(2)));
   }
 

@@ -29,6 +29,7 @@ class ValidityTest {
           west    | 60001 | {}                       | {'drop': true}               | malformed
           west    | 5     | {'ipDst': '10.0.0.1/24'} | {'drop': true}               | malformed
           west    | 5     | {'dstPort': 0}           | {'drop': true}               | malformed
+          west    | 5     | {'laterFragment': 1}     | {'drop': true}               | can't be 1
           west    | 5     | {'dscp': 64}             | {'drop': true}               | malformed
           west    | 5     | {'dscp': -2}             | {'drop': true}               | dscp can't be
           west    | 5     | {'ipSrc': '1.2.3.4/33'}  | {'drop': true}               | not a prefix
@@ -43,6 +44,12 @@ class ValidityTest {
     assertThat(
             flawIn("'put': {'rules': [" + rule.formatted(switchId, priority, match, action) + "]}"))
         .hasValueSatisfying(found -> assertThat(found).contains(flaw));
+  }
+
+  @Test
+  void aLaterFragmentHasNoPortToName() {
+    String match = "{'ipProto': 6, 'dstPort': 0, 'laterFragment': true}";
+    badRulesAreNamed("west", 5, match, "{'drop': true}", "malformed");
   }
 
   @Test

@@ -29,4 +29,29 @@ class WalkerTest {
           .isEqualTo(10 + length);
     }
   }
+
+  @Test
+  void aLaterFragmentMatchesNoRuleThatNamesAPort() {
+    String rules =
+        """
+        {"tenant": "acme", "put": {
+          "attachments": [{"switch": "west", "port": 1, "vlan": 100}],
+          "rules": [
+            {"switch": "west", "priority": 4, "match": {"ipProto": 6, "dstPort": 0}, "action": {"drop": true}},
+            {"switch": "west", "priority": 3, "match": {"laterFragment": false}, "action": {"drop": true}},
+            {"switch": "west", "priority": 2, "match": {"laterFragment": true}, "action": {"drop": true}}]}}
+        """;
+    var policy = new Policy();
+    policy.apply(Json.change(rules));
+    var walker = new Walker(new Fabric(Map.of("west", 10), List.of()), policy);
+    var entry = new Attachment("west", 1, 100);
+
+    assertThat(
+            List.of(
+                new Packet(1, 2, 6, 0, 0),
+                new Packet(1, 2, 6, 0, 80),
+                new Packet(1, 2, 6, 0, 0, true)))
+        .map(packet -> walker.walk(entry, packet, 1).steps().getFirst().getFirst().priority())
+        .containsExactly(4, 3, 2);
+  }
 }

@@ -20,9 +20,11 @@ final class EdgeProbe implements PlaneListener {
 
   private final CompletableFuture<Optional<Trace>> arrival = new CompletableFuture<>();
   private final Probe probe;
+  private final Probe.Part part;
 
-  EdgeProbe(Probe probe) {
+  EdgeProbe(Probe probe, Probe.Part part) {
     this.probe = probe;
+    this.part = part;
   }
 
   /** Empty if it arrives nowhere in time. */
@@ -38,7 +40,7 @@ final class EdgeProbe implements PlaneListener {
     }
     try (Tap tap = Dataplane.named(lab.dataplane()).tap(lab, this)) {
       tap.awaitListening(lab.switches().stream().map(LabFile.Switch::id).toList());
-      tap.send(id, entry.number(), probe.toFrame());
+      tap.send(id, entry.number(), probe.toFrame(part));
       return arrival.completeOnTimeout(Optional.empty(), PATIENCE_SECONDS, SECONDS).join();
     }
   }

@@ -62,6 +62,13 @@ final class PacketOptions {
   @Option(names = "--src-port", paramLabel = "N", description = "The source port (default: 49152).")
   private int srcPort = 49_152;
 
+  @Option(
+      names = "--fragment",
+      paramLabel = "WHICH",
+      description =
+          "A fragment of the datagram: first, later, or short (a first without its ports).")
+  private @Nullable String fragment;
+
   String tenant() {
     return tenant;
   }
@@ -99,7 +106,19 @@ final class PacketOptions {
         number,
         hasPorts ? srcPort : 0,
         hasPorts ? dstPort : 0,
-        0);
+        0,
+        part());
+  }
+
+  private Packet.Part part() {
+    return switch (fragment) {
+      case null -> Packet.Part.WHOLE;
+      case "first" -> Packet.Part.FIRST_FRAGMENT;
+      case "short" -> Packet.Part.SHORT_FIRST_FRAGMENT;
+      case "later" -> Packet.Part.LATER_FRAGMENT;
+      default ->
+          throw CommandFailure.notSent("--fragment is first, later or short, not " + fragment);
+    };
   }
 
   private Endpoint endpoint(String name, String networkFile) {

@@ -69,8 +69,18 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
         packet.dstPort());
   }
 
+  private static Probe.Part part(Sending sending) {
+    return switch (sending.packet().part()) {
+      case WHOLE -> Probe.Part.WHOLE;
+      case FIRST_FRAGMENT -> Probe.Part.FIRST_FRAGMENT;
+      case SHORT_FIRST_FRAGMENT -> Probe.Part.SHORT_FIRST_FRAGMENT;
+      case LATER_FRAGMENT -> Probe.Part.LATER_FRAGMENT;
+    };
+  }
+
   private Route routeWithoutHops(LabFile lab, Sending sending) {
-    Optional<Trace> arrival = new EdgeProbe(probe(sending)).send(lab, sending.entry());
+    Optional<Trace> arrival =
+        new EdgeProbe(probe(sending), part(sending)).send(lab, sending.entry());
     String ending =
         arrival
             .map(ProbeCommand::ending)
@@ -80,7 +90,7 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
   }
 
   private Route routeWithHops(LabFile lab, Sending sending, int tenantNumber) {
-    Trace trace = new TracedProbe(probe(sending)).send(lab, sending.entry());
+    Trace trace = new TracedProbe(probe(sending), part(sending)).send(lab, sending.entry());
     Optional<Flow> stamp =
         trace.hops().stream().findFirst().flatMap(hop -> hit(hop, Layout.STAMPS));
     if (stamp.isPresent() && Layout.tenantOf(stamp.get().cookie()) != tenantNumber) {
@@ -115,6 +125,11 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
     }
     if (trace.ending() == Ending.MISSED && trace.table() == Layout.RULES) {
       return Route.noRuleMatches(at);
+    }
+    if (trace.ending() == Ending.DROPPED
+        && trace.table() == Layout.PORTS
+        && Headers.of(trace.frame()).get(Field.IP_FRAG) == Field.FRAGMENT) {
+      return Route.firstFragmentWithoutPorts(at);
     }
     if (trace.table() == Layout.ATTACHMENTS) {
       return Route.noAttachment(at);

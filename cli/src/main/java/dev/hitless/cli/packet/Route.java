@@ -51,12 +51,22 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
     return "Dropped on " + switchId + ": the tenant has no attachment there.";
   }
 
+  static String firstFragmentWithoutPorts(String switchId) {
+    return "Dropped on " + switchId + ": a first fragment must hold its ports.";
+  }
+
   static String describe(Packet packet) {
-    return "ipProto=%d %s to %s"
+    return "ipProto=%d %s to %s%s"
         .formatted(
             packet.ipProto(),
             host(packet.ipSrc(), packet.srcPort()),
-            host(packet.ipDst(), packet.dstPort()));
+            host(packet.ipDst(), packet.dstPort()),
+            switch (packet.part()) {
+              case WHOLE -> "";
+              case FIRST_FRAGMENT -> ", first fragment";
+              case SHORT_FIRST_FRAGMENT -> ", short first fragment";
+              case LATER_FRAGMENT -> ", later fragment";
+            });
   }
 
   /** Gives the exit code. */

@@ -25,16 +25,18 @@ final class TracedProbe implements PlaneListener {
 
   private final CompletableFuture<Trace> ended = new CompletableFuture<>();
   private final Probe probe;
+  private final Probe.Part part;
 
-  TracedProbe(Probe probe) {
+  TracedProbe(Probe probe, Probe.Part part) {
     this.probe = probe;
+    this.part = part;
   }
 
   Trace send(LabFile lab, Port entry) {
     String id = entry.switchId().value();
     EventLoopGroup loops = Endpoint.newLoops(1, "probe");
     try {
-      listenEverywhere(loops, lab, id).send(id, entry.number(), probe.toFrame());
+      listenEverywhere(loops, lab, id).send(id, entry.number(), probe.toFrame(part));
       return ended.orTimeout(PATIENCE_SECONDS, SECONDS).join();
     } catch (CompletionException _) {
       throw new CommandFailure(Exit.DROPPED, "Lost: a switch on its path is paused or down.");

@@ -62,8 +62,14 @@ public final class Flows {
             number(flow, Field.IP_PROTO),
             number(flow, Field.SRC_PORT),
             number(flow, Field.DST_PORT),
-            number(flow, Field.IP_DSCP));
+            number(flow, Field.IP_DSCP),
+            laterFragment(flow));
     return new Rule(switchId, flow.priority(), match, action(flow));
+  }
+
+  private static int laterFragment(Flow flow) {
+    int bits = number(flow, Field.IP_FRAG);
+    return bits == Match.ANY ? Match.ANY : bits / Field.LATER;
   }
 
   /** Whether a rule serves only some of its tenant's live versions. */

@@ -122,7 +122,9 @@ public final class Prober {
             packet.ipProto(),
             packet.srcPort(),
             packet.dstPort());
-    return tap.send(line.entry().switchId(), line.entry().port(), probe.toFrame());
+    byte[] frame =
+        probe.toFrame(packet.laterFragment() ? Probe.Part.LATER_FRAGMENT : Probe.Part.WHOLE);
+    return tap.send(line.entry().switchId(), line.entry().port(), frame);
   }
 
   private void giveUp(@Nullable Sent sent) {

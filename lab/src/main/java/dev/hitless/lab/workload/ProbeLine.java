@@ -19,6 +19,7 @@ public record ProbeLine(String tenant, Attachment entry, Packet packet) {
             Prefix.parse(line.required("ipDst").asText()).address(),
             line.path("ipProto").asInt(),
             line.path("srcPort").asInt(),
-            line.path("dstPort").asInt()));
+            line.path("dstPort").asInt(),
+            line.path("laterFragment").asBoolean()));
   }
 }

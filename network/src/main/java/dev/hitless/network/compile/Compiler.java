@@ -78,6 +78,9 @@ public final class Compiler {
           if (filter.allowsAnything()) {
             Action onward = connect(source, target);
             filter.verdicts().forEach(verdict -> judge(source, target, verdict, onward));
+            filter
+                .protocolsAllowedOnlyByPort()
+                .forEach(protocol -> passLaterFragments(source, target, protocol, onward));
           }
           // What is allowed to a gateway's wide prefix must not reach the endpoints inside it.
           if (!filter.decidesEverything() && liesInside(target.address(), open)) {
@@ -96,7 +99,7 @@ public final class Compiler {
     policy.put(
         source.switchId(),
         new Rule(
-            FILTER + target.address().length() * Filter.SPECIFICITIES + verdict.specificity(),
+            filterPriority(target, verdict.specificity()),
             new Match(
                 source.attachment().port(),
                 source.address(),
@@ -106,6 +109,27 @@ public final class Compiler {
                 service.dstPort(),
                 ANY),
             verdict.allow() ? onward : Action.DROP));
+  }
+
+  /** It ranks with the rules that name both ports, none of which a later fragment can match. */
+  private void passLaterFragments(Endpoint source, Endpoint target, int protocol, Action onward) {
+    var match =
+        new Match(
+            source.attachment().port(),
+            source.address(),
+            target.address(),
+            protocol,
+            ANY,
+            ANY,
+            ANY,
+            Match.LATER);
+    policy.put(
+        source.switchId(),
+        new Rule(filterPriority(target, Filter.SPECIFICITIES - 1), match, onward));
+  }
+
+  private static int filterPriority(Endpoint target, int specificity) {
+    return FILTER + target.address().length() * Filter.SPECIFICITIES + specificity;
   }
 
   /**

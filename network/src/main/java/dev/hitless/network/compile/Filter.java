@@ -35,13 +35,7 @@ record Filter(List<Verdict> verdicts) {
               .findFirst()
               .map(Clause::allow)
               .orElse(false);
-      boolean soFar =
-          verdicts.reversed().stream()
-              .filter(verdict -> verdict.service().covers(kind))
-              .findFirst()
-              .map(Verdict::allow)
-              .orElse(false);
-      if (wanted != soFar) {
+      if (wanted != allows(verdicts, kind)) {
         verdicts.add(new Verdict(kind, wanted));
       }
     }
@@ -54,6 +48,27 @@ record Filter(List<Verdict> verdicts) {
 
   boolean decidesEverything() {
     return allowsAnything() && verdicts.getFirst().service().equals(Service.ALL);
+  }
+
+  /**
+   * The protocols that are denied but for some ports. Their later fragments have no ports, and need
+   * a rule of their own. The first fragment then decides, since no datagram is complete without it.
+   */
+  List<Integer> protocolsAllowedOnlyByPort() {
+    return verdicts.stream()
+        .filter(Verdict::allow)
+        .map(verdict -> verdict.service().protocol())
+        .distinct()
+        .filter(protocol -> !allows(verdicts, new Service(protocol, ANY, ANY)))
+        .toList();
+  }
+
+  private static boolean allows(List<Verdict> verdicts, Service kind) {
+    return verdicts.reversed().stream()
+        .filter(verdict -> verdict.service().covers(kind))
+        .findFirst()
+        .map(Verdict::allow)
+        .orElse(false);
   }
 
   /** Every kind that the clauses can tell apart, least specific first. */

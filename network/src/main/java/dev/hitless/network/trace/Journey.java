@@ -23,11 +23,16 @@ public record Journey(List<Stop> stops, Ending ending) {
     DROPPED_BY_RULE,
     NO_RULE,
     NO_ATTACHMENT,
+    FIRST_FRAGMENT_WITHOUT_PORTS,
     NO_LINK,
     LOOP
   }
 
   public static Journey of(Fabric fabric, Policy policy, Port entry, int vlan, Packet sent) {
+    if (sent.isFirstFragmentWithoutPorts()) {
+      return new Journey(
+          List.of(new Stop(entry, Optional.empty())), Ending.FIRST_FRAGMENT_WITHOUT_PORTS);
+    }
     if (!policy.sliceOn(entry.switchId()).hasAttachment(entry.number(), vlan)) {
       return new Journey(List.of(new Stop(entry, Optional.empty())), Ending.NO_ATTACHMENT);
     }

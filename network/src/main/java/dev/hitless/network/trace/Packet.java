@@ -2,8 +2,22 @@ package dev.hitless.network.trace;
 
 import dev.hitless.policy.Match;
 
-/** The header fields that rules can match. */
-public record Packet(int ipSrc, int ipDst, int ipProto, int srcPort, int dstPort, int dscp) {
+/** The header fields that rules can match. The ports are the datagram's, whatever the part. */
+public record Packet(
+    int ipSrc, int ipDst, int ipProto, int srcPort, int dstPort, int dscp, Part part) {
+  /** How much of its datagram a packet carries. */
+  public enum Part {
+    WHOLE,
+    FIRST_FRAGMENT,
+    /** A first fragment that ends before its TCP or UDP header does. */
+    SHORT_FIRST_FRAGMENT,
+    LATER_FRAGMENT
+  }
+
+  public Packet as(Part newPart) {
+    return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, newPart);
+  }
+
   boolean matches(Match match, int inPort) {
     return fits(match.inPort(), inPort)
         && match.ipSrc().contains(ipSrc)
@@ -11,11 +25,19 @@ public record Packet(int ipSrc, int ipDst, int ipProto, int srcPort, int dstPort
         && fits(match.ipProto(), ipProto)
         && fits(match.srcPort(), srcPort)
         && fits(match.dstPort(), dstPort)
-        && fits(match.dscp(), dscp);
+        && fits(match.dscp(), dscp)
+        && fits(match.laterFragment(), part == Part.LATER_FRAGMENT ? Match.LATER : Match.NOT_LATER);
+  }
+
+  /** A switch can't tell ports that are missing from two ports of zero. */
+  boolean isFirstFragmentWithoutPorts() {
+    return (ipProto == Match.TCP || ipProto == Match.UDP)
+        && (part == Part.SHORT_FIRST_FRAGMENT
+            || (part == Part.FIRST_FRAGMENT && srcPort == 0 && dstPort == 0));
   }
 
   Packet withDscp(int newDscp) {
-    return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, newDscp);
+    return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, newDscp, part);
   }
 
   private static boolean fits(int wanted, int actual) {

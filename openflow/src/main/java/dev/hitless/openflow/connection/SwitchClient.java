@@ -7,6 +7,7 @@ import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.FlowSink;
 import dev.hitless.openflow.flow.FlowTotals;
 import dev.hitless.openflow.flow.ForeignFlow;
+import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.wire.FlowDump;
@@ -14,6 +15,7 @@ import dev.hitless.openflow.wire.FlowModCodec;
 import dev.hitless.openflow.wire.FlowStatsCodec;
 import dev.hitless.openflow.wire.Messages;
 import dev.hitless.openflow.wire.Multipart;
+import dev.hitless.openflow.wire.SwitchConfigCodec;
 import dev.hitless.openflow.wire.TableFeaturesCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -160,6 +162,16 @@ public final class SwitchClient implements AutoCloseable {
   /** Open vSwitch refuses this: its limits are set in its database. */
   public CompletableFuture<Void> setTableLimit(int table, int limit) {
     return tableFeatures(Map.of(table, limit)).thenAccept(_ -> {});
+  }
+
+  public CompletableFuture<FragmentMode> fragmentMode() {
+    return ask(control(FACTORY.buildGetConfigRequest()), SwitchConfigCodec::read);
+  }
+
+  /** Yields the mode that then holds, because a switch ignores one that it doesn't have. */
+  public CompletableFuture<FragmentMode> setFragmentMode(FragmentMode mode) {
+    return confirm((out, xid) -> SwitchConfigCodec.write(out, Messages.SET_CONFIG, xid, mode))
+        .thenCompose(_ -> fragmentMode());
   }
 
   /** The switch's manufacturer. */

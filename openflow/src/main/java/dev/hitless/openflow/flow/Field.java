@@ -15,6 +15,8 @@ public enum Field {
   IP_PROTO(4, 32, 8),
   IPV4_SRC(3, 32, 32),
   IPV4_DST(3, 0, 32),
+  /** Open vSwitch's extension: {@link #FRAGMENT} and {@link #LATER}, or 0 for a whole packet. */
+  IP_FRAG(4, 46, 2),
   /** TCP's or UDP's, as {@link #IP_PROTO} says. */
   SRC_PORT(4, 16, 16),
   DST_PORT(4, 0, 16);
@@ -23,6 +25,8 @@ public enum Field {
   public static final int ETH_TYPE_IPV4 = 0x0800;
   public static final int IP_PROTO_TCP = 6;
   public static final int IP_PROTO_UDP = 17;
+  public static final int FRAGMENT = 1;
+  public static final int LATER = 2;
 
   final int word;
   final int shift;

@@ -43,10 +43,12 @@ public record Match(Bits values, Bits masks) {
   public boolean guarantees(Field field) {
     return switch (field) {
       case IN_PORT, METADATA, ETH_DST, ETH_SRC, ETH_TYPE, VLAN_VID -> true;
-      case IP_DSCP, IP_PROTO, IPV4_SRC, IPV4_DST -> value(Field.ETH_TYPE) == Field.ETH_TYPE_IPV4;
+      case IP_DSCP, IP_PROTO, IPV4_SRC, IPV4_DST, IP_FRAG ->
+          value(Field.ETH_TYPE) == Field.ETH_TYPE_IPV4;
       case SRC_PORT, DST_PORT ->
-          value(Field.IP_PROTO) == Field.IP_PROTO_TCP
-              || value(Field.IP_PROTO) == Field.IP_PROTO_UDP;
+          (value(Field.IP_PROTO) == Field.IP_PROTO_TCP
+                  || value(Field.IP_PROTO) == Field.IP_PROTO_UDP)
+              && (value(Field.IP_FRAG) & Field.LATER) == 0;
     };
   }
 

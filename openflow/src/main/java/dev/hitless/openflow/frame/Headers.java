@@ -17,11 +17,12 @@ public final class Headers {
   static final int IPV4_BYTES = 20;
   static final int TCP_BYTES = 20;
   static final int UDP_BYTES = 8;
+  static final int MORE_FRAGMENTS = 0x2000;
 
   private static final int ETH_TYPE_SERVICE_VLAN = 0x88a8;
   private static final int LOWEST_ETH_TYPE = 0x600;
   private static final int NO_ETH_TYPE = 0x5ff;
-  private static final int FRAGMENT_BITS = 0x3fff;
+  private static final int OFFSET_BITS = 0x1fff;
 
   private Headers() {}
 
@@ -88,25 +89,32 @@ public final class Headers {
 
   private static Bits withIpv4(Bits ethernet, byte[] frame, int ip) {
     long protocol = read(frame, ip + 9, 1);
+    int fragment = fragmentOf(read(frame, ip + 6, 2));
     Bits headers =
         ethernet
+            .with(Field.IP_FRAG, fragment)
             .with(Field.IP_DSCP, read(frame, ip + 1, 1) >> 2)
             .with(Field.IP_PROTO, protocol)
             .with(Field.IPV4_SRC, read(frame, ip + 12, 4))
             .with(Field.IPV4_DST, read(frame, ip + 16, 4));
     int transport = ip + ipv4HeaderBytes(frame, ip);
     long transportBytes = ip + read(frame, ip + 2, 2) - transport;
-    // Every fragment, the first too, has ports of zero, so that all of a datagram goes one way.
-    boolean whole = (read(frame, ip + 6, 2) & FRAGMENT_BITS) == 0;
     boolean hasPorts =
         (protocol == Field.IP_PROTO_TCP && tcpHeaderFits(frame, transport, transportBytes))
             || (protocol == Field.IP_PROTO_UDP && transportBytes >= UDP_BYTES);
-    if (!whole || !hasPorts) {
+    if ((fragment & Field.LATER) != 0 || !hasPorts) {
       return headers;
     }
     return headers
         .with(Field.SRC_PORT, read(frame, transport, 2))
         .with(Field.DST_PORT, read(frame, transport + 2, 2));
+  }
+
+  private static int fragmentOf(long flagsAndOffset) {
+    if ((flagsAndOffset & OFFSET_BITS) != 0) {
+      return Field.FRAGMENT | Field.LATER;
+    }
+    return (flagsAndOffset & MORE_FRAGMENTS) == 0 ? 0 : Field.FRAGMENT;
   }
 
   private static boolean tcpHeaderFits(byte[] frame, int tcp, long available) {

@@ -29,7 +29,29 @@ public record Probe(
   private static final int IP_PAYLOAD_BYTES = Headers.TCP_BYTES + MARKER_BYTES;
   private static final byte[] ADDRESSES = {2, 0, 0, 0, 0, 2, 2, 0, 0, 0, 0, 1};
 
+  /** How much of its datagram a frame carries. */
+  public enum Part {
+    WHOLE(0, IP_PAYLOAD_BYTES),
+    FIRST_FRAGMENT(Headers.MORE_FRAGMENTS, IP_PAYLOAD_BYTES),
+    /** Ends in the middle of the ports. The rest of the frame is Ethernet padding. */
+    SHORT_FIRST_FRAGMENT(Headers.MORE_FRAGMENTS, 2),
+    /** Its data begins like a transport header with the probe's ports, which must not count. */
+    LATER_FRAGMENT(5, IP_PAYLOAD_BYTES);
+
+    private final int flagsAndOffset;
+    private final int payloadBytes;
+
+    Part(int flagsAndOffset, int payloadBytes) {
+      this.flagsAndOffset = flagsAndOffset;
+      this.payloadBytes = payloadBytes;
+    }
+  }
+
   public byte[] toFrame() {
+    return toFrame(Part.WHOLE);
+  }
+
+  public byte[] toFrame(Part part) {
     int ip = Headers.ETHERNET_BYTES + (vlan == 0 ? 0 : Headers.TAG_BYTES);
     ByteBuffer frame = ByteBuffer.allocate(ip + Headers.IPV4_BYTES + IP_PAYLOAD_BYTES);
     frame.put(ADDRESSES);
@@ -37,8 +59,8 @@ public record Probe(
       frame.putShort((short) Headers.ETH_TYPE_VLAN).putShort((short) vlan);
     }
     frame.putShort((short) Field.ETH_TYPE_IPV4);
-    frame.putShort((short) 0x4500).putShort((short) (Headers.IPV4_BYTES + IP_PAYLOAD_BYTES));
-    frame.putInt(0).put((byte) TTL).put((byte) ipProto).putShort((short) 0);
+    frame.putShort((short) 0x4500).putShort((short) (Headers.IPV4_BYTES + part.payloadBytes));
+    frame.putInt(part.flagsAndOffset).put((byte) TTL).put((byte) ipProto).putShort((short) 0);
     frame.putInt(ipSrc).putInt(ipDst);
     frame.putShort((short) srcPort).putShort((short) dstPort);
     if (ipProto == Field.IP_PROTO_UDP) {

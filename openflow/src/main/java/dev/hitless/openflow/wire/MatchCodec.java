@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class MatchCodec {
   private static final int OXM_MATCH = 1;
   private static final int BASIC_CLASS = 0x8000;
+  private static final int NICIRA_CLASS = 1;
   private static final int HAS_MASK = 0x100;
   private static final int UDP_OFFSET = 2;
   private static final Field[] FIELDS = Field.values();
@@ -79,12 +80,12 @@ final class MatchCodec {
 
   static int header(Field field, boolean udp, boolean masked) {
     int length = masked ? HAS_MASK | 2 * field.bytes() : field.bytes();
-    return BASIC_CLASS << 16 | number(field, udp) << 9 | length;
+    return classOf(field) << 16 | number(field, udp) << 9 | length;
   }
 
   static Field fieldOf(int header, OpenFlowError ifUnknown) {
     Field field = BY_NUMBER[header >>> 9 & 0x7f];
-    if (header >>> 16 != BASIC_CLASS || field == null) {
+    if (field == null || header >>> 16 != classOf(field)) {
       throw ifUnknown.exception();
     }
     return field;
@@ -110,6 +111,10 @@ final class MatchCodec {
     };
   }
 
+  private static int classOf(Field field) {
+    return field == Field.IP_FRAG ? NICIRA_CLASS : BASIC_CLASS;
+  }
+
   private static int number(Field field, boolean udp) {
     return switch (field) {
       case IN_PORT -> 0;
@@ -122,6 +127,7 @@ final class MatchCodec {
       case IP_PROTO -> 10;
       case IPV4_SRC -> 11;
       case IPV4_DST -> 12;
+      case IP_FRAG -> 26;
       case SRC_PORT -> 13 + (udp ? UDP_OFFSET : 0);
       case DST_PORT -> 14 + (udp ? UDP_OFFSET : 0);
     };

@@ -23,6 +23,8 @@ public final class Messages {
   public static final int EXPERIMENTER = 4;
   public static final int FEATURES_REQUEST = 5;
   public static final int GET_CONFIG_REQUEST = 7;
+  public static final int GET_CONFIG_REPLY = 8;
+  public static final int SET_CONFIG = 9;
   public static final int FLOW_MOD = 14;
   public static final int MULTIPART_REQUEST = 18;
   public static final int MULTIPART_REPLY = 19;

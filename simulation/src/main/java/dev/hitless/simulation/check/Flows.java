@@ -81,7 +81,8 @@ final class Flows {
             field(flow, Field.IP_PROTO),
             field(flow, Field.SRC_PORT),
             field(flow, Field.DST_PORT),
-            field(flow, Field.IP_DSCP));
+            field(flow, Field.IP_DSCP),
+            laterFragment(flow));
     return new Rule(flow.priority(), match, flow.actions().isEmpty() ? Action.DROP : output(flow));
   }
 
@@ -103,6 +104,11 @@ final class Flows {
 
   private static int field(Flow flow, Field field) {
     return flow.match().has(field) ? (int) flow.match().value(field) : Match.ANY;
+  }
+
+  private static int laterFragment(Flow flow) {
+    int bits = field(flow, Field.IP_FRAG);
+    return bits == Match.ANY ? Match.ANY : bits / Field.LATER;
   }
 
   private static Prefix prefix(Flow flow, Field field) {

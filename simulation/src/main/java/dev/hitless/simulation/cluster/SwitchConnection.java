@@ -91,6 +91,9 @@ final class SwitchConnection {
                         .toList()));
         case Effect.RequestRole(var role, long generation) -> {
           roles.request(this, role, generation).ifPresent(SwitchConnection::tellDemoted);
+          if (role == Role.MASTER) {
+            site.tables().setFragmentMode(Layout.FRAGMENT_MODE);
+          }
           yield new Event.RoleKnown(roles.state(this));
         }
         case Effect.Apply apply -> {

@@ -137,7 +137,8 @@ public final class Intent {
         && agree(a.ipProto(), b.ipProto())
         && agree(a.srcPort(), b.srcPort())
         && agree(a.dstPort(), b.dstPort())
-        && agree(a.dscp(), b.dscp());
+        && agree(a.dscp(), b.dscp())
+        && agree(a.laterFragment(), b.laterFragment());
   }
 
   private static boolean overlap(Prefix a, Prefix b) {

@@ -41,7 +41,7 @@ public record Paths(Fabric cabling, Intent one, Intent other) {
         .toList();
   }
 
-  /** The simulation's rules each name one destination, and all of its ports or one. */
+  /** The simulation's rules each name one destination, and all ports, one, or some fragments. */
   private Set<Packet> kindsOfPacket() {
     var items = new ArrayList<>(one.items());
     items.addAll(other.items());
@@ -49,7 +49,8 @@ public record Paths(Fabric cabling, Intent one, Intent other) {
     for (Item item : items) {
       if (item.entry() instanceof Rule(_, Match match, _)) {
         int port = match.dstPort() == Match.ANY ? OTHER_PORT : match.dstPort();
-        packets.add(new Packet(0, 0, match.ipDst().address(), Match.TCP, port, 0));
+        packets.add(new Packet(0, 0, match.ipDst().address(), Match.TCP, port, 0, false));
+        packets.add(new Packet(0, 0, match.ipDst().address(), Match.TCP, OTHER_PORT, 0, true));
       }
     }
     return packets;

@@ -180,7 +180,12 @@ final class Amendments {
   }
 
   private Item filter(SwitchId id) {
-    Match match = to(dice.between(0, HOSTS - 1), dice.oneOf(Match.ANY, 1), SERVICE_PORT);
+    int host = dice.between(0, HOSTS - 1);
+    int inPort = dice.oneOf(Match.ANY, 1);
+    Match match =
+        dice.percent(75)
+            ? to(host, inPort, dice.oneOf(SERVICE_PORT, SERVICE_PORT, 0))
+            : fragmentsTo(host, inPort, dice.oneOf(Match.LATER, Match.NOT_LATER));
     return new Item(id, new Rule(dice.between(200, 202), match, Action.DROP));
   }
 
@@ -209,6 +214,12 @@ final class Amendments {
     int protocol = dstPort == Match.ANY ? Match.ANY : Match.TCP;
     return new Match(
         inPort, Prefix.ANY, new Prefix(address(host), 32), protocol, Match.ANY, dstPort, Match.ANY);
+  }
+
+  private static Match fragmentsTo(int host, int inPort, int laterFragment) {
+    int any = Match.ANY;
+    return new Match(
+        inPort, Prefix.ANY, new Prefix(address(host), 32), any, any, any, any, laterFragment);
   }
 
   private Optional<Item> oneRule() {

@@ -59,9 +59,19 @@ public final class Traffic {
     int source = Amendments.address(100);
     int target = Amendments.address(dice.between(0, Amendments.HOSTS - 1));
     int port = dice.oneOf(80, Amendments.SERVICE_PORT);
-    var packet = new Packet(place.port(), source, target, Match.TCP, port, 0);
-    byte[] frame =
-        new Probe(0, -1, place.vlan(), source, target, Match.TCP, Packet.SRC_PORT, port).toFrame();
+    Probe.Part part =
+        dice.oneOf(List.of(Probe.Part.WHOLE, Probe.Part.FIRST_FRAGMENT, Probe.Part.LATER_FRAGMENT));
+    var packet =
+        new Packet(
+            place.port(), source, target, Match.TCP, port, 0, part == Probe.Part.LATER_FRAGMENT);
+    var probe = new Probe(0, -1, place.vlan(), source, target, Match.TCP, Packet.SRC_PORT, port);
+    byte[] frame = probe.toFrame(part);
+    if (part == Probe.Part.FIRST_FRAGMENT) {
+      byte[] cutShort = probe.toFrame(Probe.Part.SHORT_FIRST_FRAGMENT);
+      Check.ONE_VERSION_PER_PACKET.require(
+          cluster.site(entry.on()).forward(place.port(), cutShort).departures().isEmpty(),
+          () -> "a first fragment without its ports got in at " + entry);
+    }
     engine.coverage().add(Volume.PACKETS_SENT, 1);
     Optional<Journey> journey = referee.enter(entry.on(), place);
     if (journey.isPresent()) {

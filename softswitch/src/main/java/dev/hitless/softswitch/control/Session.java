@@ -9,6 +9,7 @@ import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.wire.FlowModCodec;
 import dev.hitless.openflow.wire.Messages;
+import dev.hitless.openflow.wire.SwitchConfigCodec;
 import dev.hitless.softswitch.table.TableFullException;
 import dev.hitless.softswitch.table.Validation;
 import io.netty.buffer.ByteBuf;
@@ -70,11 +71,18 @@ public final class Session implements AutoCloseable {
       case Messages.MULTIPART_REQUEST ->
           outbox.send(out -> new Statistics(datapath, this, message, out).write());
       case Messages.FEATURES_REQUEST -> reply(message, Statistics.features(datapath.id()));
-      case Messages.GET_CONFIG_REQUEST -> reply(message, FACTORY.buildGetConfigReply());
+      case Messages.GET_CONFIG_REQUEST ->
+          outbox.send(out -> writeConfig(out, Messages.xid(message)));
+      case Messages.SET_CONFIG ->
+          datapath.tables().setFragmentMode(Messages.read(message, SwitchConfigCodec::read));
       case Messages.HELLO, Messages.ERROR, Messages.ECHO_REPLY -> {}
       case Messages.EXPERIMENTER -> throw OpenFlowError.BAD_EXPERIMENTER.exception();
       default -> throw OpenFlowError.BAD_TYPE.exception();
     }
+  }
+
+  private void writeConfig(ByteBuf out, int xid) {
+    SwitchConfigCodec.write(out, Messages.GET_CONFIG_REPLY, xid, datapath.tables().fragmentMode());
   }
 
   private void apply(List<FlowMod> mods) {

@@ -35,6 +35,15 @@ final class Packet {
     return frame.clone();
   }
 
+  boolean isFragment() {
+    return headers.get(Field.IP_FRAG) != 0;
+  }
+
+  /** The entries see ports of zero, and the frame keeps its own. */
+  void hidePorts() {
+    headers = headers.with(Field.SRC_PORT, 0).with(Field.DST_PORT, 0);
+  }
+
   void writeMetadata(long value, long mask) {
     headers = headers.with(Field.METADATA, headers.get(Field.METADATA) & ~mask | value & mask);
   }

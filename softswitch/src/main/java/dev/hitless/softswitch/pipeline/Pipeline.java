@@ -3,6 +3,7 @@ package dev.hitless.softswitch.pipeline;
 import dev.hitless.openflow.flow.Action;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.frame.Ending;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.softswitch.pipeline.Verdict.Departure;
@@ -34,6 +35,12 @@ public final class Pipeline {
   }
 
   private Verdict run(FlowTables tables) {
+    if (packet.isFragment() && tables.fragmentMode() == FragmentMode.DROP) {
+      return new Verdict(hits, departures, Ending.DROPPED, 0, packet.copyOfFrame());
+    }
+    if (packet.isFragment() && tables.fragmentMode() == FragmentMode.NORMAL) {
+      packet.hidePorts();
+    }
     int table = 0;
     for (int next = 0; next != FINISHED; ) {
       table = next;

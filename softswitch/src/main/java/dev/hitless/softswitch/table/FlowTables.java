@@ -6,6 +6,7 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.FlowSink;
+import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.softswitch.table.TableChange.Step;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class FlowTables {
 
   private final @Nullable FlowTable[] tables = new FlowTable[COUNT];
   private final int[] limits = new int[COUNT];
+  private FragmentMode fragmentMode = FragmentMode.NORMAL;
 
   /** Every table starts with {@code capacity} as its limit, and takes memory only as it fills. */
   public FlowTables(int capacity) {
@@ -42,6 +44,17 @@ public final class FlowTables {
 
   public int limit(int table) {
     return limits[table];
+  }
+
+  public FragmentMode fragmentMode() {
+    return fragmentMode;
+  }
+
+  /** Like Open vSwitch, ignores a request to reassemble. */
+  public void setFragmentMode(FragmentMode mode) {
+    if (mode != FragmentMode.REASSEMBLE) {
+      fragmentMode = mode;
+    }
   }
 
   /** Throws what {@link #setLimit} would. */

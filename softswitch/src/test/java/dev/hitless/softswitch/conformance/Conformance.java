@@ -21,11 +21,13 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.FlowTotals;
+import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.flow.Match;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.Probe;
 import dev.hitless.softswitch.conformance.Specimen.Seen;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -70,6 +72,30 @@ abstract class Conformance {
     assertThat(specimen.send(1, probe(1, 0))).containsExactly(new Seen(2, probe(1, 0)));
     assertThat(specimen.send(1, probe(1, 120))).containsExactly(new Seen(3, probe(1, 120)));
     assertThat(specimen.send(2, probe(1, 120))).isEmpty();
+  }
+
+  @Test
+  void onlyInModeNxMatchHasAFirstFragmentItsPorts() throws IOException {
+    Match tcp = IP.with(Field.IP_PROTO, Field.IP_PROTO_TCP);
+    install(
+        flow(0, 3, tcp.with(Field.IP_FRAG, Field.FRAGMENT | Field.LATER), output(4)),
+        flow(0, 2, tcp.with(Field.DST_PORT, 0), output(3)),
+        flow(0, 1, tcp.with(Field.DST_PORT, 25), output(2)));
+
+    assertThat(client.fragmentMode().join()).isEqualTo(FragmentMode.NORMAL);
+    assertThat(exitsOfEachPart()).containsExactly(2, 3, 3, 4);
+    assertThat(client.setFragmentMode(FragmentMode.NX_MATCH).join())
+        .isEqualTo(FragmentMode.NX_MATCH);
+    assertThat(exitsOfEachPart()).containsExactly(2, 2, 3, 4);
+  }
+
+  private List<Integer> exitsOfEachPart() throws IOException {
+    var probe = new Probe(1, 0, 0, 1, 2, Field.IP_PROTO_TCP, 1024, 25);
+    List<Integer> exits = new ArrayList<>();
+    for (Probe.Part part : Probe.Part.values()) {
+      specimen.send(1, probe.toFrame(part)).forEach(seen -> exits.add(seen.port()));
+    }
+    return exits;
   }
 
   @Test

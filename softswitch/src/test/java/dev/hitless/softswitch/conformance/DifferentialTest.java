@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.softswitch.RandomFlows;
 import dev.hitless.softswitch.conformance.Specimen.Seen;
 import java.io.IOException;
@@ -21,6 +22,13 @@ final class DifferentialTest {
   private static final int SEEDS = Integer.getInteger("differential.seeds", 10);
   private static final int BUNDLES = 40;
   private static final int FRAMES_PER_BUNDLE = 8;
+  private static final List<FragmentMode> MODES =
+      List.of(
+          FragmentMode.NX_MATCH,
+          FragmentMode.REASSEMBLE,
+          FragmentMode.NORMAL,
+          FragmentMode.NX_MATCH,
+          FragmentMode.DROP);
 
   private int refusedBundles;
   private int forwardedFrames;
@@ -33,6 +41,9 @@ final class DifferentialTest {
       for (int seed = 0; seed < SEEDS; seed++) {
         ours.clear();
         theirs.clear();
+        FragmentMode mode = MODES.get(seed % MODES.size());
+        assertThat(ours.client.setFragmentMode(mode).join())
+            .isEqualTo(theirs.client.setFragmentMode(mode).join());
         var random = new RandomFlows(seed, seed % 3 == 0);
         for (int i = 0; i < BUNDLES; i++) {
           compareBundle(ours, theirs, random.portableBundle(), seed);
