@@ -70,6 +70,11 @@ public final class Controller {
 
   public void on(Event event, long nowMs) {
     out.advanceTo(nowMs);
+    if (event instanceof Event.Recorded
+        || event instanceof Event.LedgerRead
+        || event instanceof Event.Restored) {
+      switches.onLedgerNews();
+    }
     switch (event) {
       case Event.Restored(Store store) -> restore(store);
       case Event.Recorded(ByteString record) -> onApplied(replica.apply(record));

@@ -22,7 +22,10 @@ final class Line {
 
   Optional<Quarantine> finding = Optional.empty();
   boolean releaseSent;
-  int readsAwaited;
+
+  /** Echoes and reads of the ledger that must come back before it opens. */
+  int checksAwaited;
+
   boolean open;
   Epoch surveyedEpoch = Epoch.NONE;
   long surveyedRevision;

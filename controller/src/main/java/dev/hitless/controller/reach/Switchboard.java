@@ -6,8 +6,10 @@ import dev.hitless.controller.event.Outbox;
 import dev.hitless.controller.event.StreamId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Fenced;
 import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Release;
 import dev.hitless.wire.agent.Report;
@@ -23,13 +25,17 @@ import java.util.function.Consumer;
  * until the ledger has been read since the agent's hello (rule 8).
  */
 public final class Switchboard {
+  /** Longer than an election, and shorter than anybody takes to force a start. */
+  private static final long MAX_LEDGER_SILENCE_MS = 2_500;
+
   private final Replica replica;
   private final Outbox out;
   private final Surveys surveys;
   private final Map<SwitchId, Line> lines = new LinkedHashMap<>();
   private final Map<StreamId, Line> byStream = new HashMap<>();
   private final QuarantineKeeper quarantines;
-  private final Gathering gathering = new Gathering();
+  private Gathering gathering = new Gathering(Integer.MAX_VALUE);
+  private long lastLedgerNewsMs;
   private int openLines;
   private int unanswered;
   private long changes;
@@ -51,7 +57,7 @@ public final class Switchboard {
     return quarantines.isHeld() ? 0 : openLines;
   }
 
-  /** Whether this controller has just started, and agents are still arriving. */
+  /** Whether agents are still being heard, any of which may show that the ledger is behind. */
   public boolean isGathering() {
     return !gathering.isOver();
   }
@@ -135,10 +141,35 @@ public final class Switchboard {
     out.count(Counters.Name.ORDERS_FENCED);
     if (replica.ledger().ownership().epoch().isBefore(agentEpoch)
         && new Epoch(line.hello.getEpoch()).isBefore(agentEpoch)) {
-      readBeforeWriting(
-          line,
-          line.hello.toBuilder().setEpoch(fenced.getEpoch()).setMark(fenced.getMark()).build());
+      readBeforeWriting(line, fenced.getEpoch(), fenced.getMark());
     }
+  }
+
+  /**
+   * Called before a record or a read is taken in. After a long silence the ledger may have been
+   * started by force without its latest records, while these streams lasted. So each agent is asked
+   * again what a hello would tell.
+   */
+  public void onLedgerNews() {
+    if (out.nowMs() - lastLedgerNewsMs > MAX_LEDGER_SILENCE_MS + replica.lagMs() && openLines > 0) {
+      gathering = isGathering() ? gathering : new Gathering(openLines + quarantines.count());
+      lines.values().stream().filter(line -> line.open).forEach(this::askAgain);
+    }
+    lastLedgerNewsMs = out.nowMs();
+  }
+
+  private void askAgain(Line line) {
+    setOpen(line, false);
+    line.checksAwaited++;
+    send(
+        line,
+        Order.newBuilder().setEcho(Echo.getDefaultInstance()),
+        answer -> {
+          line.checksAwaited--;
+          answer
+              .map(Report::getEchoed)
+              .ifPresent(echoed -> readBeforeWriting(line, echoed.getEpoch(), echoed.getMark()));
+        });
   }
 
   public void onLost(StreamId stream) {
@@ -151,14 +182,18 @@ public final class Switchboard {
     }
   }
 
+  private void readBeforeWriting(Line line, long epoch, Mark mark) {
+    readBeforeWriting(line, line.hello.toBuilder().setEpoch(epoch).setMark(mark).build());
+  }
+
   private void readBeforeWriting(Line line, Hello hello) {
     setOpen(line, false);
     line.hello = hello;
-    line.readsAwaited++;
+    line.checksAwaited++;
     replica.afterRead(
         () -> {
-          line.readsAwaited--;
-          if (line.readsAwaited == 0 && byStream.containsKey(line.stream)) {
+          line.checksAwaited--;
+          if (line.checksAwaited == 0 && byStream.containsKey(line.stream)) {
             line.finding = HelloCheck.examine(line.hello, replica.ledger());
             admit(line);
             surveyIfStale(line);
@@ -167,7 +202,7 @@ public final class Switchboard {
   }
 
   private void admit(Line line) {
-    if (line.readsAwaited > 0) {
+    if (line.checksAwaited > 0) {
       return;
     }
     line.finding.ifPresent(found -> quarantines.report(line.switchId, found));
@@ -221,13 +256,17 @@ public final class Switchboard {
   }
 
   public void flush() {
-    quarantines.flush();
     if (isGathering() && replica.isInTouch()) {
       gathering.observe(
           openLines + quarantines.count(),
           replica.ledger().fabric().switches().size(),
           out.nowMs(),
           replica.lagMs());
+      changes += isGathering() ? 0 : 1;
+    }
+    // A quarantine alone may close links, so it waits to see whether a hold comes instead.
+    if (!isGathering() || quarantines.isHeld()) {
+      quarantines.flush();
     }
     if (!quarantines.isHeld()) {
       surveys.flush(out.nowMs());

@@ -93,6 +93,9 @@ final class Delivery {
 
   /** Rule 11: one write per slice is in flight, and each is computed as it is sent. */
   void send() {
+    if (around.switches().isGathering()) {
+      return;
+    }
     for (Target target : targets.values()) {
       if (isOwed(target)
           && !isPinnedShut(target.id)

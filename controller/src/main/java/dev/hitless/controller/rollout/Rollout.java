@@ -125,8 +125,7 @@ final class Rollout {
     } else if (around.switches().quarantines().isHeld()) {
       return around.switches().quarantines().whyHeld().map(Answers::undecided);
     } else if (around.switches().isGathering()) {
-      return Optional.of(
-          Answers.undecided("the controllers have just started, and wait for the agents"));
+      return Optional.of(Answers.undecided("the controllers are waiting to hear from the agents"));
     }
     long lagMs = around.replica().lagMs();
     OptionalInt delayMs =

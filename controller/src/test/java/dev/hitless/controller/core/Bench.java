@@ -205,6 +205,11 @@ final class Bench {
     }
   }
 
+  /** Time passes in which nothing happens, as if the ledger had no majority. */
+  void standStill(long forMs) {
+    nowMs += forMs;
+  }
+
   /** Every message takes a millisecond. */
   void run(long forMs) {
     for (long step = 0; step < forMs; step++) {

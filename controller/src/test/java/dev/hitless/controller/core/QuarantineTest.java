@@ -7,7 +7,10 @@ import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.ReleaseSwitches;
 import dev.hitless.wire.ledger.Resume;
@@ -91,11 +94,68 @@ class QuarantineTest extends ThreeSwitches {
         .extracting(Quarantine::getReason)
         .containsExactly(Quarantine.Reason.UNKNOWN_MARK);
     assertThat(quarantines().isHeld()).isFalse();
+    assertThat(bench.ledger().distrusts(CORE)).isTrue();
     assertThat(bench.agent(CORE).slices).hasSize(2);
 
     release(CORE);
     assertSettles();
     assertThat(bench.agent(CORE).slices).hasSize(1);
+    bench.runUntil(() -> !bench.ledger().distrusts(CORE));
+  }
+
+  @Test
+  void theFirstSwitchToBeHeardIsNeitherWrittenToNorCutOffWhileOthersMayBringAHold() {
+    MemoryStore old = bench.copyLedger();
+    change(WEST);
+    assertSettles();
+    bench.agent(CORE).slices.clear();
+
+    bench.startFrom(old);
+    for (SwitchId id : List.of(CORE, WEST, EAST)) {
+      bench.connect(id);
+      bench.run(2_000);
+    }
+
+    assertThat(quarantines().isHeld()).isTrue();
+    assertThat(bench.ledger().distrusts(WEST)).isFalse();
+    assertThat(bench.agent(CORE).slices).isEmpty();
+  }
+
+  @Test
+  void commitsLostByAForcedStartAreNoticedOnStreamsThatLasted() {
+    for (SwitchId id : List.of(WEST, EAST)) {
+      Mark newest = bench.ledger().marks().newest();
+      bench.agent(id).mark = newest.toBuilder().setPosition(newest.getPosition() + 2).build();
+    }
+    bench.standStill(3_000);
+
+    assertThat(change(WEST).getUndecided().getMessage()).isNotEmpty();
+    bench.runUntil(() -> quarantines().isHeld());
+    bench.agents.values().forEach(agent -> assertThat(agent.writes).isEmpty());
+  }
+
+  @Test
+  void anEdgeInQuarantinePinsItsVersionUntilItIsEvicted() {
+    returnWithEpoch(EAST, 500);
+    change(WEST);
+    bench.runUntil(() -> acme().pins().containsKey(EAST));
+
+    administer(AdminRecord.newBuilder().setEvict(EAST.value()));
+    bench.runUntil(() -> acme().live().size() == 1);
+    release(EAST);
+    assertSettles();
+  }
+
+  @Test
+  void aHelloBeforeTheSwitchIsInTheFabricIsJudgedWhenItIsEntered() {
+    var spare = new SwitchId("spare");
+    returnWithEpoch(spare, 500);
+    assertThat(quarantines().current()).isEmpty();
+
+    var fabric = FabricSpecs.write(bench.ledger().fabric()).toBuilder();
+    fabric.addSwitchesBuilder().setId(spare.value()).setCapacity(100);
+    administer(AdminRecord.newBuilder().setPutFabric(PutFabric.newBuilder().setFabric(fabric)));
+    bench.runUntil(() -> quarantines().current().containsKey(spare));
   }
 
   @Test

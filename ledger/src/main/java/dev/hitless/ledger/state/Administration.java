@@ -9,7 +9,9 @@ import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.ReleaseSwitches;
 import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.ledger.StoredAdmin;
 import dev.hitless.wire.ledger.SwitchesReady;
@@ -104,13 +106,16 @@ final class Administration {
         case SETTING -> put(record.getSetting());
         case QUARANTINE ->
             quarantines.add(record.getQuarantine().getSwitchesList(), fabric, timeMs);
-        case RELEASE -> obstacle = quarantines.release(record.getRelease());
+        case RELEASE -> obstacle = release(record.getRelease());
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
         case RESUME -> obstacle = quarantines.resume();
         case KIND_NOT_SET -> {}
       }
     } catch (InvalidPolicyException invalid) {
       obstacle = Optional.of(Obstacle.lasting(Refusal.Reason.INVALID, invalid.reason()));
+    }
+    if (!quarantines.isHeld()) {
+      quarantines.current().values().forEach(this::cutOffIfUnknown);
     }
     var stored = StoredAdmin.newBuilder().setRevision(revision).setFabricRevision(fabricRevision);
     evicted.forEach(each -> stored.addEvicted(each.value()));
@@ -154,6 +159,27 @@ final class Administration {
       store.put(Keys.FABRIC, put.getFabric().toByteArray());
     }
     return obstacle;
+  }
+
+  private Optional<Obstacle> release(ReleaseSwitches release) {
+    Optional<Obstacle> obstacle = quarantines.release(release);
+    if (obstacle.isEmpty()) {
+      Tenant.idsOf(release.getSwitchesList())
+          .forEach(id -> quarantines.released(id).ifPresent(this::cutOffIfUnknown));
+    }
+    return obstacle;
+  }
+
+  /**
+   * Commits go on around a quarantined switch, and may use the numbers and versions again that its
+   * rows of a lost history serve. During a hold none do, so its traffic is left alone.
+   */
+  private void cutOffIfUnknown(Quarantine quarantine) {
+    var id = new SwitchId(quarantine.getSwitch());
+    if (Quarantines.holdsUnknownRules(quarantine) && distrusted.add(id)) {
+      unready.add(id);
+      surveyRevision++;
+    }
   }
 
   private void admit(SwitchesReady ready) {

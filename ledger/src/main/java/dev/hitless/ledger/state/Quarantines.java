@@ -85,6 +85,11 @@ public final class Quarantines {
         || all.size() >= Math.max(few, Math.ceilDiv(switches * MIN_PERCENT_TO_HOLD, 100));
   }
 
+  /** Whether its tables may hold rows of a history that is not this ledger's. */
+  static boolean holdsUnknownRules(Quarantine quarantine) {
+    return quarantine.getReason() != Quarantine.Reason.EPOCH_AHEAD;
+  }
+
   void add(List<Quarantine> found, Fabric fabric, long timeMs) {
     boolean added = false;
     for (Quarantine each : found) {
@@ -112,8 +117,7 @@ public final class Quarantines {
       Quarantine quarantine = current.get(id);
       if (quarantine == null) {
         return conflict(id + " is not quarantined. See: hitless switch list --quarantined");
-      } else if (quarantine.getReason() != Quarantine.Reason.EPOCH_AHEAD
-          && !release.getOverwrite()) {
+      } else if (holdsUnknownRules(quarantine) && !release.getOverwrite()) {
         return conflict(
             "releasing %s would erase rules that the ledger knows nothing of: %s. If you mean that, add --overwrite"
                 .formatted(id, quarantine.getEvidence()));
