@@ -10,6 +10,7 @@ import dev.hitless.checker.history.Event;
 import dev.hitless.checker.history.Event.Outage.Kind;
 import dev.hitless.checker.model.Entry;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 class SwitchesTest {
@@ -18,7 +19,7 @@ class SwitchesTest {
 
   private static Event bundle(long atMs, List<Entry> removed, List<Entry> added) {
     String switchId = (removed.isEmpty() ? added : removed).getFirst().switchId();
-    return new Event.TableChanged(switchId, "acme", nanos(atMs), removed, added);
+    return new Event.TableChanged(switchId, "acme", nanos(atMs), 0, removed, added);
   }
 
   private static Event removal(long atMs, Entry entry) {
@@ -57,6 +58,25 @@ class SwitchesTest {
   void aRuleMayGoOnceACommitMayHaveDeletedIt() {
     new Scene().commit(2, 100, 200, MOVE_SOUTH).record(removal(150, NORTH)).isClean();
     new Scene().commit(2, 100, 200, MOVE_SOUTH).record(removal(99, NORTH)).finds(REMOVED);
+  }
+
+  @Test
+  void aRemovalGetsTheSlackThatItsHostsClockWasMeasuredToNeedAndNoMore() {
+    LongFunction<Scene> withSpreadMs =
+        ms ->
+            new Scene()
+                .commit(2, 100, 200, MOVE_SOUTH)
+                .record(
+                    new Event.TableChanged(
+                        "north",
+                        "acme",
+                        nanos(97),
+                        nanos(97 + ms) - nanos(97),
+                        List.of(NORTH),
+                        List.of()));
+
+    withSpreadMs.apply(4).isClean();
+    withSpreadMs.apply(2).finds(REMOVED);
   }
 
   @Test

@@ -106,9 +106,18 @@ public sealed interface Event {
   record Corrupted(String switchId, String tenant, long fromNanos, long untilNanos)
       implements OfTenant {}
 
-  /** What one atomic bundle did to a slice, as the switch saw it: an entry for each flow. */
+  /**
+   * What one atomic bundle did to a slice, as the switch saw it: an entry for each flow.
+   *
+   * @param spreadNanos how much later it may have been, for all that is known of that host's clock
+   */
   record TableChanged(
-      String switchId, String tenant, long nanos, List<Entry> removed, List<Entry> added)
+      String switchId,
+      String tenant,
+      long nanos,
+      long spreadNanos,
+      List<Entry> removed,
+      List<Entry> added)
       implements OfTenant {}
 
   /** An agent let an epoch through its fence, with a write or without. */

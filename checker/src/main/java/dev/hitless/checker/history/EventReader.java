@@ -92,7 +92,8 @@ final class EventReader implements Closeable {
       case OUTAGE ->
           new Event.Outage(name(), number(), choice(Event.Outage.Kind.values()), wide(), wide());
       case CORRUPTED -> new Event.Corrupted(name(), name(), wide(), wide());
-      case TABLE_CHANGED -> new Event.TableChanged(name(), name(), wide(), entries(), entries());
+      case TABLE_CHANGED ->
+          new Event.TableChanged(name(), name(), wide(), wide(), entries(), entries());
       case AGENT_ACCEPTED -> new Event.AgentAccepted(name(), wide(), wide(), flag());
       case FINAL_TABLE -> new Event.FinalTable(name(), name(), entries(), number());
       case TABLES_READ -> new Event.TablesRead(name());

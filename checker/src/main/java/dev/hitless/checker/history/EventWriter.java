@@ -83,7 +83,10 @@ final class EventWriter implements Closeable {
         numbers(e.fromNanos(), e.untilNanos());
       }
       case Event.TableChanged e -> {
-        choice(EventTag.TABLE_CHANGED).name(e.switchId()).name(e.tenant()).numbers(e.nanos());
+        choice(EventTag.TABLE_CHANGED)
+            .name(e.switchId())
+            .name(e.tenant())
+            .numbers(e.nanos(), e.spreadNanos());
         entries(e.removed()).entries(e.added());
       }
       case Event.AgentAccepted e ->

@@ -56,21 +56,21 @@ final class CommittedRulesStay {
           int after = Math.max(0, before + count);
           copies.put(new Held(entry, boot), after);
           if (before > 0 && after == 0) {
-            checkRemoval(entry, bundle.nanos());
+            checkRemoval(entry, bundle.nanos(), bundle.nanos() + bundle.spreadNanos());
           }
         });
   }
 
-  private void checkRemoval(Entry entry, long nanos) {
+  private void checkRemoval(Entry entry, long nanos, long latestNanos) {
     // A rule is installed before its commit, while an attachment follows the stamp, which lags.
     int oldest =
         entry instanceof Rule
             ? tenant.lineage().committedBefore(nanos)
             : tenant.lineage().inForceBefore(nanos);
-    int newest = Math.max(oldest, tenant.lineage().newestPossibleAt(nanos));
+    int newest = Math.max(oldest, tenant.lineage().newestPossibleAt(latestNanos));
     if (IntStream.rangeClosed(oldest, newest)
             .allMatch(version -> tenant.policy().has(entry, version))
-        && !tenant.wasCorrupted(entry.switchId()::equals, nanos, nanos)) {
+        && !tenant.wasCorrupted(entry.switchId()::equals, nanos, latestNanos)) {
       verdict.add(
           Breach.COMMITTED_RULE_REMOVED,
           "committed rules stay",

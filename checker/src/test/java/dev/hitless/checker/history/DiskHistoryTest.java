@@ -53,7 +53,8 @@ class DiskHistoryTest {
           new Event.Probe("acme", IN, PACKET, 1, 2, false, List.of(), new Ending.Lost()),
           new Event.Outage("west", 10, Event.Outage.Kind.PAUSED, 11, 12),
           new Event.Corrupted("west", "acme", 13, 14),
-          new Event.TableChanged("east", "acme", 15, List.of(ARRIVE), List.of(ARRIVE_MARKED, OUT)),
+          new Event.TableChanged(
+              "east", "acme", 15, 3, List.of(ARRIVE), List.of(ARRIVE_MARKED, OUT)),
           new Event.AgentAccepted("west", 16, 17, true),
           new Event.FinalTable("west", "acme", List.of(IN, GO_NORTH), 18),
           new Event.TablesRead("west"));

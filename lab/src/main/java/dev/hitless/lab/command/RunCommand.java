@@ -46,7 +46,11 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     exitCodeListHeading = "Exit codes:%n",
-    exitCodeList = {"0:Passed.", "1:Failed: the report says why.", "2:The run couldn't be made."})
+    exitCodeList = {
+      "0:Passed.",
+      "1:Failed: the report says why.",
+      "2:The run couldn't be made or observed."
+    })
 final class RunCommand extends LabStep {
   @Option(names = "--workload", required = true, paramLabel = "W", description = "Its folder.")
   private Path workloadDir;
@@ -195,6 +199,10 @@ final class RunCommand extends LabStep {
       System.out.println(TextReport.of(report));
       if (!report.passed()) {
         System.out.println("The history and the logs are in " + dir.root());
+      }
+      if (!report.unobserved().isEmpty()) {
+        throw new LabException(
+            "this run has no verdict: " + String.join("; ", report.unobserved()));
       }
       return report.passed();
     } catch (IOException e) {

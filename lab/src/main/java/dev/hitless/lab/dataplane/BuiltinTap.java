@@ -2,37 +2,55 @@ package dev.hitless.lab.dataplane;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.frame.Trace;
+import dev.hitless.openflow.frame.WallClock;
 import dev.hitless.openflow.plane.Change;
 import dev.hitless.openflow.plane.Feed;
 import dev.hitless.openflow.plane.PlaneClient;
 import dev.hitless.openflow.plane.PlaneListener;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one connection to each process of built-in switches. */
 final class BuiltinTap implements Tap {
   private static final int RETRY_MS = 10;
 
+  private static final int MIN_TIME_PERIOD_MS = 100;
+  private static final int MAX_TIME_PERIOD_MS = 1_000;
+
   private final Map<String, Connection> bySwitch = new HashMap<>();
-  private final Map<String, Connection> byEndpoint = new HashMap<>();
-  private final PlaneListener listener;
+  private final List<Connection> connections = new ArrayList<>();
+  private final Future<?> askingTime;
   private volatile boolean closed;
 
   BuiltinTap(LabFile lab, PlaneListener listener) {
-    this.listener = listener;
-    for (LabFile.Switch one : lab.switches()) {
-      bySwitch.put(one.id(), byEndpoint.computeIfAbsent(one.frames(), Connection::new));
-    }
-    byEndpoint.values().forEach(Connection::open);
+    lab.switches().stream()
+        .collect(groupingBy(LabFile.Switch::frames, mapping(LabFile.Switch::id, toList())))
+        .forEach(
+            (frames, ids) -> {
+              connections.add(new Connection(Endpoint.parse(frames), ids, listener));
+              ids.forEach(id -> bySwitch.put(id, connections.getLast()));
+            });
+    connections.forEach(Connection::open);
+    int periodMs = Math.clamp(connections.size(), MIN_TIME_PERIOD_MS, MAX_TIME_PERIOD_MS);
+    askingTime =
+        Loops.SHARED.scheduleWithFixedDelay(
+            () -> connections.forEach(Connection::askTime), 0, periodMs, MILLISECONDS);
   }
 
   @Override
@@ -53,19 +71,40 @@ final class BuiltinTap implements Tap {
   }
 
   @Override
+  public Coverage coverage() {
+    var gaps = new ArrayList<Coverage.Gap>();
+    var clocks = new TreeMap<String, Coverage.ClockRange>();
+    for (Connection connection : connections) {
+      Coverage one = connection.feed.coverage(WallClock.nanos());
+      gaps.addAll(one.gaps());
+      one.clocks().forEach((host, range) -> clocks.merge(host, range, Coverage.ClockRange::and));
+    }
+    return new Coverage(gaps, clocks);
+  }
+
+  @Override
   public void close() {
     closed = true;
-    byEndpoint.values().forEach(Connection::close);
+    askingTime.cancel(false);
+    connections.forEach(Connection::close);
   }
 
   private final class Connection implements PlaneListener {
     private final Endpoint endpoint;
+    private final ProcessFeed feed;
 
     /** Set only while subscribed. */
     private volatile @Nullable PlaneClient client;
 
-    Connection(String endpoint) {
-      this.endpoint = Endpoint.parse(endpoint);
+    Connection(Endpoint endpoint, List<String> switchIds, PlaneListener listener) {
+      this.endpoint = endpoint;
+      feed = new ProcessFeed(endpoint, switchIds, listener, WallClock.nanos());
+    }
+
+    void askTime() {
+      if (client instanceof PlaneClient open) {
+        open.askTime();
+      }
     }
 
     void open() {
@@ -91,17 +130,23 @@ final class BuiltinTap implements Tap {
 
     @Override
     public void onTrace(Trace trace) {
-      listener.onTrace(trace);
+      feed.onTrace(trace, WallClock.nanos());
     }
 
     @Override
     public void onChange(Change change) {
-      listener.onChange(change);
+      feed.onChange(change);
+    }
+
+    @Override
+    public void onTime(long askedNanos, long timeNanos) {
+      feed.onTime(askedNanos, timeNanos, WallClock.nanos());
     }
 
     @Override
     public void onClosed() {
       client = null;
+      feed.onClosed(WallClock.nanos());
       openLater();
     }
 

@@ -2,6 +2,8 @@ package dev.hitless.lab.dataplane;
 
 import dev.hitless.openflow.plane.PlaneListener;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The lab's connection to the switches' edge ports. It sends probes, and tells a {@link
@@ -20,6 +22,11 @@ public interface Tap extends AutoCloseable {
 
   /** Returns once nothing that these switches do can go unheard. */
   void awaitListening(Collection<String> switchIds);
+
+  /** So far. A tap on the ports themselves has no feed to lose, and one clock. */
+  default Coverage coverage() {
+    return new Coverage(List.of(), Map.of());
+  }
 
   @Override
   void close();

@@ -50,6 +50,7 @@ public record Lab(Site site, Controllers controllers, Switches switches, Agents 
     if (!groups.isEmpty()) {
       switches.start(groups);
       agents.start(groups);
+      WitnessServers.start(site, host);
     }
     return own.size() + 2 * groups.size();
   }

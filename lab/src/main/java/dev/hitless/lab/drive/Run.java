@@ -6,15 +6,18 @@ import dev.hitless.lab.LabException;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
+import dev.hitless.lab.dataplane.Coverage;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.dataplane.Tap;
 import dev.hitless.lab.deploy.Health;
+import dev.hitless.lab.deploy.WitnessServers;
 import dev.hitless.lab.fault.Excuses;
 import dev.hitless.lab.fault.Faults;
 import dev.hitless.lab.fault.Span;
 import dev.hitless.lab.layout.LabDir;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.observe.Activity;
+import dev.hitless.lab.observe.BlindSpots;
 import dev.hitless.lab.observe.FinalTables;
 import dev.hitless.lab.observe.Gauges;
 import dev.hitless.lab.observe.Observer;
@@ -36,9 +39,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Drives one workload through a lab that is up, and writes down all that happens. */
 public final class Run {
@@ -121,6 +126,7 @@ public final class Run {
       Tap tap = observer.tap();
       Parallel.run(() -> prober.run(tap), () -> play(commits, startNanos, observer));
       var span = new Span(startWallNanos, WallClock.nanos());
+      Coverage coverage = observer.tap().coverage();
       noting(() -> moves = movesSince(before));
       Witnesses witnesses = completeHistory(commits.submissions());
       troubles.addAll(setup.supervisor().crashes());
@@ -136,8 +142,22 @@ public final class Run {
           tables,
           gauges,
           cluster.client().counters(),
-          troubles);
+          troubles,
+          coverage.clocks(),
+          blindSpots(span, coverage, witnesses));
     }
+  }
+
+  private List<String> blindSpots(Span span, Coverage coverage, Witnesses witnesses) {
+    var spots =
+        new BlindSpots(span.fromNanos(), span.untilNanos(), excuses().events(recorder::name));
+    List<String> switchIds = setup.lab().switches().stream().map(LabFile.Switch::id).toList();
+    return Stream.of(
+            spots.ofDriver(prober.longestStall()),
+            spots.ofSwitches(coverage.gaps()),
+            spots.ofAgents(switchIds, witnesses.switches()))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private Report.Moves movesSince(ClusterStatus before) {
@@ -205,7 +225,7 @@ public final class Run {
         () -> forgotten = answers.recordOutcomes(setup.remembered()),
         () -> noting(() -> FinalTables.record(setup.lab().switches(), recorder)));
     excuses().events(recorder::name).forEach(recorder::record);
-    return Witnesses.read(setup.dir().witnesses(), recorder::record);
+    return Witnesses.read(WitnessServers.collect(setup.dir()), recorder::record);
   }
 
   private Excuses excuses() {

@@ -39,6 +39,7 @@ public final class Prober {
   private long nextId = ThreadLocalRandom.current().nextLong(1L << 62);
 
   private volatile boolean stopping;
+  private volatile long longestStallNanos;
 
   /**
    * @param patience how long a probe may be under way before it counts as lost
@@ -67,12 +68,18 @@ public final class Prober {
   /** Returns once {@link #stop} was called and every probe is recorded. */
   public void run(Tap tap) {
 
+    longestStallNanos = 0;
     pace(() -> !stopping, () -> sendAndRemember(tap));
     int[] firstOpen = {0};
     Waiting.within(DRAIN_LIMIT, () -> (firstOpen[0] = firstOpen(firstOpen[0])) == recent.length());
     for (int slot = 0; slot < recent.length(); slot++) {
       giveUp(recent.getAndSet(slot, null));
     }
+  }
+
+  /** The longest that this process kept it from sending, since {@link #run} began. */
+  public Duration longestStall() {
+    return Duration.ofNanos(longestStallNanos);
   }
 
   public void stop() {
@@ -91,8 +98,11 @@ public final class Prober {
   private void pace(BooleanSupplier goOn, Runnable sendOne) {
     long start = System.nanoTime();
     long done = 0;
-    while (goOn.getAsBoolean()) {
-      long due = (long) ((double) (System.nanoTime() - start) * rate / SECOND_NANOS);
+    for (long last = start; goOn.getAsBoolean(); ) {
+      long now = System.nanoTime();
+      longestStallNanos = Math.max(longestStallNanos, now - last);
+      last = now;
+      long due = (long) ((double) (now - start) * rate / SECOND_NANOS);
       for (done = Math.max(done, due - 1 - rate * LONGEST_BURST.toMillis() / 1000);
           done < due;
           done++) {

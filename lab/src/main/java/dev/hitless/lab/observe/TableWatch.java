@@ -75,6 +75,7 @@ public final class TableWatch {
                         change.switchId(),
                         names.apply(tenant),
                         change.timeNanos(),
+                        change.spreadNanos(),
                         slice.removed(),
                         slice.added())));
     synchronized (table) {
@@ -158,6 +159,8 @@ public final class TableWatch {
       if (recorder
           .tenant(rule.tenant())
           .filter(tenant -> !activity.settling().had(tenant, change.timeNanos()))
+          .filter(
+              tenant -> !activity.settling().had(tenant, change.timeNanos() + change.spreadNanos()))
           .isPresent()) {
         rewritten.add(change.timeNanos(), 1);
       }

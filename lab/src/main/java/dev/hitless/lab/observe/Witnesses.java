@@ -39,7 +39,7 @@ public record Witnesses(
           lines.forEach(line -> witnesses.take(List.of(line.split(" ", -1)), history));
         }
       }
-    } catch (IOException e) {
+    } catch (IOException | NumberFormatException | IndexOutOfBoundsException e) {
       throw new LabException("can't read the agents' logs in " + dir, e);
     }
     return witnesses;
@@ -52,8 +52,7 @@ public record Witnesses(
     switch (words.get(2)) {
       case "serving" -> {
         history.accept(new Event.AgentAccepted(id, nanos, number(words, 4), false));
-        // An older release's line ends with the epoch.
-        learned.add(nanos, words.size() > 5 ? number(words, 5) : 0);
+        learned.add(nanos, number(words, 5));
       }
       case "epoch" -> history.accept(new Event.AgentAccepted(id, nanos, number(words, 3), false));
       case "accepted" -> history.accept(new Event.AgentAccepted(id, nanos, number(words, 3), true));

@@ -50,7 +50,8 @@ public record HtmlReport(Report report, List<CommitTiming> commits) {
 
   public String page() {
     List<String> parts = new ArrayList<>();
-    String outcome = report.passed() ? "passed" : "failed";
+    String outcome =
+        report.passed() ? "passed" : report.unobserved().isEmpty() ? "failed" : "unobserved";
     parts.add(
         "<h1 class='%s'>%s: %s</h1>"
             .formatted(outcome, escape(report.setting().workload()), outcome));

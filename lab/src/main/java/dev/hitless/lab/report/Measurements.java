@@ -1,6 +1,7 @@
 package dev.hitless.lab.report;
 
 import dev.hitless.client.Counters;
+import dev.hitless.lab.dataplane.Coverage.ClockRange;
 import dev.hitless.lab.fault.FaultLog.Occurrence;
 import dev.hitless.lab.fault.Span;
 import dev.hitless.lab.observe.Gauges;
@@ -15,6 +16,7 @@ import java.util.Map;
  * @param span from the start of the clock until the fabric had settled
  * @param forgotten request ids that had been trimmed by the end
  * @param troubles failures that the history can't show, such as a process that crashed
+ * @param unobserved what the lab itself missed
  */
 public record Measurements(
     Span span,
@@ -28,7 +30,9 @@ public record Measurements(
     TableWatch tables,
     Gauges gauges,
     Counters client,
-    List<String> troubles) {
+    List<String> troubles,
+    Map<String, ClockRange> clocks,
+    List<String> unobserved) {
 
   /** A wall-clock time, on the run's clock. */
   double ms(long nanos) {

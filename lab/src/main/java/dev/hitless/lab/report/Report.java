@@ -2,6 +2,7 @@ package dev.hitless.lab.report;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.hitless.client.Counters;
+import dev.hitless.lab.dataplane.Coverage.ClockRange;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  * The report of a run, as it is written in JSON. {@code docs/lab.md} explains each field.
  *
  * @param failures why the run failed; empty if it passed
+ * @param unobserved what the lab itself missed. With any, the run neither passed nor failed
  */
 public record Report(
     boolean passed,
     List<String> failures,
+    List<String> unobserved,
     Map<String, Long> commits,
     Map<String, Spread> inForceMs,
     Spread collectedMs,
@@ -30,6 +33,7 @@ public record Report(
     Map<String, Long> peakMemoryMiB,
     Counters client,
     Setting setting,
+    Map<String, ClockRange> clocks,
     List<Slow> slowest,
     List<Moment> timeline) {
 

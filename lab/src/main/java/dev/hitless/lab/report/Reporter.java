@@ -39,8 +39,9 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
     List<String> failures = failures(minimums);
     double seconds = run.ms(run.span().untilNanos()) / 1000;
     return new Report(
-        failures.isEmpty(),
+        failures.isEmpty() && run.unobserved().isEmpty(),
         failures,
+        run.unobserved(),
         commits(),
         inForce(),
         Spread.of(commits(CommitTiming::wasInForce).mapToDouble(CommitTiming::collectionMs)),
@@ -67,6 +68,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
             Parallel.CORES,
             run.span().fromNanos() / 1_000_000,
             Spread.round(seconds)),
+        run.clocks(),
         slowest(),
         timeline());
   }

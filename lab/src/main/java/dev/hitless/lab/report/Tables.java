@@ -65,9 +65,17 @@ final class Tables {
         format(
             "Elections: %d. New epochs: %d.", report.moves().elections(), report.moves().epochs()),
         format("Peak memory in MiB: %s.", words(report.peakMemoryMiB())),
-        report.passed()
-            ? "PASSED: every promise was kept."
-            : "FAILED: " + String.join("; ", report.failures()));
+        outcome(report));
+  }
+
+  private static String outcome(Report report) {
+    String failures = String.join("; ", report.failures());
+    if (!report.unobserved().isEmpty()) {
+      return "NOT OBSERVED: "
+          + String.join("; ", report.unobserved())
+          + (failures.isEmpty() ? "." : ". Counted all the same: " + failures);
+    }
+    return report.passed() ? "PASSED: every promise was kept." : "FAILED: " + failures;
   }
 
   private static String words(Map<String, Long> counts) {

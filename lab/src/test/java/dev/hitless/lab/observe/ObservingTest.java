@@ -56,12 +56,12 @@ class ObservingTest {
       long before = WallClock.nanos() - SECOND;
       activity.settling().enter("acme");
       long during = WallClock.nanos();
-      watch.onChange(new Change("leaf", before, List.of(), List.of(rule(1))));
+      watch.onChange(new Change("leaf", before, 0, List.of(), List.of(rule(1))));
       activity.settling().leave("acme");
       long after = WallClock.nanos() + SECOND;
-      watch.onChange(new Change("leaf", during, List.of(), List.of(rule(2), rule(3))));
+      watch.onChange(new Change("leaf", during, 0, List.of(), List.of(rule(2), rule(3))));
       watch.onChange(
-          new Change("leaf", after, List.of(), List.of(rule(4), rule(5), rule(6), rule(7))));
+          new Change("leaf", after, 0, List.of(), List.of(rule(4), rule(5), rule(6), rule(7))));
 
       assertThat(watch.rewritten().between(0, after)).isEqualTo(1 + 4);
     }
@@ -116,7 +116,7 @@ class ObservingTest {
   }
 
   private static Change change(long second, List<Flow> removed, List<Flow> added) {
-    return new Change("leaf", second * SECOND, removed, added);
+    return new Change("leaf", second * SECOND, 0, removed, added);
   }
 
   private static Flow rule(int priority) {

@@ -18,4 +18,8 @@ public record Trace(
     int port,
     int table,
     long timeNanos,
-    byte[] frame) {}
+    byte[] frame) {
+  public Trace endedAt(long nanos) {
+    return new Trace(probeId, hops, ending, switchId, port, table, nanos, frame);
+  }
+}

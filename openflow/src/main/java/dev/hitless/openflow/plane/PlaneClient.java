@@ -3,6 +3,7 @@ package dev.hitless.openflow.plane;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.frame.Trace;
+import dev.hitless.openflow.frame.WallClock;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
@@ -57,6 +58,11 @@ public final class PlaneClient implements AutoCloseable {
     return PlaneCodec.send(channel, new PlaneMessage.Frame(switchId, port, frame, Journey.NONE));
   }
 
+  /** The answer goes to {@link PlaneListener#onTime}. */
+  public void askTime() {
+    PlaneCodec.send(channel, new PlaneMessage.AskTime(WallClock.nanos()));
+  }
+
   @Override
   public void close() {
     channel.close();
@@ -98,7 +104,8 @@ public final class PlaneClient implements AutoCloseable {
             unanswered.remove().complete(null);
         case PlaneMessage.Answer(String problem) ->
             unanswered.remove().completeExceptionally(new IllegalArgumentException(problem));
-        case PlaneMessage.Subscribe _, PlaneMessage.Execute _ ->
+        case PlaneMessage.Time(long asked, long time) -> listener.onTime(asked, time);
+        case PlaneMessage.Subscribe _, PlaneMessage.Execute _, PlaneMessage.AskTime _ ->
             throw new CorruptedFrameException("a switch process sent a request");
       }
     }

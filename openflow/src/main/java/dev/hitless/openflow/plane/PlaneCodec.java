@@ -38,6 +38,8 @@ public final class PlaneCodec extends ByteToMessageDecoder {
   private static final int SUBSCRIBE = 4;
   private static final int EXECUTE = 5;
   private static final int ANSWER = 6;
+  private static final int ASK_TIME = 7;
+  private static final int TIME = 8;
 
   /** Makes a channel decode messages, and count as unwritable when it is so far behind. */
   public static void install(Channel channel, int maxQueuedBytes) {
@@ -104,6 +106,9 @@ public final class PlaneCodec extends ByteToMessageDecoder {
         feeds.forEach(feed -> out.writeByte(feed.ordinal()));
       }
       case PlaneMessage.Execute(String line) -> writeText(out.writeByte(EXECUTE), line);
+      case PlaneMessage.AskTime(long asked) -> out.writeByte(ASK_TIME).writeLong(asked);
+      case PlaneMessage.Time(long asked, long time) ->
+          out.writeByte(TIME).writeLong(asked).writeLong(time);
       case PlaneMessage.Answer(String problem) -> writeText(out.writeByte(ANSWER), problem);
     }
     out.setInt(0, out.writerIndex() - Integer.BYTES);
@@ -118,7 +123,7 @@ public final class PlaneCodec extends ByteToMessageDecoder {
               readFrame(in), Ending.values()[in.readByte()], in.readUnsignedByte(), in.readLong());
       case CHANGED ->
           new PlaneMessage.Changed(
-              new Change(readText(in), in.readLong(), readFlows(in), readFlows(in)));
+              new Change(readText(in), in.readLong(), 0, readFlows(in), readFlows(in)));
       case SUBSCRIBE -> {
         Set<Feed> feeds = EnumSet.noneOf(Feed.class);
         while (in.isReadable()) {
@@ -127,6 +132,8 @@ public final class PlaneCodec extends ByteToMessageDecoder {
         yield new PlaneMessage.Subscribe(feeds);
       }
       case EXECUTE -> new PlaneMessage.Execute(readText(in));
+      case ASK_TIME -> new PlaneMessage.AskTime(in.readLong());
+      case TIME -> new PlaneMessage.Time(in.readLong(), in.readLong());
       case ANSWER -> new PlaneMessage.Answer(readText(in));
       default -> throw new CorruptedFrameException("unknown message type " + type);
     };

@@ -10,5 +10,7 @@ public interface PlaneListener {
 
   default void onChange(Change change) {}
 
+  default void onTime(long askedNanos, long timeNanos) {}
+
   default void onClosed() {}
 }

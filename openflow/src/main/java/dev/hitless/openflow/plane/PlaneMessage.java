@@ -21,6 +21,12 @@ public sealed interface PlaneMessage {
   /** A {@link Command}, as its line of text. */
   record Execute(String line) implements PlaneMessage {}
 
+  /** Asks for a {@link Time}, which comes in line with the feeds. */
+  record AskTime(long askedNanos) implements PlaneMessage {}
+
+  /** The asker's clock as it asked, and the switch process's as it answered. */
+  record Time(long askedNanos, long timeNanos) implements PlaneMessage {}
+
   /** Answers {@link Subscribe} and {@link Execute}, with an empty string if all went well. */
   record Answer(String problem) implements PlaneMessage {}
 }

@@ -51,7 +51,8 @@ final class Feeds {
     List<Flow> added = change.added();
     if (!removed.isEmpty() || !added.isEmpty()) {
       publish(
-          Feed.CHANGES, new PlaneMessage.Changed(new Change(switchId, timeNanos, removed, added)));
+          Feed.CHANGES,
+          new PlaneMessage.Changed(new Change(switchId, timeNanos, 0, removed, added)));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.hitless.softswitch.host;
 
+import dev.hitless.openflow.frame.WallClock;
 import dev.hitless.openflow.plane.Command;
 import dev.hitless.openflow.plane.PlaneCodec;
 import dev.hitless.openflow.plane.PlaneMessage;
@@ -35,7 +36,12 @@ final class PlaneConnection extends SimpleChannelInboundHandler<PlaneMessage> {
               CompletableFuture.completedFuture(line)
                   .thenApply(Command::parse)
                   .thenCompose(process::execute));
-      case PlaneMessage.Ended _, PlaneMessage.Changed _, PlaneMessage.Answer _ ->
+      case PlaneMessage.AskTime(long asked) ->
+          PlaneCodec.send(channel, new PlaneMessage.Time(asked, WallClock.nanos()));
+      case PlaneMessage.Time _,
+          PlaneMessage.Ended _,
+          PlaneMessage.Changed _,
+          PlaneMessage.Answer _ ->
           throw new CorruptedFrameException("a client sent what only a switch process may");
     }
   }
