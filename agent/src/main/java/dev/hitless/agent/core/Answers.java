@@ -12,6 +12,7 @@ import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Fenced;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.ListSlices;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.SliceList;
 import dev.hitless.wire.agent.Survey;
@@ -24,15 +25,15 @@ import java.util.List;
 final class Answers {
   private Answers() {}
 
-  static Report hello(SwitchId id, Epoch epoch) {
-    var hello = Hello.newBuilder().setSwitch(id.value()).setEpoch(epoch.value());
+  static Report hello(SwitchId id, Epoch epoch, Mark mark) {
+    var hello = Hello.newBuilder().setSwitch(id.value()).setEpoch(epoch.value()).setMark(mark);
     return Report.newBuilder()
         .setHello(hello.setLevel(FormatLevel.SUPPORTED).setRelease(Release.NAME))
         .build();
   }
 
-  static Report.Builder fenced(Epoch epoch) {
-    return Report.newBuilder().setFenced(Fenced.newBuilder().setEpoch(epoch.value()));
+  static Report.Builder fenced(Epoch epoch, Mark mark) {
+    return Report.newBuilder().setFenced(Fenced.newBuilder().setEpoch(epoch.value()).setMark(mark));
   }
 
   static Report.Builder written() {
@@ -48,9 +49,14 @@ final class Answers {
     return declined(full ? Declined.Cause.FULL : Declined.Cause.FAILED, "answered: " + error);
   }
 
-  static Report.Builder echoed(Epoch epoch, int used, int capacity) {
+  static Report.Builder echoed(Epoch epoch, Mark mark, int used, int capacity) {
     return Report.newBuilder()
-        .setEchoed(Echoed.newBuilder().setEpoch(epoch.value()).setUsed(used).setCapacity(capacity));
+        .setEchoed(
+            Echoed.newBuilder()
+                .setEpoch(epoch.value())
+                .setMark(mark)
+                .setUsed(used)
+                .setCapacity(capacity));
   }
 
   static Report.Builder surveyed(Survey survey, Tables tables) {

@@ -2,6 +2,7 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.pipeline.Fixtures;
 import dev.hitless.agent.pipeline.FlowDiff;
+import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.agent.pipeline.Placement;
 import dev.hitless.agent.tables.Holding;
 import dev.hitless.agent.tables.Tables;
@@ -13,6 +14,7 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Write;
@@ -40,6 +42,7 @@ final class Batch {
   private final Tables tables;
   private final Upkeep upkeep;
   private final Epoch epoch;
+  private final Mark markBefore;
   private final List<Taken> taken = new ArrayList<>();
   private final List<FlowMod> bundle = new ArrayList<>();
   private final List<Replaced> replaced = new ArrayList<>();
@@ -49,6 +52,7 @@ final class Batch {
     this.tables = tables;
     this.upkeep = upkeep;
     this.epoch = epoch;
+    markBefore = tables.mark();
   }
 
   List<Taken> taken() {
@@ -56,7 +60,11 @@ final class Batch {
   }
 
   List<FlowMod> bundle() {
-    return bundle;
+    var all = new ArrayList<>(bundle);
+    if (!tables.mark().equals(markBefore)) {
+      all.add(FlowMod.add(MarkEntry.of(tables.mark())));
+    }
+    return all;
   }
 
   List<Effect.Fact> facts() {
@@ -80,25 +88,26 @@ final class Batch {
   }
 
   void undo() {
+    tables.setMark(markBefore);
     replaced.reversed().forEach(change -> tables.put(change.tenant(), change.old()));
   }
 
   private Report.Builder decide(Order order) {
     if (!order.hasEcho() && order.getEpoch() != epoch.value()) {
       tally.reject(new Epoch(order.getEpoch()));
-      return Answers.fenced(epoch);
+      return Answers.fenced(epoch, tables.mark());
     }
     return switch (order.getKindCase()) {
-      case ECHO -> Answers.echoed(epoch, tables.usage().rules(), upkeep.ruleLimit());
+      case ECHO -> Answers.echoed(epoch, tables.mark(), tables.usage().rules(), upkeep.ruleLimit());
       case SURVEY -> Answers.surveyed(order.getSurvey(), tables);
       case LIST_SLICES -> Answers.listed(order.getListSlices(), tables);
-      case WRITE -> write(order.getWrite());
+      case WRITE -> write(order.getWrite(), order.getMark());
       case RELEASE, KIND_NOT_SET ->
           throw new InvalidPolicyException("this agent doesn't know the order");
     };
   }
 
-  private Report.Builder write(Write write) {
+  private Report.Builder write(Write write, Mark mark) {
     Settings settings =
         upkeep.settings().orElseThrow(() -> new InvalidPolicyException("a write before a survey"));
     var tenant = new TenantNumber(write.getTenant());
@@ -115,6 +124,9 @@ final class Batch {
     }
     FlowDiff diff = held.changesFor(tenant, placement);
     diff.addTo(bundle);
+    if (diff.size() > 0) {
+      tables.raiseMark(mark);
+    }
     tally.accept(diff, held instanceof Holding.Damaged);
     replace(tenant, held, next, settings);
     return Answers.written();

@@ -40,6 +40,9 @@ public sealed interface Effect {
   /** Answered by {@link Event.Stored}. The disk keeps the highest, whoever writes last. */
   record StoreEpoch(Epoch epoch) implements Request {}
 
+  /** Answered by {@link Event.Stored}. It does nothing if the disk has another epoch by then. */
+  record ReplaceEpoch(Epoch stray, Epoch next) implements Request {}
+
   record Send(long stream, List<Report> reports) implements Effect {}
 
   record EndStream(long stream, String why) implements Effect {}

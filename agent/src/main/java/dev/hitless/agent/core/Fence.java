@@ -1,6 +1,7 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.tables.Tables;
+import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
@@ -25,6 +26,7 @@ final class Fence {
   private final Tables tables;
   private final Streams streams;
   private final Upkeep upkeep;
+  private final Releasing releasing;
   private Epoch epoch;
 
   /** After a refused bundle, that many orders go alone, to find the one to blame. */
@@ -39,6 +41,7 @@ final class Fence {
     this.tables = tables;
     this.streams = streams;
     this.upkeep = upkeep;
+    releasing = new Releasing(outbox, tables, streams, upkeep);
   }
 
   /** Starts one request on behalf of these inboxes, each of which needs a hello or has orders. */
@@ -49,13 +52,18 @@ final class Fence {
     }
     Collections.rotate(inboxes, turns++);
     for (Inbox inbox : inboxes) {
-      if (raisesEpoch(inbox.peek())) {
+      if (inbox.peek().hasRelease()) {
+        releasing.serve(inbox, epoch, this::accept);
+        return;
+      } else if (raisesEpoch(inbox.peek())) {
         store(new Epoch(inbox.peek().getEpoch()));
         return;
       }
     }
     for (Inbox inbox : inboxes) {
       if (bringsSettings(inbox.peek())) {
+        // An agent's first survey is no news to its switch, and must write nothing.
+        upkeep.settings().ifPresent(_ -> tables.raiseMark(inbox.peek().getMark()));
         upkeep.adopt(Settings.of(inbox.peek().getSurvey()), error -> decline(inbox, error));
         return;
       }
@@ -66,22 +74,21 @@ final class Fence {
   private void greet(Inbox inbox) {
     if (!inbox.isGreeted()) {
       inbox.greet();
-      streams.send(inbox, List.of(Answers.hello(id, epoch)));
+      streams.send(inbox, List.of(Answers.hello(id, epoch, tables.mark())));
     }
   }
 
   private boolean raisesEpoch(Order order) {
-    return !order.hasEcho() && order.getEpoch() > epoch.value();
+    return !order.hasEcho() && epoch.isBefore(new Epoch(order.getEpoch()));
   }
 
   private void store(Epoch newer) {
-    outbox.ask(
-        new Effect.StoreEpoch(newer),
-        Event.Stored.class,
-        _ -> {
-          epoch = newer;
-          outbox.emit(new Effect.EpochAccepted(newer));
-        });
+    outbox.ask(new Effect.StoreEpoch(newer), Event.Stored.class, _ -> accept(newer));
+  }
+
+  private void accept(Epoch stored) {
+    epoch = stored;
+    outbox.emit(new Effect.EpochAccepted(stored));
   }
 
   private boolean bringsSettings(Order order) {
@@ -105,6 +112,7 @@ final class Fence {
     for (Inbox inbox : inboxes) {
       while (!batch.isFull()
           && !inbox.isEmpty()
+          && !inbox.peek().hasRelease()
           && !raisesEpoch(inbox.peek())
           && !bringsSettings(inbox.peek())) {
         batch.takeFrom(inbox);
@@ -114,10 +122,11 @@ final class Fence {
   }
 
   private void run(Batch batch) {
-    if (batch.bundle().isEmpty()) {
+    List<FlowMod> bundle = batch.bundle();
+    if (bundle.isEmpty()) {
       outbox.confirmMaster(() -> answer(batch));
     } else {
-      var apply = new Effect.Apply(batch.bundle(), List.of());
+      var apply = new Effect.Apply(bundle, List.of());
       outbox.apply(apply, () -> answer(batch), error -> takeBack(batch, error));
     }
   }

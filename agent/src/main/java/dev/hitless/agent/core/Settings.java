@@ -12,6 +12,10 @@ import java.util.TreeSet;
 record Settings(long revision, SortedSet<Integer> linkPorts, int capacity, DigestKey key) {
   private static final int MOST_SHARDS = 1 << 16;
 
+  Settings unrevised() {
+    return new Settings(-1, linkPorts, capacity, key);
+  }
+
   static Settings of(Survey survey) {
     return new Settings(
         survey.getRevision(),

@@ -32,6 +32,13 @@ final class Streams {
     byController.values().removeIf(Inbox::isEnded);
   }
 
+  void endAll(String why) {
+    for (Inbox inbox : where(_ -> true)) {
+      end(inbox.stream());
+      outbox.emit(new Effect.EndStream(inbox.stream(), why));
+    }
+  }
+
   void receive(long stream, List<Order> orders) {
     if (find(stream).filter(inbox -> !inbox.add(orders)).isPresent()) {
       end(stream);

@@ -2,6 +2,7 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.pipeline.Fixtures;
 import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Reading;
 import dev.hitless.agent.tables.Tables;
@@ -78,6 +79,9 @@ final class Takeover {
     Reading reading = Reading.of(part, dump, tables);
     tables.adopt(tables.driftIn(reading));
     tables.recognise(reading);
+    if (part.equals(Part.FIXTURES)) {
+      tables.setMark(MarkEntry.among(reading.unowned()));
+    }
     rulesRead += reading.ruleCount();
     fingerprints[part.index()] = fingerprintsOf(dump)[part.index()];
     damaged.set(part.index(), reading.hasDamage());
@@ -147,5 +151,7 @@ final class Takeover {
     for (int part = 0; part < Part.COUNT; part++) {
       unread.set(part, current[part] != fingerprints[part] || damaged.get(part));
     }
+    // Whatever changed a slice has moved the mark.
+    unread.set(Part.FIXTURES.index(), !unread.isEmpty());
   }
 }

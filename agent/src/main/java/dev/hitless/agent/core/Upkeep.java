@@ -2,6 +2,7 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.pipeline.Fixtures;
 import dev.hitless.agent.pipeline.FlowDiff;
+import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.agent.tables.Holding;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Reading;
@@ -52,6 +53,11 @@ final class Upkeep {
 
   int ruleLimit() {
     return ruleLimit;
+  }
+
+  /** It may be of a lost history, whose revisions the ledger has yet to reach. */
+  void forgetRevision() {
+    settings = settings().map(Settings::unrevised).orElse(null);
   }
 
   boolean isNews(Settings offered) {
@@ -165,6 +171,7 @@ final class Upkeep {
           settings()
               .map(known -> Fixtures.of(known.linkPorts(), known.portsInUse(tables)))
               .orElse(reading.unowned());
+      wanted = MarkEntry.addTo(wanted, tables.mark());
     }
     FlowDiff diff = FlowDiff.between(reading.unowned(), wanted);
     int entries = diff.size() + reading.foreign().size();

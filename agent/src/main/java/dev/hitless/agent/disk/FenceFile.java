@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import dev.hitless.agent.core.Event;
 import dev.hitless.policy.Epoch;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +31,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class FenceFile {
   private static final Logger log = LoggerFactory.getLogger(FenceFile.class);
-  private static final Pattern LINE = Pattern.compile("((epoch|generation) (\\d{1,19})) (\\w+)");
+  private static final Pattern LINE =
+      Pattern.compile("((epoch|generation|released) (\\d{1,20})(?: to (\\d{1,20}))?) (\\w+)");
 
   private final Path file;
 
@@ -39,7 +41,13 @@ public final class FenceFile {
   }
 
   public Event.Stored storeEpoch(Epoch epoch) throws IOException {
-    append("epoch " + epoch.value());
+    append("epoch " + epoch);
+    return new Event.Stored();
+  }
+
+  /** The line counts only if that epoch is the highest before it, so a late one does no harm. */
+  public Event.Stored replaceEpoch(Epoch stray, Epoch next) throws IOException {
+    append("released " + stray + " to " + next);
     return new Event.Stored();
   }
 
@@ -61,15 +69,25 @@ public final class FenceFile {
     long generation = 0;
     for (String line : durableLines()) {
       Matcher parts = LINE.matcher(line);
-      if (!parts.matches() || !parts.group(4).equals(checksum(parts.group(1)))) {
+      if (!parts.matches() || !parts.group(5).equals(checksum(parts.group(1)))) {
         log.warn("{} has a damaged line, which is ignored", file);
       } else if (parts.group(2).equals("epoch")) {
-        epoch = Math.max(epoch, Long.parseUnsignedLong(parts.group(3)));
+        long stored = numberOf(parts.group(3));
+        epoch = Long.compareUnsigned(epoch, stored) < 0 ? stored : epoch;
+      } else if (parts.group(2).equals("released")) {
+        epoch =
+            epoch == numberOf(parts.group(3))
+                ? numberOf(Objects.requireNonNullElse(parts.group(4), "0"))
+                : epoch;
       } else {
-        generation = Math.max(generation, Long.parseUnsignedLong(parts.group(3)));
+        generation = Math.max(generation, numberOf(parts.group(3)));
       }
     }
     return new Event.DiskRead(new Epoch(epoch), generation);
+  }
+
+  private static long numberOf(String digits) {
+    return new BigInteger(digits).longValue();
   }
 
   private List<String> durableLines() throws IOException {

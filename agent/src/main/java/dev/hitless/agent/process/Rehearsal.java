@@ -105,7 +105,8 @@ final class Rehearsal {
       case Effect.ReadFlows _ -> new Event.FlowsRead(new FlowDump());
       case Effect.RequestRole _ -> new Event.RoleKnown(new RoleState(Role.MASTER, 0));
       case Effect.ReadDisk _ -> new Event.DiskRead(Epoch.NONE, 0);
-      case Effect.StoreEpoch _, Effect.StoreGeneration _ -> new Event.Stored();
+      case Effect.StoreEpoch _, Effect.ReplaceEpoch _, Effect.StoreGeneration _ ->
+          new Event.Stored();
       case Effect.SetLimits(int capacity) -> new Event.LimitsSet(capacity);
       case Effect.Apply apply -> {
         ByteBuf wire = Unpooled.buffer();

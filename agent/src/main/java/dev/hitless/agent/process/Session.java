@@ -148,6 +148,8 @@ final class Session {
       case Effect.ReadDisk _ -> onDisk(fence::read);
       case Effect.StoreGeneration(long generation) ->
           onDisk(() -> fence.storeGeneration(generation));
+      case Effect.ReplaceEpoch(Epoch stray, Epoch next) ->
+          onDisk(() -> fence.replaceEpoch(stray, next));
       case Effect.StoreEpoch(Epoch epoch) -> onDisk(() -> fence.storeEpoch(epoch));
     };
   }

@@ -3,6 +3,7 @@ package dev.hitless.agent.tables;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.wire.agent.Mark;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -31,6 +32,7 @@ public final class Tables {
   private final Int2IntMap tenantByPlace = new Int2IntOpenHashMap();
   private final SortedMap<Integer, Integer> placesByPort = new TreeMap<>();
   private Usage usage = Usage.NONE;
+  private Mark mark = Mark.getDefaultInstance();
 
   /** The key of the sums, which are kept from when they are first asked for. */
   private @Nullable DigestKey summedUnder;
@@ -43,6 +45,24 @@ public final class Tables {
 
   public Usage usage() {
     return usage;
+  }
+
+  /** That of the newest record of the ledger under which anything here was changed. */
+  public Mark mark() {
+    return mark;
+  }
+
+  public void setMark(Mark next) {
+    mark = next;
+  }
+
+  /** Owners lag differently, so a write may name an older record than the last did. */
+  public void raiseMark(Mark offered) {
+    if (offered.getEpoch() == mark.getEpoch()
+        ? offered.getPosition() > mark.getPosition()
+        : offered.getEpoch() > mark.getEpoch()) {
+      mark = offered;
+    }
   }
 
   public boolean isEmpty() {

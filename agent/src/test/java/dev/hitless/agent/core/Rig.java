@@ -172,6 +172,10 @@ final class Rig {
           storedGeneration = Math.max(storedGeneration, generation);
           yield new Event.Stored();
         }
+        case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> {
+          storedEpoch = storedEpoch == stray.value() ? next.value() : storedEpoch;
+          yield new Event.Stored();
+        }
         case Effect.StoreEpoch(Epoch epoch) -> {
           storedEpoch = Math.max(storedEpoch, epoch.value());
           yield new Event.Stored();

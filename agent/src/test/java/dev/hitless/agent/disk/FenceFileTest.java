@@ -34,6 +34,20 @@ class FenceFileTest {
   }
 
   @Test
+  void aReleaseReplacesAnyStrayEpochAndALateOneDoesNothing() throws IOException {
+    var fence = new FenceFile(folder);
+    var stray = new Epoch(Long.MIN_VALUE);
+    fence.storeEpoch(stray);
+    assertThat(fence.read().epoch()).isEqualTo(stray);
+
+    fence.replaceEpoch(stray, new Epoch(5));
+    assertThat(fence.read().epoch()).isEqualTo(new Epoch(5));
+    fence.storeEpoch(new Epoch(6));
+    fence.replaceEpoch(stray, new Epoch(5));
+    assertThat(fence.read().epoch()).isEqualTo(new Epoch(6));
+  }
+
+  @Test
   void aLineTornOrDamagedAnywhereIsNeverMisreadAndHarmsNoOther() throws IOException {
     var fence = new FenceFile(folder);
     Path file = folder.resolve("fence");

@@ -1,5 +1,6 @@
 package dev.hitless.simulation.check;
 
+import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.openflow.flow.Flow;
@@ -79,7 +80,11 @@ public final class Rest {
 
   /** A switch's tables in a form that doesn't depend on how they came about. */
   public static List<String> canonical(List<Flow> flows) {
-    return flows.stream().map(Flows::withoutGeneration).sorted().toList();
+    return flows.stream()
+        .filter(flow -> !MarkEntry.isAt(flow))
+        .map(Flows::withoutGeneration)
+        .sorted()
+        .toList();
   }
 
   void recorded() {

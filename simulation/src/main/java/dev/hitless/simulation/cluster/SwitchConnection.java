@@ -104,6 +104,7 @@ final class SwitchConnection {
         case Effect.SetLimits(int capacity) -> setLimits(capacity);
         case Effect.ReadDisk() -> site.readDisk();
         case Effect.StoreGeneration(long generation) -> site.store(Epoch.NONE, generation);
+        case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> site.replaceEpoch(stray, next);
         case Effect.StoreEpoch(Epoch epoch) -> site.store(epoch, 0);
       };
     } catch (OpenFlowException refusal) {

@@ -157,6 +157,13 @@ public final class SwitchNode {
     return disk;
   }
 
+  Event.Stored replaceEpoch(Epoch stray, Epoch next) {
+    if (disk.epoch().equals(stray)) {
+      disk = new Event.DiskRead(next, disk.generation());
+    }
+    return new Event.Stored();
+  }
+
   Event.Stored store(Epoch epoch, long generation) {
     disk =
         new Event.DiskRead(

@@ -1,0 +1,64 @@
+package dev.hitless.agent.core;
+
+import dev.hitless.agent.pipeline.MarkEntry;
+import dev.hitless.agent.tables.Tables;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.policy.Epoch;
+import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Carries out an operator's release from quarantine, which is the only way for an epoch to fall.
+ *
+ * <p>That lets no stale write in. Every stream ends, and no controller writes on a new one before
+ * it has read the ledger (rule 8), so to them it is as if the agent had lost its disk.
+ */
+final class Releasing {
+  private final Outbox outbox;
+  private final Tables tables;
+  private final Streams streams;
+  private final Upkeep upkeep;
+
+  Releasing(Outbox outbox, Tables tables, Streams streams, Upkeep upkeep) {
+    this.outbox = outbox;
+    this.tables = tables;
+    this.streams = streams;
+    this.upkeep = upkeep;
+  }
+
+  /** Takes the inbox's next order, and starts one request. */
+  void serve(Inbox inbox, Epoch current, Consumer<Epoch> onEpoch) {
+    Order order = inbox.take();
+    Consumer<Report.Builder> decline =
+        answer -> streams.send(inbox, List.of(answer.setId(order.getId()).build()));
+    if (order.getRelease().getEpoch() != current.value()
+        || !order.getRelease().getMark().equals(tables.mark())) {
+      outbox.confirmMaster(
+          () ->
+              decline.accept(
+                  Answers.declined(Declined.Cause.FAILED, "has changed since its hello")));
+      return;
+    }
+    outbox.apply(
+        new Effect.Apply(List.of(FlowMod.add(MarkEntry.of(order.getMark()))), List.of()),
+        () -> {
+          tables.setMark(order.getMark());
+          upkeep.forgetRevision();
+          replace(current, new Epoch(order.getEpoch()), onEpoch);
+        },
+        error -> decline.accept(Answers.refused(error)));
+  }
+
+  private void replace(Epoch stray, Epoch next, Consumer<Epoch> onEpoch) {
+    outbox.ask(
+        new Effect.ReplaceEpoch(stray, next),
+        Event.Stored.class,
+        _ -> {
+          onEpoch.accept(next);
+          streams.endAll("released from quarantine");
+        });
+  }
+}
