@@ -11,7 +11,9 @@ import dev.hitless.controller.event.Outbox;
 import dev.hitless.controller.event.StreamId;
 import dev.hitless.controller.event.Tuning;
 import dev.hitless.controller.ownership.Steward;
+import dev.hitless.controller.ownership.Ticker;
 import dev.hitless.controller.reach.Caller;
+import dev.hitless.controller.reach.Clocks;
 import dev.hitless.controller.reach.Post;
 import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
@@ -38,7 +40,8 @@ import java.util.function.Function;
 
 /**
  * One controller, without threads, clock, sockets or randomness: events go in and effects come out.
- * Confined to one thread. Times are wall-clock milliseconds that never go back.
+ * Confined to one thread. Times are milliseconds on a stopwatch: they never go back, and mean
+ * nothing to another controller.
  */
 public final class Controller {
   private final Outbox out = new Outbox();
@@ -46,6 +49,7 @@ public final class Controller {
   private final Post post;
   private final Switchboard switches;
   private final Steward steward;
+  private final Ticker ticker;
   private final Reception reception;
   private final Administrator administrator;
   private final Rollouts rollouts;
@@ -62,6 +66,7 @@ public final class Controller {
     switches = new Switchboard(replica, out, findings::add);
     var around = new Surroundings(replica, switches, post, out, tuning);
     steward = new Steward(around, foundingKey);
+    ticker = new Ticker(replica, out);
     reception = new Reception(around);
     administrator = new Administrator(around);
     rollouts = new Rollouts(around);
@@ -79,6 +84,7 @@ public final class Controller {
       case Event.Restored(Store store) -> restore(store);
       case Event.Recorded(ByteString record) -> onApplied(replica.apply(record));
       case Event.LedgerRead(long id) -> replica.onRead(id);
+      case Event.WallClockRead(long wallMs) -> replica.clocks().onWallClock(wallMs);
       case Event.Lagged(long waitedMs) -> replica.onLagged(waitedMs);
       case Event.LeaderChanged(Optional<ControllerId> leader) -> steward.onLeader(leader);
       case Event.MembersChanged(Set<ControllerId> members) -> steward.onMembers(members);
@@ -98,6 +104,7 @@ public final class Controller {
       return List.of();
     }
     steward.flush();
+    ticker.flush();
     reception.flush();
     administrator.flush();
     do {
@@ -136,6 +143,7 @@ public final class Controller {
         switches.surveyAll();
         rollouts.stirAll();
       }
+      case Applied.Ticked _ -> rollouts.stirAll();
       case Applied.Stale _ -> {}
     }
   }
@@ -178,6 +186,10 @@ public final class Controller {
 
   public boolean reaches(SwitchId switchId) {
     return switches.reaches(switchId);
+  }
+
+  public Clocks clocks() {
+    return replica.clocks();
   }
 
   public Counters counters() {

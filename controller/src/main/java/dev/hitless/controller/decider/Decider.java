@@ -24,6 +24,9 @@ public final class Decider implements Executor, AutoCloseable {
    */
   private static final long LONGEST_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** Far from 0, which the core takes for long ago. */
+  private static final long STOPWATCH_START_MS = 1_000_000_000;
+
   /** Carries out effects on the deciding thread, without blocking. */
   public interface Outside {
     void carryOut(List<Effect> effects, long beganNanos);
@@ -32,7 +35,6 @@ public final class Decider implements Executor, AutoCloseable {
   private record Task(Runnable work, long queuedNanos) {}
 
   private final LinkedBlockingQueue<Task> inbox = new LinkedBlockingQueue<>();
-  private final long startMs = System.currentTimeMillis();
   private final long startNanos = System.nanoTime();
   private final Controller core;
   private final Thread thread;
@@ -104,13 +106,14 @@ public final class Decider implements Executor, AutoCloseable {
     }
     if (outside != null) {
       long flushing = System.nanoTime();
+      deliver(new Event.WallClockRead(System.currentTimeMillis()));
       outside.carryOut(core.flush(nowMs()), began);
       lastFlushNanos = System.nanoTime() - flushing;
     }
   }
 
   private long nowMs() {
-    return startMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    return STOPWATCH_START_MS + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
   /** Stops the core deciding. The log's tasks still run, so that the log can be closed. */

@@ -24,6 +24,9 @@ public sealed interface Event {
   /** The ledger's leader as far as is known here. A hint: nothing is fenced on it. */
   record LeaderChanged(Optional<ControllerId> leader) implements Event {}
 
+  /** What the host's wall clock says now. It may be wrong, and may jump either way. */
+  record WallClockRead(long wallMs) implements Event {}
+
   /** The events that follow have waited this long for the deciding thread. */
   record Lagged(long waitedMs) implements Event {}
 

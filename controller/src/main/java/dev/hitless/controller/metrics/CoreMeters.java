@@ -30,7 +30,9 @@ public final class CoreMeters {
       int evicted,
       int quarantined,
       long rules,
-      double fullest) {}
+      double fullest,
+      long clockSkewMs,
+      boolean clockWrong) {}
 
   private final ControllerId self;
   private final MeterRegistry meters;
@@ -49,6 +51,14 @@ public final class CoreMeters {
     }
     addLedger();
     addActivity();
+    gauge(
+        "clock.skew.seconds",
+        "How far the furthest controller's clock is from this one's",
+        sample -> sample.clockSkewMs / 1e3);
+    gauge(
+        "clock.wrong",
+        "1 if a majority finds this controller's clock wrong",
+        sample -> sample.clockWrong ? 1 : 0);
   }
 
   private void addLedger() {
@@ -116,7 +126,9 @@ public final class CoreMeters {
             ledger.evicted().size(),
             ledger.quarantines().current().size(),
             rules,
-            fullest);
+            fullest,
+            core.clocks().skewMs(),
+            core.clocks().isWrong());
   }
 
   private void busy(String name, String meaning, ToDoubleFunction<Activity> part) {

@@ -69,8 +69,21 @@ final class Liveness {
     }
   }
 
-  /** Whether it could take shards now: it is willing, and reaches about as many switches as any. */
+  /** Whether it could take shards now. */
   boolean isFit(ControllerId id, long nowMs) {
+    return isAble(id, nowMs) && !isPassedOverForItsClock(id, nowMs);
+  }
+
+  /** An owner with a wrong clock is better than none. */
+  private boolean isPassedOverForItsClock(ControllerId id, long nowMs) {
+    return peer(id, nowMs).said.getClockWrong()
+        && peers.entrySet().stream()
+            .anyMatch(
+                each -> !each.getValue().said.getClockWrong() && isAble(each.getKey(), nowMs));
+  }
+
+  /** Whether it is willing, and reaches about as many switches as any. */
+  private boolean isAble(ControllerId id, long nowMs) {
     return isWilling(id, nowMs)
         && peer(id, nowMs).said.getSwitches() >= FIT_SHARE * mostSwitches(nowMs);
   }
@@ -92,6 +105,8 @@ final class Liveness {
       return Optional.of("has gone, is leaving, or is out of touch with the ledger");
     } else if (peer.heardAtAll && peer.said.getSwitches() < FAILING_SHARE * mostSwitches(nowMs)) {
       return Optional.of("reaches only " + peer.said.getSwitches() + " switches");
+    } else if (isPassedOverForItsClock(id, nowMs)) {
+      return Optional.of("has a wrong clock");
     }
     return Optional.empty();
   }

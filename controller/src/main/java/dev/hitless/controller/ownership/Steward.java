@@ -3,6 +3,7 @@ package dev.hitless.controller.ownership;
 import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.reach.Clocks;
 import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.ControllerId;
@@ -77,6 +78,9 @@ public final class Steward {
 
   public void onHeartbeat(ControllerId from, Heartbeat heartbeat) {
     liveness.heard(from, heartbeat, around.nowMs());
+    if (heartbeat.hasClock()) {
+      around.replica().clocks().onReading(from, heartbeat.getClock());
+    }
   }
 
   public void handOver(CallId id, long forMs) {
@@ -121,8 +125,11 @@ public final class Steward {
 
   private void beat() {
     Replica replica = around.replica();
+    Clocks clocks = replica.clocks();
+    clocks.compare(members);
     var heartbeat =
         Heartbeat.newBuilder()
+            .setClockWrong(clocks.isWrong())
             .setWilling(
                 replica.hasJoined() && replica.isInTouch() && around.nowMs() >= unwillingUntilMs)
             .setSwitches(around.switches().reachableCount())
@@ -131,7 +138,14 @@ public final class Steward {
     members.stream()
         .filter(member -> !member.equals(self))
         .forEach(
-            member -> around.post().send(member, PeerMessage.newBuilder().setHeartbeat(heartbeat)));
+            member ->
+                around
+                    .post()
+                    .send(
+                        member,
+                        PeerMessage.newBuilder()
+                            .setHeartbeat(
+                                heartbeat.toBuilder().setClock(clocks.readingFor(member)))));
   }
 
   private void decide(Ownership map) {

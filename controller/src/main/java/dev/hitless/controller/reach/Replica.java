@@ -66,6 +66,7 @@ public final class Replica {
   private final Retention retention;
   private final Outbox out;
   private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
+  private final Clocks clocks;
   private final Lag lag = new Lag();
   private @Nullable Ledger ledger;
   private long lastSequence;
@@ -84,6 +85,11 @@ public final class Replica {
     this.self = self;
     this.incarnation = incarnation;
     this.out = out;
+    clocks = new Clocks(self, incarnation, out);
+  }
+
+  public Clocks clocks() {
+    return clocks;
   }
 
   public ControllerId self() {
@@ -148,7 +154,8 @@ public final class Replica {
         .setAuthor(self.value())
         .setIncarnation(incarnation)
         .setSequence(++lastSequence)
-        .setTimeMs(out.nowMs())
+        .setTimeMs(clocks.wallMs())
+        .setAgreedTimeMs(clocks.toAgreedMs(out.nowMs()))
         .setLevel(ledger().ownership().level());
     if (!retention.equals(Archive.USUAL_RETENTION)) {
       record.setRetention(retention);
@@ -168,7 +175,8 @@ public final class Replica {
     }
     Applied applied = ledger().apply(record);
     if (record.getIncarnation() == incarnation && record.getAuthor().equals(self.value())) {
-      if (applied instanceof Applied.Stale) {
+      // Every controller times each tick, and only two are needed.
+      if (applied instanceof Applied.Stale && !record.hasTick()) {
         out.count(Counters.Name.RECORDS_STALE);
       }
       Proposal proposal = proposals.remove(record.getSequence());

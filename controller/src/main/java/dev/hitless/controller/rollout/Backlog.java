@@ -273,7 +273,7 @@ final class Backlog {
     return Step.newBuilder()
         .setRequestId(request.id())
         .setFingerprint(call.getFingerprint())
-        .setDeadlineMs(request.deadlineMs())
+        .setDeadlineMs(around.replica().clocks().toAgreedMs(request.deadlineMs()))
         .setDifference(PackedChanges.pack(difference))
         .setProvenance(provenance)
         .setConfirmWithinMs(call.getConfirmWithinMs())

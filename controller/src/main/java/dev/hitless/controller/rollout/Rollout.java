@@ -7,6 +7,7 @@ import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
@@ -15,6 +16,7 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.ledger.Commit;
+import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Provenance;
@@ -48,6 +50,7 @@ final class Rollout {
   private static final int UNPACED_VERSIONS = 8;
 
   private static final int ROLLBACK_TIMEOUT_MS = 10_000;
+  private static final long AGREEMENT_POLL_MS = 500;
 
   private final Surroundings around;
   private final Timer timer;
@@ -64,6 +67,8 @@ final class Rollout {
   private long lastBeginMs;
   private OptionalLong flipBeganMs = OptionalLong.empty();
   private long nextRollbackMs;
+  private long versionSeenMs;
+  private long ownAttempt = -1;
 
   /** {@code onNews} asks for {@link #advance} to be called soon. */
   Rollout(Surroundings around, Tenant tenant, Window window, Runnable onNews) {
@@ -77,6 +82,7 @@ final class Rollout {
     claims = new Claims(around, timer, delivery, tenant);
     waiters = new Waiters(around, timer, delivery, claims);
     phaseBeganMs = around.nowMs();
+    versionSeenMs = around.nowMs();
     findNeeded();
     around.out().count(Counters.Name.WAVES_INHERITED, tenant.open().isPresent() ? 1 : 0);
   }
@@ -210,8 +216,11 @@ final class Rollout {
   private void follow() {
     Tenant latest = around.ledger().tenantOrUnborn(tenant.id());
     if (latest.revision() != tenant.revision()) {
-      // The pause between attempts to undo one version must not delay the undoing of the next.
-      nextRollbackMs = latest.version().equals(tenant.version()) ? nextRollbackMs : 0;
+      if (!latest.version().equals(tenant.version())) {
+        versionSeenMs = around.nowMs();
+        // The pause between attempts to undo one version must not delay the undoing of the next.
+        nextRollbackMs = 0;
+      }
       tenant = latest;
       delivery.follow(latest);
       findNeeded();
@@ -262,11 +271,12 @@ final class Rollout {
 
   /** Rule 1: commit only when every switch that is needed has confirmed this very attempt. */
   private void conclude(Wave wave, TenantRecord.Builder record) {
-    if (timer.reached(wave.deadlineMs())) {
+    if (wave.steps().stream()
+        .anyMatch(step -> deadlineOf(wave, step).map(timer::reached).orElse(true))) {
       record.setAbort(Abort.getDefaultInstance());
       Refusal refusal = delivery.whyUnprepared(unprepared(wave));
       wave.steps().stream()
-          .filter(step -> step.getDeadlineMs() <= around.nowMs())
+          .filter(step -> deadlineOf(wave, step).map(timer::reached).orElse(false))
           .forEach(step -> backlog.refuse(record, tenant, step.getRequestId(), refusal));
     } else if (needed.stream().allMatch(id -> delivery.hasPrepared(id, wave))) {
       record.setCommit(Commit.getDefaultInstance());
@@ -277,17 +287,44 @@ final class Rollout {
     }
   }
 
+  /**
+   * Empty if the wave is inherited and the clocks don't agree. It can then neither be committed nor
+   * refused on time, so it is only undone, and whoever still waits for it has it begun again.
+   */
+  private Optional<Long> deadlineOf(Wave wave, Step step) {
+    return backlog
+        .find(step.getRequestId())
+        .filter(_ -> wave.attempt() == ownAttempt)
+        .map(Request::deadlineMs)
+        .or(() -> around.replica().clocks().toStopwatchMs(step.getDeadlineMs()));
+  }
+
   private List<SwitchId> unprepared(Wave wave) {
     return needed.stream().filter(id -> !delivery.hasPrepared(id, wave)).toList();
   }
 
+  /**
+   * None of the three is ever early. The stopwatch is exact until a handover, and the agreed time
+   * after it. The ledger's age needs no wall clock, and is coarse.
+   */
+  private boolean isOver(ConfirmWindow window) {
+    return timer.reached(versionSeenMs + window.getLengthMs())
+        || timer.reached(
+            around
+                .replica()
+                .clocks()
+                .toStopwatchMs(window.getAgreedEndMs())
+                .orElse(around.nowMs() + AGREEMENT_POLL_MS))
+        || around.ledger().ageMs() >= window.getEndAgeMs();
+  }
+
   private void rollBackIfDue(Rollback rollback) {
-    if (timer.reached(Math.max(rollback.atMs(), nextRollbackMs))) {
+    if (isOver(rollback.window()) && timer.reached(nextRollbackMs)) {
       nextRollbackMs = around.nowMs() + ROLLBACK_TIMEOUT_MS;
       around.out().count(Counters.Name.AUTOMATIC_ROLLBACKS);
       backlog.add(
           Call.newBuilder()
-              .setRequestId(rollback.requestId(around.nowMs()))
+              .setRequestId(rollback.requestId(tenant.revision()))
               .setRollbackTo(rollback.to().value())
               .setBaseVersion(tenant.version().value())
               .setTimeoutMs(ROLLBACK_TIMEOUT_MS)
@@ -322,8 +359,11 @@ final class Rollout {
             .replica()
             .propose(
                 LedgerRecord.newBuilder().setTenant(record),
-                _ -> {
+                applied -> {
                   proposal = null;
+                  if (step == TenantRecord.StepCase.BEGIN && applied instanceof Applied.Advanced) {
+                    ownAttempt = record.getReadRevision() + 1;
+                  }
                   claims.onLanded();
                   onLanded(step);
                   onNews.run();

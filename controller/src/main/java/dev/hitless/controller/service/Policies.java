@@ -66,7 +66,9 @@ final class Policies {
           .filter(source -> !source.isEmpty())
           .ifPresent(answer::setSource);
     }
-    tenant.rollback().ifPresent(due -> answer.setConfirmBy(Timestamps.fromMillis(due.atMs())));
+    tenant
+        .rollback()
+        .ifPresent(due -> answer.setConfirmBy(Timestamps.fromMillis(due.window().getShownEndMs())));
     return answer.build();
   }
 

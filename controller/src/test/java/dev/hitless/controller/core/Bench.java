@@ -41,7 +41,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Controllers with a perfect log and network, and agents that are only maps, on a stepped clock.
@@ -58,6 +57,7 @@ final class Bench {
   final Map<SwitchId, FakeAgent> agents = new LinkedHashMap<>();
   final List<String> alarms = new ArrayList<>();
   final List<Effect.RolledBack> rollbacks = new ArrayList<>();
+  final Map<ControllerId, Long> clockErrorsMs = new HashMap<>();
   private final Map<ControllerId, MemoryStore> stores = new HashMap<>();
   private final Map<StreamId, SwitchId> streams = new LinkedHashMap<>();
   private final Map<CallId, Answer> answers = new HashMap<>();
@@ -72,9 +72,17 @@ final class Bench {
   }
 
   Bench(Fabric fabric, Tuning tuning) {
+    this(fabric, tuning, 0, 0, 0);
+  }
+
+  /** One controller for each clock, from c1 on. The first leads. */
+  Bench(Fabric fabric, Tuning tuning, long... errorsMs) {
     this.tuning = tuning;
-    Stream.of("c1", "c2", "c3")
-        .map(ControllerId::new)
+    for (int i = 0; i < errorsMs.length; i++) {
+      clockErrorsMs.put(new ControllerId("c" + (i + 1)), errorsMs[i]);
+    }
+    clockErrorsMs.keySet().stream()
+        .sorted()
         .forEach(
             id ->
                 controllers.put(
@@ -177,6 +185,23 @@ final class Bench {
     }
   }
 
+  /** Switches every controller off for that long. Whatever was on its way is lost. */
+  void restartAll(long offMs) {
+    inFlight.clear();
+    nowMs += offMs;
+    List.copyOf(controllers.keySet()).forEach(this::restart);
+    agents.forEach(
+        (id, agent) -> {
+          if (agent.connected) {
+            connect(id);
+          }
+        });
+  }
+
+  void handOver(ControllerId id) {
+    tell(id, new Event.HandOver(new CallId(++lastId), Long.MAX_VALUE));
+  }
+
   CallId call(ControllerId at, Call.Builder call) {
     var id = new CallId(++lastId);
     tell(at, new Event.Called(id, call.build()));
@@ -218,6 +243,10 @@ final class Bench {
         inFlight.remove().run();
       }
       lagging.forEach(this::workOff);
+      controllers.forEach(
+          (id, controller) ->
+              controller.on(
+                  new Event.WallClockRead(nowMs + clockErrorsMs.getOrDefault(id, 0L)), nowMs));
       controllers.forEach(
           (id, controller) ->
               controller.flush(nowMs).forEach(effect -> inFlight.add(() -> carryOut(id, effect))));

@@ -19,11 +19,11 @@ class RetentionTest {
   void theLedgerForgetsARequestIdWhenTheControllersSettingSaysSo() {
     Archive archive = bench.ledger().archive();
     commit("first");
-    bench.run(4_000);
+    bench.run(14_000);
     commit("second");
     assertThat(archive.outcome(ACME, "first")).isPresent();
 
-    bench.run(2_000);
+    bench.run(4_000);
     commit("third");
 
     assertThat(archive.outcome(ACME, "first")).isEmpty();

@@ -11,6 +11,9 @@ public sealed interface Applied {
   /** Nothing: its author had read a state that has since moved on, or it is an empty record. */
   record Stale() implements Applied {}
 
+  /** A controller has timed a tick, and the ledger's age may have risen. */
+  record Ticked() implements Applied {}
+
   /** The ownership map has changed. */
   record Reassigned() implements Applied {}
 

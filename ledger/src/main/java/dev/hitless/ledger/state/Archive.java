@@ -13,6 +13,7 @@ import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.Step;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -22,26 +23,23 @@ import java.util.function.Function;
  * history. Any thread may read it.
  */
 public final class Archive {
-  /** The promised day, and slack for clocks. */
+  /** The promised day, and an hour of slack. */
   public static final Retention USUAL_RETENTION =
       Retention.newBuilder().setMs(25 * 3_600_000L).setVersions(100).build();
 
-  private static final long TRIM_EVERY_MS = 100;
-  private static final int MOST_TRIMMED_AT_ONCE = 2_000;
+  /** More than a record adds on average, and few enough not to hold up the next. */
+  private static final int MAX_TRIMMED_AT_ONCE = 256;
+
   private static final Version FIRST = new Version(1);
 
   private final Store store;
-  private long lastTrimMs;
   // Only saves work: nothing is stored below it, but the store may be slow to skip deleted keys.
-  private long trimmedUntilMs;
+  private byte[] trimmedUntil;
 
   Archive(Store store) {
     this.store = store;
     byte[] lastTrim = store.get(Keys.LAST_TRIM);
-    if (lastTrim != null) {
-      lastTrimMs = ByteBuffer.wrap(lastTrim).getLong();
-      trimmedUntilMs = ByteBuffer.wrap(lastTrim).getLong(Long.BYTES);
-    }
+    trimmedUntil = lastTrim == null ? Keys.expiry(0, new byte[0]) : lastTrim;
   }
 
   public Optional<Outcome> outcome(TenantId tenant, String requestId) {
@@ -113,25 +111,27 @@ public final class Archive {
     store.put(Keys.step(tenant, version), kept.build().toByteArray());
   }
 
-  void add(TenantId tenant, String requestId, Outcome outcome, long timeMs) {
+  void add(TenantId tenant, String requestId, Outcome outcome, long ageMs) {
     byte[] key = Keys.outcome(tenant, requestId);
     store.put(key, outcome.toByteArray());
     store.put(
-        Keys.expiry(Math.max(timeMs, trimmedUntilMs), key),
+        Keys.expiry(ageMs, key),
         ByteBuffer.allocate(Integer.BYTES).putInt(outcome.getVersion()).array());
   }
 
-  /** Forgets a bounded amount of what has expired, by the records' clock so that replicas agree. */
-  void trim(long timeMs, Retention kept, Function<TenantId, Tenant> tenants) {
-    if (Math.abs(timeMs - lastTrimMs) < TRIM_EVERY_MS || timeMs - kept.getMs() <= trimmedUntilMs) {
+  /**
+   * Forgets a bounded amount of what has expired. An outcome may be a tick younger than it seems.
+   */
+  void trim(long ageMs, Retention kept, Function<TenantId, Tenant> tenants) {
+    byte[] until = Keys.expiry(Math.max(0, ageMs - Age.TICK_MS - kept.getMs() + 1), new byte[0]);
+    if (Arrays.compareUnsigned(trimmedUntil, until) >= 0) {
       return;
     }
     var expired = new ArrayList<Map.Entry<byte[], byte[]>>();
     store.scan(
-        Keys.expiry(trimmedUntilMs, new byte[0]),
-        Keys.expiry(timeMs - kept.getMs(), new byte[0]),
-        (key, value) ->
-            expired.add(Map.entry(key, value)) && expired.size() < MOST_TRIMMED_AT_ONCE);
+        trimmedUntil,
+        until,
+        (key, value) -> expired.add(Map.entry(key, value)) && expired.size() < MAX_TRIMMED_AT_ONCE);
     for (var each : expired) {
       byte[] outcome = Keys.outcomeOfExpiry(each.getKey());
       store.delete(outcome);
@@ -141,12 +141,9 @@ public final class Archive {
           tenants.apply(new TenantId(name.substring(0, name.indexOf(' ')))),
           new Version(ByteBuffer.wrap(each.getValue()).getInt()),
           kept.getVersions());
-      trimmedUntilMs = ByteBuffer.wrap(each.getKey()).getLong(1);
     }
-    lastTrimMs = timeMs;
-    store.put(
-        Keys.LAST_TRIM,
-        ByteBuffer.allocate(2 * Long.BYTES).putLong(lastTrimMs).putLong(trimmedUntilMs).array());
+    trimmedUntil = expired.size() < MAX_TRIMMED_AT_ONCE ? until : expired.getLast().getKey();
+    store.put(Keys.LAST_TRIM, trimmedUntil);
   }
 
   /** Live versions are rebuilt from the history, and so is a rollback, so their steps must stay. */

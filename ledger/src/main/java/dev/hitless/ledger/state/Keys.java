@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Keys {
   static final byte[] OWNERSHIP = {'o'};
   static final byte[] ADMIN = {'a'};
+  static final byte[] AGE = {'A'};
   static final byte[] FABRIC = {'f'};
   static final byte[] LAST_TRIM = {'l'};
   static final byte[] COMMIT_COUNT = {'n'};
@@ -66,11 +67,11 @@ final class Keys {
     return ByteBuffer.allocate(5).put((byte) 'E').putInt(slot).array();
   }
 
-  /** Lists outcomes by when they were recorded. */
-  static byte[] expiry(long timeMs, byte[] outcome) {
+  /** Lists outcomes by the ledger's age when they were recorded. */
+  static byte[] expiry(long ageMs, byte[] outcome) {
     return ByteBuffer.allocate(9 + outcome.length)
         .put((byte) 'x')
-        .putLong(timeMs)
+        .putLong(ageMs)
         .put(outcome)
         .array();
   }

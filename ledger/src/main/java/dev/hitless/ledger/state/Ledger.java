@@ -14,6 +14,7 @@ import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.StoredOwnership;
 import dev.hitless.wire.ledger.TenantRecord;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ import java.util.function.Predicate;
  */
 public final class Ledger {
   private final Store store;
+  private final Age age;
   private final Archive archive;
   private final RecentCommits recentCommits;
   private final Administration administration;
@@ -45,6 +47,7 @@ public final class Ledger {
   /** Takes up the state that the store holds. */
   public Ledger(Store store) {
     this.store = store;
+    age = new Age(store);
     archive = new Archive(store);
     recentCommits = new RecentCommits(store);
     administration = new Administration(store);
@@ -72,6 +75,7 @@ public final class Ledger {
       case OWNERSHIP -> reassign(record.getOwnership());
       case TENANT -> advance(record);
       case ADMIN -> administration.apply(record.getAdmin(), record.getTimeMs(), tenants);
+      case TICK -> tick(record);
       case KIND_NOT_SET -> new Applied.Stale();
     };
   }
@@ -98,6 +102,18 @@ public final class Ledger {
     return new Applied.Reassigned();
   }
 
+  private Applied tick(LedgerRecord record) {
+    Applied applied = age.tick(record, ownership);
+    if (applied instanceof Applied.Ticked) {
+      archive.trim(age.ms(), retentionOf(record), this::tenantOrUnborn);
+    }
+    return applied;
+  }
+
+  private static Retention retentionOf(LedgerRecord record) {
+    return record.hasRetention() ? record.getRetention() : Archive.USUAL_RETENTION;
+  }
+
   private Applied advance(LedgerRecord envelope) {
     TenantRecord record = envelope.getTenant();
     var id = new TenantId(record.getTenant());
@@ -109,16 +125,14 @@ public final class Ledger {
         || record.getReadRevision() != tenant.revision()) {
       return new Applied.Stale();
     }
-    var transition = new Transition(this, tenants, envelope.getTimeMs());
+    long ageMs = age.ms();
+    var transition = new Transition(this, tenants, envelope, ageMs);
     Tenant next = transition.apply(tenant, record);
     // A refusal alone doesn't make a tenant, or mistyped names would pile up.
     if (tenant.revision() > 0 || record.hasBegin()) {
       tenants.save(next);
     }
-    archive.trim(
-        envelope.getTimeMs(),
-        envelope.hasRetention() ? envelope.getRetention() : Archive.USUAL_RETENTION,
-        this::tenantOrUnborn);
+    archive.trim(ageMs, retentionOf(envelope), this::tenantOrUnborn);
     return new Applied.Advanced(id, transition.outcomes());
   }
 
@@ -162,6 +176,11 @@ public final class Ledger {
   /** {@link ClusterId#NONE} until the first controller has joined. */
   public ClusterId clusterId() {
     return new ClusterId(ownership.stored().getFounding().getClusterId());
+  }
+
+  /** See {@link Age}. */
+  public long ageMs() {
+    return age.ms();
   }
 
   public Ownership ownership() {

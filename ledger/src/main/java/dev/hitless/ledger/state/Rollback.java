@@ -1,11 +1,14 @@
 package dev.hitless.ledger.state;
 
 import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.Refusal;
 import java.util.regex.Pattern;
 
-/** The undoing of an unconfirmed version: go back to an earlier version's policy at that time. */
-public record Rollback(Version unconfirmed, Version to, long atMs) {
+/**
+ * The undoing of an unconfirmed version: go back to an earlier version's policy after the window.
+ */
+public record Rollback(Version unconfirmed, Version to, ConfirmWindow window) {
   private static final Pattern REQUEST_IDS = Pattern.compile("unconfirmed-\\d+-");
 
   /** Whether it could be taken for some tenant's rollback, so that no client may use it. */
@@ -13,9 +16,9 @@ public record Rollback(Version unconfirmed, Version to, long atMs) {
     return REQUEST_IDS.matcher(requestId).lookingAt();
   }
 
-  /** The request id under which an owner attempts it at that time. */
-  public String requestId(long nowMs) {
-    return prefix() + nowMs;
+  /** The request id under which an owner attempts it. A refusal raises the revision. */
+  public String requestId(long tenantRevision) {
+    return prefix() + tenantRevision;
   }
 
   public boolean isAttemptedBy(String requestId) {

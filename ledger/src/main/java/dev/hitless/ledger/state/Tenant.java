@@ -7,6 +7,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.PinRange;
 import dev.hitless.wire.ledger.Progress;
 import dev.hitless.wire.ledger.Step;
@@ -22,6 +23,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -201,7 +203,7 @@ public final class Tenant {
         });
   }
 
-  Tenant committing(Wave wave, Fabric fabric, long timeMs) {
+  Tenant committing(Wave wave, Fabric fabric, LongFunction<ConfirmWindow> windows) {
     Set<SwitchId> prepared = neededFor(wave.result(), wave.touched(), fabric);
     return changed(
         next -> {
@@ -217,7 +219,8 @@ public final class Tenant {
             next.rollback =
                 step.getConfirmWithinMs() == 0
                     ? null
-                    : new Rollback(before.plus(1), before, timeMs + step.getConfirmWithinMs());
+                    : new Rollback(
+                        before.plus(1), before, windows.apply(step.getConfirmWithinMs()));
             before = before.plus(1);
           }
         });
@@ -263,7 +266,8 @@ public final class Tenant {
                     .setSwitch(edge.value())
                     .setFrom(pin.from().value())
                     .setThrough(pin.through().value())));
-    rollback().ifPresent(due -> stored.setRollbackTo(due.to().value()).setRollbackAtMs(due.atMs()));
+    rollback()
+        .ifPresent(due -> stored.setRollbackTo(due.to().value()).setConfirmWindow(due.window()));
     return stored.build();
   }
 
@@ -290,10 +294,10 @@ public final class Tenant {
     tenant.inForceExact = stored.getInForceExact();
     tenant.collected = new Version(stored.getCollected());
     tenant.rollback =
-        stored.getRollbackAtMs() == 0
+        !stored.hasConfirmWindow()
             ? null
             : new Rollback(
-                tenant.version(), new Version(stored.getRollbackTo()), stored.getRollbackAtMs());
+                tenant.version(), new Version(stored.getRollbackTo()), stored.getConfirmWindow());
     return tenant;
   }
 

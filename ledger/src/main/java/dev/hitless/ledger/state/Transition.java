@@ -5,6 +5,8 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Binding;
+import dev.hitless.wire.ledger.ConfirmWindow;
+import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Progress;
 import dev.hitless.wire.ledger.Step;
@@ -19,13 +21,15 @@ import java.util.SequencedMap;
 final class Transition {
   private final Ledger ledger;
   private final Tenants tenants;
-  private final long timeMs;
+  private final LedgerRecord envelope;
+  private final long ageMs;
   private final SequencedMap<String, Outcome> outcomes = new LinkedHashMap<>();
 
-  Transition(Ledger ledger, Tenants tenants, long timeMs) {
+  Transition(Ledger ledger, Tenants tenants, LedgerRecord envelope, long ageMs) {
     this.ledger = ledger;
     this.tenants = tenants;
-    this.timeMs = timeMs;
+    this.envelope = envelope;
+    this.ageMs = ageMs;
   }
 
   Map<String, Outcome> outcomes() {
@@ -97,7 +101,7 @@ final class Transition {
     Version version = tenant.version();
     for (Step step : wave.steps()) {
       version = version.plus(1);
-      ledger.archive().add(tenant.number(), version, step, timeMs);
+      ledger.archive().add(tenant.number(), version, step, envelope.getTimeMs());
       ledger.recentCommits().add(tenant.id(), version);
       decide(
           tenant,
@@ -108,7 +112,7 @@ final class Transition {
               .build());
     }
     tenants.saveSlices(tenant.id(), wave);
-    Tenant committed = tenant.committing(wave, ledger.fabric(), timeMs);
+    Tenant committed = tenant.committing(wave, ledger.fabric(), this::windowOf);
     var touched = new HashSet<>(wave.touched());
     for (SwitchId edge : wave.result().edges()) {
       if (!touched.contains(edge)) {
@@ -116,6 +120,17 @@ final class Transition {
       }
     }
     return tenants.recount(tenant, committed, wave.touched());
+  }
+
+  /** The next tick may come at once, so it doesn't count. */
+  private ConfirmWindow windowOf(long lengthMs) {
+    long agreedMs = envelope.getAgreedTimeMs();
+    return ConfirmWindow.newBuilder()
+        .setLengthMs(lengthMs)
+        .setAgreedEndMs(agreedMs == 0 ? 0 : agreedMs + lengthMs)
+        .setEndAgeMs(ageMs + Age.TICK_MS + lengthMs)
+        .setShownEndMs(envelope.getTimeMs() + lengthMs)
+        .build();
   }
 
   private void bind(Tenant tenant, Binding binding) {
@@ -142,7 +157,7 @@ final class Transition {
   }
 
   private void decide(Tenant tenant, String requestId, Outcome outcome) {
-    ledger.archive().add(tenant.id(), requestId, outcome, timeMs);
+    ledger.archive().add(tenant.id(), requestId, outcome, ageMs);
     outcomes.putLast(requestId, outcome);
   }
 }

@@ -42,8 +42,4 @@ public record Wave(long attempt, Begin begin, Policy result, List<SwitchId> touc
   public Optional<Step> step(String requestId) {
     return steps().stream().filter(step -> step.getRequestId().equals(requestId)).findFirst();
   }
-
-  public long deadlineMs() {
-    return steps().stream().mapToLong(Step::getDeadlineMs).min().orElseThrow();
-  }
 }

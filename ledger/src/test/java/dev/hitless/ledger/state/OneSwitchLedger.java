@@ -28,8 +28,10 @@ import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.ledger.Progress;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
+import dev.hitless.wire.ledger.Tick;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -116,6 +118,19 @@ abstract class OneSwitchLedger {
   void collect(TenantId tenant, int version) {
     ledger.apply(
         record(tenant, record -> record.setProgress(Progress.newBuilder().addCollect(version))));
+  }
+
+  /** Has the ledger's one controller time that many ticks. */
+  void age(long ms, Retention retention) {
+    for (long until = ledger.ageMs() + ms; ledger.ageMs() < until; ) {
+      ledger.apply(tick("c1").setRetention(retention).build());
+    }
+  }
+
+  LedgerRecord.Builder tick(String author) {
+    return LedgerRecord.newBuilder()
+        .setAuthor(author)
+        .setTick(Tick.newBuilder().setReadAgeMs(ledger.ageMs()));
   }
 
   static Slice rules(int from, int until) {

@@ -17,6 +17,7 @@ final class LedgerDump {
 
   LedgerDump(Ledger ledger, List<SwitchId> switches) {
     add("the map", ledger.ownership().epoch(), ledger.ownership().owners());
+    add("the age", ledger.ageMs());
     add("the members", ledger.ownership().members());
     add("the fabric", ledger.fabricRevision(), FabricSpecs.write(ledger.fabric()));
     add("what was administered", ledger.evicted(), ledger.unready(), ledger.settings());

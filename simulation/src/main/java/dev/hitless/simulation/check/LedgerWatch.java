@@ -60,7 +60,7 @@ final class LedgerWatch {
     return disk.copy();
   }
 
-  void apply(LedgerRecord record) {
+  Applied apply(LedgerRecord record) {
     Applied applied = ledger.apply(record);
     disk.countRecord();
     checksums.add(disk.checksum());
@@ -81,11 +81,12 @@ final class LedgerWatch {
           ledger
               .tenants()
               .forEach(tenant -> requireValid(histories.apply(tenant.id()), ledger.fabric()));
-      case Applied.Reassigned _ -> {}
+      case Applied.Reassigned _, Applied.Ticked _ -> {}
     }
     if (disk.applied() % AUDIT_EVERY_RECORDS == 0) {
       audit();
     }
+    return applied;
   }
 
   private boolean isByOwner(LedgerRecord record) {

@@ -36,6 +36,7 @@ public final class Referee implements Observer {
   private final LedgerWatch ledger;
   private final FenceWatch fence;
   private final LinkWatch links;
+  private final TimeWatch time;
   private final Rest rest;
 
   public Referee(Engine engine, Scenario scenario) {
@@ -52,6 +53,7 @@ public final class Referee implements Observer {
             engine,
             scenario.cabling(),
             id -> tenants.values().stream().anyMatch(tenant -> tenant.on(id).isStale()));
+    time = new TimeWatch(engine);
     rest = new Rest(ledger, tenants.values());
   }
 
@@ -69,6 +71,7 @@ public final class Referee implements Observer {
   }
 
   public AnswerCheck expectAnswerTo(Call call) {
+    time.asked(call);
     return new AnswerCheck(engine, watch(new TenantId(call.getTenant())), call, scenario.isCalm());
   }
 
@@ -98,8 +101,8 @@ public final class Referee implements Observer {
   @Override
   public void recorded(LedgerRecord record) {
     int switchesBefore = ledger().fabric().switches().size();
-    ledger.apply(record);
-    rest.recorded();
+    time.recorded(record, ledger.apply(record), ledger());
+    rest.recorded(record);
     if (ledger().fabric().switches().size() < switchesBefore) {
       engine.reach(RarePath.SWITCH_REMOVED_FROM_FABRIC);
     }
@@ -115,6 +118,11 @@ public final class Referee implements Observer {
       }
     }
     links.judge(ledger());
+  }
+
+  @Override
+  public void clockSkewed(long skewMs) {
+    time.clockSkewed(skewMs);
   }
 
   @Override

@@ -9,10 +9,13 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.ledger.LedgerRecord;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Judges a cluster that should have nothing left to do. */
 public final class Rest {
@@ -26,6 +29,7 @@ public final class Rest {
 
   private final LedgerWatch watch;
   private final Collection<TenantWatch> tenants;
+  private final Set<String> tickedWhileIdle = new HashSet<>();
   private Demand demand = Demand.NONE;
 
   Rest(LedgerWatch watch, Collection<TenantWatch> tenants) {
@@ -87,8 +91,10 @@ public final class Rest {
         .toList();
   }
 
-  void recorded() {
-    Check.NO_BUSY_LOOP.require(demand != Demand.IDLE, () -> "an idle cluster appended a record");
+  void recorded(LedgerRecord record) {
+    Check.NO_BUSY_LOOP.require(
+        demand != Demand.IDLE || (record.hasTick() && tickedWhileIdle.add(record.getAuthor())),
+        () -> "an idle cluster appended a record");
   }
 
   void bundleApplied(SwitchId on, List<Flow> removed, List<Flow> added) {

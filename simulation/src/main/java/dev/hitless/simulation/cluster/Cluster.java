@@ -6,6 +6,7 @@ import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Every controller and switch of a run, and the log and the network between them. */
 public final class Cluster {
@@ -19,6 +20,7 @@ public final class Cluster {
   private final Network network;
   private final StandInLog log;
   private SwitchNode troubled;
+  private @Nullable ControllerNode badClock;
   private boolean stormy;
 
   public Cluster(Engine engine, Scenario scenario, Observer observer) {
@@ -96,6 +98,14 @@ public final class Cluster {
 
   public void markTroubled(SwitchNode site) {
     troubled = site;
+  }
+
+  /** Only one machine of a run has a clock that goes far wrong: the first to be asked for. */
+  public ControllerNode withBadClock(ControllerNode candidate) {
+    if (badClock == null) {
+      badClock = candidate;
+    }
+    return badClock;
   }
 
   public boolean isStormy() {

@@ -14,6 +14,7 @@ public final class ControllerNode {
   private final Trouble snapshotsOnly;
   private final Trouble misled;
   private final Trouble proposalsStray;
+  private long clockErrorMs;
   private Disk synced = new Disk();
   private @Nullable ControllerProcess process;
 
@@ -52,6 +53,14 @@ public final class ControllerNode {
   /** Each of its proposals takes its own, long way. */
   public Trouble proposalsStray() {
     return proposalsStray;
+  }
+
+  long clockErrorMs() {
+    return clockErrorMs;
+  }
+
+  public void setClockErrorMs(long errorMs) {
+    clockErrorMs = errorMs;
   }
 
   public Optional<ControllerProcess> process() {

@@ -12,6 +12,7 @@ import dev.hitless.simulation.cluster.Tripwire.Moment;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Pipe;
+import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.simulation.engine.Violation;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.Answer;
@@ -38,6 +39,7 @@ public final class ControllerProcess {
   private final StandInReplica replica;
   private final Pipe requests;
   private final long clockAtZeroMs;
+  private final long stopwatchAtZeroMs;
   private long lastId;
   private boolean flushDue;
   private boolean alive = true;
@@ -56,6 +58,8 @@ public final class ControllerProcess {
     requests = new Pipe(engine, cluster.network()::latencyMicros, this::isRunning);
     int skewMs = cluster.isStormy() ? engine.dice().oneOf(0, 20, 3_000) : 0;
     clockAtZeroMs = WALL_CLOCK_MS + engine.dice().between(-skewMs, skewMs);
+    cluster.observer().clockSkewed(Math.abs(clockAtZeroMs - WALL_CLOCK_MS));
+    stopwatchAtZeroMs = 1_000_000_000L + engine.dice().between(0, 1_000_000_000);
   }
 
   public Controller core() {
@@ -129,7 +133,7 @@ public final class ControllerProcess {
   }
 
   private long nowMs() {
-    return clockAtZeroMs + engine.nowMicros() / MILLISECOND;
+    return stopwatchAtZeroMs + engine.nowMicros() / MILLISECOND;
   }
 
   private void tick() {
@@ -142,7 +146,12 @@ public final class ControllerProcess {
   private void flush() {
     flushDue = false;
     if (isRunning()) {
+      long wallMs = clockAtZeroMs + node.clockErrorMs() + engine.nowMicros() / MILLISECOND;
+      core.on(new Event.WallClockRead(wallMs), nowMs());
       effects.addAll(core.flush(nowMs()));
+      if (core.clocks().isWrong()) {
+        engine.reach(RarePath.CLOCK_FOUND_WRONG);
+      }
     }
     while (isRunning() && !effects.isEmpty()) {
       perform(effects.remove());

@@ -30,4 +30,7 @@ public interface Observer {
 
   /** An agent has answered an order, on the word that its switch gave at the given time. */
   void answered(SwitchId on, Order order, Report report, long decidedMicros);
+
+  /** A controller starts with a clock that is this far out, and still counts as right. */
+  void clockSkewed(long skewMs);
 }

@@ -28,6 +28,8 @@ public enum Check {
   READS_ARE_LINEARIZABLE,
   /** A request id goes to one change, which alone gets its outcome. Any other is told so. */
   ONE_CHANGE_PER_REQUEST_ID,
+  /** No deadline or confirm window ends early, and the ledger ages no faster than time passes. */
+  NOTHING_ENDS_EARLY,
   /** What was committed is valid, and what was refused had a cause. */
   RIGHT_VERDICT,
   /** Digests, room and flows that were kept up step by step equal those worked out afresh. */
@@ -40,7 +42,7 @@ public enum Check {
   QUIET_HANDOVER,
   /** Once the faults stop, every request is answered and no garbage or pin is left. */
   SETTLES,
-  /** A settled cluster appends and writes nothing. */
+  /** A settled cluster writes nothing, and appends only one tick from each controller. */
   NO_BUSY_LOOP,
   /** No core throws, or believes that the ledger has lost data, which it never does here. */
   CORE_KEEPS_RUNNING;

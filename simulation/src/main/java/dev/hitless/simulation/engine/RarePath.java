@@ -5,6 +5,7 @@ public enum RarePath {
   PROPOSAL_LOST,
   PROPOSAL_REPEATED,
   SNAPSHOT_INSTALLED,
+  CLOCK_FOUND_WRONG,
   /** A record landed after its author had lost the shard. */
   ZOMBIE_RECORD_IGNORED,
   /** A begin lost the race for room or an attachment in the log itself. */

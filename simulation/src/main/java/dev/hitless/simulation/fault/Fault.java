@@ -20,6 +20,8 @@ public enum Fault {
   STRAY_PROPOSALS,
   REPEAT_OLD_RECORDS,
   WRONG_LEADER_HINTS,
+  /** A wall clock jumps ahead or back, perhaps just before a start, and is mended later. */
+  WRONG_CLOCK,
   ELECTION,
   CRASH_AGENT,
   CRASH_AGENT_AND_LOSE_DISK,

@@ -6,6 +6,7 @@ import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
 import dev.hitless.simulation.cluster.Host;
 import dev.hitless.simulation.cluster.SwitchNode;
+import dev.hitless.simulation.engine.Dice;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.workload.Administrator;
 import java.util.List;
@@ -34,6 +35,7 @@ record Strike(
       case STRAY_PROPOSALS -> controller.proposalsStray().lastFor(micros);
       case REPEAT_OLD_RECORDS -> cluster.log().echoing().lastFor(micros);
       case WRONG_LEADER_HINTS -> controller.misled().lastFor(micros);
+      case WRONG_CLOCK -> stepClock();
       case ELECTION -> cluster.log().elect();
       case CRASH_AGENT -> killAgents();
       case CRASH_AGENT_AND_LOSE_DISK -> killAgents().loseDisk();
@@ -55,6 +57,18 @@ record Strike(
       case CHANGE_FABRIC -> administrator.changeFabric(site.id());
       case RETIRE_SWITCH -> retire();
       case SPLIT_BRAIN -> splitBrain();
+    }
+  }
+
+  private void stepClock() {
+    Dice dice = cluster.engine().dice();
+    ControllerNode node = cluster.withBadClock(controller);
+    node.setClockErrorMs(
+        dice.oneOf(1, -1) * 1_000L * dice.oneOf(4, 15, 3_600, 26 * 3_600, 400 * 86_400));
+    cluster.engine().after(micros, () -> node.setClockErrorMs(0));
+    if (dice.percent(40) && node.process().isPresent()) {
+      node.crash();
+      node.start();
     }
   }
 

@@ -1,0 +1,83 @@
+package dev.hitless.simulation.check;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+
+import com.google.protobuf.ByteString;
+import dev.hitless.ledger.state.Applied;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Rollback;
+import dev.hitless.policy.TenantId;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Outcome;
+import dev.hitless.wire.peer.Call;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Holds deadlines, confirm windows and the ledger's age to the true time, which no core knows. */
+final class TimeWatch {
+  /** Each controller that passes a deadline on rounds it to a millisecond. */
+  private static final long ROUNDING_MS = 4;
+
+  private record Asked(Call call, long atMs) {}
+
+  private final Engine engine;
+  private final Map<ByteString, Asked> asked = new HashMap<>();
+  private final Map<TenantId, Long> begunMs = new HashMap<>();
+  private final Map<String, Long> windowEndsMs = new HashMap<>();
+  private long maxSkewMs;
+
+  TimeWatch(Engine engine) {
+    this.engine = engine;
+  }
+
+  /** Clocks that count as right may still differ, and a handover may cost their difference. */
+  void clockSkewed(long skewMs) {
+    maxSkewMs = Math.max(maxSkewMs, skewMs);
+  }
+
+  void asked(Call call) {
+    if (call.getKind() == Call.Kind.COMMIT) {
+      asked.putIfAbsent(call.getFingerprint(), new Asked(call, nowMs()));
+    }
+  }
+
+  void recorded(LedgerRecord record, Applied applied, Ledger ledger) {
+    Check.NOTHING_ENDS_EARLY.require(
+        ledger.ageMs() <= nowMs(), () -> "the ledger is " + ledger.ageMs() + " ms old");
+    if (applied instanceof Applied.Advanced(TenantId tenant, var outcomes)) {
+      if (record.getTenant().hasBegin()) {
+        begunMs.put(tenant, nowMs());
+      }
+      outcomes.forEach((requestId, outcome) -> judge(tenant, requestId, outcome));
+    }
+  }
+
+  private void judge(TenantId tenant, String requestId, Outcome outcome) {
+    Asked request = asked.get(outcome.getFingerprint());
+    if (request == null) {
+      if (Rollback.isReserved(requestId)) {
+        String version =
+            requestId.substring(requestId.indexOf('-') + 1, requestId.lastIndexOf('-'));
+        requireReached(windowEndsMs.getOrDefault(tenant + " " + version, 0L), requestId + " came");
+      }
+    } else if (outcome.hasVersion()) {
+      windowEndsMs.put(
+          tenant + " " + outcome.getVersion(),
+          begunMs.getOrDefault(tenant, 0L) + request.call().getConfirmWithinMs());
+    } else if (TenantHistory.isForLateness(outcome.getRefusal())) {
+      requireReached(request.atMs() + request.call().getTimeoutMs(), requestId + " timed out");
+    }
+  }
+
+  private void requireReached(long dueMs, String what) {
+    Check.NOTHING_ENDS_EARLY.require(
+        nowMs() + 2 * maxSkewMs + ROUNDING_MS >= dueMs,
+        () -> "%s %d ms early".formatted(what, dueMs - nowMs()));
+  }
+
+  private long nowMs() {
+    return engine.nowMicros() / MILLISECOND;
+  }
+}
