@@ -1,9 +1,11 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.tables.Tables;
+import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,25 +20,32 @@ public final class Agent {
   private final SwitchId id;
   private final Outbox outbox = new Outbox();
   private final Tables tables = new Tables();
-  private final Streams streams = new Streams(outbox);
-  private final Upkeep upkeep = new Upkeep(outbox, tables, streams);
+  private final Suspicion suspicion = new Suspicion();
+  private final Streams streams = new Streams(outbox, suspicion);
+  private final Upkeep upkeep = new Upkeep(outbox, tables, streams, suspicion);
   private final Takeover takeover;
   private @Nullable Fence fence;
   private int urgentTurns;
   private boolean rereadWentLast;
 
   public Agent(SwitchId id) {
-    this(id, 0);
+    this(id, 0, null);
   }
 
-  private Agent(SwitchId id, long formerGeneration) {
+  private Agent(SwitchId id, long formerGeneration, @Nullable Memory memory) {
     this.id = id;
-    this.takeover = new Takeover(outbox, tables, formerGeneration, this::beginServing);
+    this.takeover =
+        new Takeover(outbox, tables, suspicion, formerGeneration, memory, this::beginServing);
   }
 
-  /** The agent for the next connection. It yields to any that has been started since this one. */
+  /**
+   * The agent for the next connection. It yields to any that has been started since this one, and
+   * otherwise puts back what this one remembers.
+   */
   public Agent afterReconnect() {
-    return new Agent(id, takeover.generation());
+    Optional<Memory> memory =
+        fence == null ? takeover.memory() : upkeep.memory(takeover.generation());
+    return new Agent(id, takeover.generation(), memory.orElse(null));
   }
 
   /** Begins the takeover. Streams may be opened before and after. */
@@ -54,6 +63,7 @@ public final class Agent {
       case Event.StreamEnded(long stream) -> streams.end(stream);
       case Event.Received(long stream, List<Order> orders) -> streams.receive(stream, orders);
       case Event.RereadDue _ -> upkeep.advanceCycle();
+      case Event.TablesChanged(List<FlowUpdate> updates) -> suspicion.note(updates, tables);
       case Event.Demoted _ -> outbox.stop(new Effect.Replaced());
       case Event.Reply reply -> outbox.resume(reply);
     }
@@ -65,14 +75,22 @@ public final class Agent {
 
   private void beginServing(Effect.Serving serving) {
     fence = new Fence(id, serving.epoch(), outbox, tables, streams, upkeep);
-    if (takeover.sawStrays()) {
-      upkeep.sweep();
-    }
-
+    takeover.memory().ifPresentOrElse(upkeep::restore, () -> upkeep.keep(takeover.fixtures()));
     outbox.emit(serving);
   }
 
+  /** From when it learns of a foreign write until that is mended, the agent does nothing else. */
   private void takeTurn(Fence fence) {
+    if (suspicion.exists()) {
+      upkeep.mendNext();
+    } else if (streams.holdsReports()) {
+      outbox.confirmMaster(streams::release);
+    } else {
+      work(fence);
+    }
+  }
+
+  private void work(Fence fence) {
     List<Inbox> urgent = streams.where(Inbox::isUrgent);
     List<Inbox> repairs = streams.where(inbox -> !inbox.isUrgent() && !inbox.isEmpty());
     boolean backgroundWaits = !repairs.isEmpty() || upkeep.isDue();

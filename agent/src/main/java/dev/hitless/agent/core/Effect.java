@@ -13,8 +13,14 @@ public sealed interface Effect {
   /** Work for the switch or the disk. The next comes only after this one's {@link Event.Reply}. */
   sealed interface Request extends Effect {}
 
-  /** Answered by one {@link Event.FlowsRead} for all the filters. */
-  record ReadFlows(List<FlowFilter> filters) implements Request {}
+  /**
+   * Asks for {@link Event.TablesChanged}. Answered by {@link Event.Monitoring} or {@link
+   * Event.Refused}.
+   */
+  record Monitor() implements Request {}
+
+  /** Answered by {@link Event.FlowsRead}. */
+  record ReadFlows(FlowFilter filter) implements Request {}
 
   /** Answered by {@link Event.RoleKnown} or {@link Event.Refused}. */
   record RequestRole(Role role, long generation) implements Request {}
@@ -34,7 +40,10 @@ public sealed interface Effect {
   /** Answered by {@link Event.DiskRead}, once what it reports is durable. */
   record ReadDisk() implements Request {}
 
-  /** Answered by {@link Event.Stored}. The disk keeps the highest, whoever writes last. */
+  /**
+   * Answered by {@link Event.Stored} or {@link Event.Taken}. The disk keeps the highest, whoever
+   * writes last.
+   */
   record StoreGeneration(long generation) implements Request {}
 
   /** Answered by {@link Event.Stored}. The disk keeps the highest, whoever writes last. */
@@ -76,6 +85,8 @@ public sealed interface Effect {
   /** Another agent has the switch. This one does nothing more, and its streams must end. */
   record Replaced() implements Fact {}
 
-  /** The switch holds somebody else's entries. This agent does nothing more. */
+  /**
+   * The switch holds somebody else's entries, or has no flow monitor. This agent does nothing more.
+   */
   record Unfit(String whatToFix) implements Effect {}
 }

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.wire.FlowDump;
@@ -19,11 +20,17 @@ public sealed interface Event {
   /** Time to read the next of the {@link Part#COUNT} parts of the tables. */
   record RereadDue() implements Event {}
 
+  /** Somebody else wrote. Comes before the {@link Reply} to anything that the switch did later. */
+  record TablesChanged(List<FlowUpdate> updates) implements Event {}
+
   /** The switch has another master. May come at any time, also in place of a {@link Reply}. */
   record Demoted() implements Event {}
 
   /** The outcome of the one {@link Effect.Request} that is under way. */
   sealed interface Reply extends Event {}
+
+  /** Every later write of anybody else will be told. */
+  record Monitoring() implements Reply {}
 
   record FlowsRead(FlowDump dump) implements Reply {}
 
@@ -35,10 +42,13 @@ public sealed interface Event {
   /** It will survive a loss of power. */
   record Stored() implements Reply {}
 
+  /** Another agent has stored the same generation, so this one may not use it. */
+  record Taken() implements Reply {}
+
   /** Packets see the bundle. */
   record Applied() implements Reply {}
 
-  /** The switch refused a bundle or a role, and changed nothing. */
+  /** The switch refused a bundle, a role or a monitor, and changed nothing. */
   record Refused(OpenFlowError error) implements Reply {}
 
   /** How many entries the switch's rule table now takes. */

@@ -1,7 +1,6 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.tables.Part;
-import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
@@ -62,11 +61,8 @@ final class Outbox {
   }
 
   void read(Part part, Consumer<FlowDump> then) {
-    read(List.of(part.filter()), then);
-  }
-
-  void read(List<FlowFilter> filters, Consumer<FlowDump> then) {
-    ask(new Effect.ReadFlows(filters), Event.FlowsRead.class, read -> then.accept(read.dump()));
+    var request = new Effect.ReadFlows(part.filter());
+    ask(request, Event.FlowsRead.class, read -> then.accept(read.dump()));
   }
 
   void resume(Event.Reply reply) {

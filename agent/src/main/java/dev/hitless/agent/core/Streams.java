@@ -4,18 +4,28 @@ import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The current stream to each controller. An ended stream's waiting orders end with it. */
 final class Streams {
+  private record Held(Inbox inbox, List<Report> reports) {}
+
   private final Outbox outbox;
+  private final Suspicion suspicion;
+
+  /** No order is served meanwhile, so these are one batch's answers, and one Drifted each. */
+  private final Set<Held> held = new LinkedHashSet<>();
+
   private final Map<String, Inbox> byController = new LinkedHashMap<>();
 
-  Streams(Outbox outbox) {
+  Streams(Outbox outbox, Suspicion suspicion) {
     this.outbox = outbox;
+    this.suspicion = suspicion;
   }
 
   /** Rule 7: a new stream from a controller supersedes its old one. */
@@ -60,7 +70,37 @@ final class Streams {
     return found;
   }
 
+  /** Holds the reports back if the agent can't vouch for its switch just now. */
   void send(Inbox inbox, List<Report> reports) {
+    if (suspicion.exists() || holdsReports()) {
+      held.add(new Held(inbox, reports));
+    } else {
+      emit(inbox, reports);
+    }
+  }
+
+  boolean holdsReports() {
+    return !held.isEmpty();
+  }
+
+  void release() {
+    if (!suspicion.exists()) {
+      held.forEach(each -> emit(each.inbox(), each.reports()));
+      held.clear();
+    }
+  }
+
+  /** What was held back may never be true now. Its controllers learn that they don't know. */
+  void endWaiting() {
+    for (Held each : held) {
+      if (!each.inbox().isEnded() && !each.reports().stream().allMatch(Report::hasDrifted)) {
+        end(each.inbox().stream());
+        outbox.emit(new Effect.EndStream(each.inbox().stream(), "the switch can't be mended"));
+      }
+    }
+  }
+
+  private void emit(Inbox inbox, List<Report> reports) {
     if (!inbox.isEnded()) {
       outbox.emit(new Effect.Send(inbox.stream(), reports));
     }

@@ -6,41 +6,53 @@ import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Reading;
 import dev.hitless.agent.tables.Tables;
-import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.wire.FlowDump;
-import java.util.BitSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a switch over from whichever agent has it.
  *
  * <p>Nobody serves the switch from the moment that the other agent is demoted until this one says
  * hello. So the tables are read beforehand, while the other may still write. Once master, this one
- * reads only the version rows and stamps, which every write changes, and then again those parts in
- * which they differ.
+ * reads again only those parts that the flow monitor has named meanwhile.
  */
 final class Takeover {
-  private static final List<FlowFilter> ROWS_AND_STAMPS =
-      List.of(FlowFilter.ALL.table(Layout.VERSIONS), FlowFilter.ALL.table(Layout.STAMPS));
-
   private final Outbox outbox;
   private final Tables tables;
+  private final Suspicion suspicion;
   private final long formerGeneration;
   private final Consumer<Effect.Serving> done;
-  private final long[] fingerprints = new long[Part.COUNT];
-  private final BitSet unread = new BitSet();
-  private final BitSet damaged = new BitSet();
+  private final Deque<Part> unread = new ArrayDeque<>();
+  private final Set<Part> withStrays = new HashSet<>();
+  private @Nullable Memory memory;
+  private List<Flow> fixtures = List.of();
   private int strays;
   private int rulesRead;
   private boolean signed;
   private long generation;
 
-  Takeover(Outbox outbox, Tables tables, long formerGeneration, Consumer<Effect.Serving> done) {
+  Takeover(
+      Outbox outbox,
+      Tables tables,
+      Suspicion suspicion,
+      long formerGeneration,
+      @Nullable Memory memory,
+      Consumer<Effect.Serving> done) {
     this.outbox = outbox;
     this.tables = tables;
+    this.suspicion = suspicion;
     this.formerGeneration = formerGeneration;
+    this.memory = memory;
     this.done = done;
     this.generation = formerGeneration;
   }
@@ -50,23 +62,47 @@ final class Takeover {
     return generation;
   }
 
-  /** Whether there were entries of no tenant where only tenants' belong. */
-  boolean sawStrays() {
-    return strays > 0;
+  /** What this agent remembers from its last connection, unless that has turned out to be void. */
+  Optional<Memory> memory() {
+    return Optional.ofNullable(memory);
+  }
+
+  /** As they were found. */
+  List<Flow> fixtures() {
+    return fixtures;
   }
 
   void start() {
-    unread.set(0, Part.COUNT);
-    readUnread(this::chooseGeneration);
+    outbox.ask(
+        new Effect.Monitor(),
+        Event.Reply.class,
+        reply -> {
+          if (reply instanceof Event.Refused(OpenFlowError error)) {
+            outbox.stop(
+                new Effect.Unfit(
+                    "it offers no flow monitor, by which an agent learns of others' writes: %s."
+                            .formatted(error)
+                        + " Upgrade to Open vSwitch 3.1 or later"));
+          } else {
+            suspicion.addAll();
+            readSuspected(this::chooseGeneration);
+          }
+        });
+  }
+
+  /** What changes meanwhile stays suspected, so a writer who keeps on can't hold this up. */
+  private void readSuspected(Runnable then) {
+    unread.addAll(suspicion.takeAll());
+    readUnread(then);
   }
 
   private void readUnread(Runnable then) {
-    if (unread.isEmpty()) {
+    Part part = unread.poll();
+    if (part == null) {
       then.run();
       return;
     }
-    var part = new Part(unread.nextSetBit(0));
-    unread.clear(part.index());
+    suspicion.remove(part);
     outbox.read(
         part,
         dump -> {
@@ -79,27 +115,18 @@ final class Takeover {
     Reading reading = Reading.of(part, dump, tables);
     tables.adopt(tables.driftIn(reading));
     tables.recognise(reading);
-    if (part.equals(Part.FIXTURES)) {
-      tables.setMark(MarkEntry.among(reading.unowned()));
-    }
     rulesRead += reading.ruleCount();
-    fingerprints[part.index()] = fingerprintsOf(dump)[part.index()];
-    damaged.set(part.index(), reading.hasDamage());
     signed |= reading.unowned().stream().anyMatch(Fixtures::isSignature);
-    boolean fixtures = signed && part.equals(Part.FIXTURES);
-    strays += reading.foreign().size() + (fixtures ? 0 : reading.unowned().size());
-  }
-
-  /** Every write changes a row or a stamp, because a row's cookie carries its slice's digest. */
-  private static long[] fingerprintsOf(FlowDump dump) {
-    long[] sums = new long[Part.COUNT];
-    dump.skim(
-        (table, cookie, fingerprint) -> {
-          if (table == Layout.VERSIONS || table == Layout.STAMPS) {
-            sums[Part.of(cookie).index()] += fingerprint;
-          }
-        });
-    return sums;
+    boolean ours = signed && part.equals(Part.FIXTURES);
+    int found = reading.foreign().size() + (ours ? 0 : reading.unowned().size());
+    strays += found;
+    if (found > 0) {
+      withStrays.add(part);
+    }
+    if (part.equals(Part.FIXTURES)) {
+      fixtures = reading.unowned();
+      tables.setMark(MarkEntry.among(fixtures));
+    }
   }
 
   private void chooseGeneration() {
@@ -124,12 +151,24 @@ final class Takeover {
                       + " itself and wipes none: delete the entries, or move them to later tables")
                   .formatted(Layout.TABLE_COUNT - 1, strays)));
     } else {
-      generation = Math.max(stored, seenBySwitch) + 1;
-      outbox.ask(
-          new Effect.StoreGeneration(generation),
-          Event.Stored.class,
-          _ -> outbox.askRole(Role.MASTER, generation, this::readAsMaster));
+      store(Math.max(stored, seenBySwitch) + 1);
     }
+  }
+
+  /** No two agents use one generation, so a gap between this one's shows that another has come. */
+  private void store(long next) {
+    generation = next;
+    outbox.ask(
+        new Effect.StoreGeneration(next),
+        Event.Reply.class,
+        reply -> {
+          if (reply instanceof Event.Taken) {
+            store(next + 1);
+          } else {
+            memory = memory != null && memory.generation() + 1 == next ? memory.under(next) : null;
+            outbox.askRole(Role.MASTER, next, this::readAsMaster);
+          }
+        });
   }
 
   private void readAsMaster() {
@@ -137,21 +176,10 @@ final class Takeover {
         new Effect.ReadDisk(),
         Event.DiskRead.class,
         disk ->
-            outbox.read(
-                ROWS_AND_STAMPS,
-                dump -> {
-                  markChanged(fingerprintsOf(dump));
-                  readUnread(
-                      () -> done.accept(new Effect.Serving(generation, disk.epoch(), rulesRead)));
+            readSuspected(
+                () -> {
+                  withStrays.forEach(suspicion::add);
+                  done.accept(new Effect.Serving(generation, disk.epoch(), rulesRead));
                 }));
-  }
-
-  /** What looked damaged may only have been read in the middle of a write. */
-  private void markChanged(long[] current) {
-    for (int part = 0; part < Part.COUNT; part++) {
-      unread.set(part, current[part] != fingerprints[part] || damaged.get(part));
-    }
-    // Whatever changed a slice has moved the mark.
-    unread.set(Part.FIXTURES.index(), !unread.isEmpty());
   }
 }

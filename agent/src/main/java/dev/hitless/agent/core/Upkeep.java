@@ -18,8 +18,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,26 +27,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps what the agent remembers true of the switch, and the fixtures true of the fabric. It reads
  * one part at a time, with no write in between, so whatever differs is drift. It puts back what it
- * remembers and deletes the rest. What was wrong before it started is for the controllers to find.
+ * remembers and deletes the rest, which needs no controller. What was wrong before it started is
+ * for the controllers to find.
+ *
+ * <p>The flow monitor says which parts to read. A slow cycle reads all, in case it missed anything.
  */
 final class Upkeep {
   private final Outbox outbox;
   private final Tables tables;
   private final Streams streams;
+  private final Suspicion suspicion;
   private final BitSet due = new BitSet();
-  private final BitSet cyclic = new BitSet();
+
+  /** The parts that the switch has refused to have mended, since it last took any mending. */
+  private final BitSet refused = new BitSet();
+
   private @Nullable Settings settings;
+  private List<Flow> keptFixtures = List.of();
+  private int capacity;
   private int ruleLimit;
+  private boolean limitsInDoubt;
   private int nextInCycle;
   private boolean maySweep = true;
 
-  Upkeep(Outbox outbox, Tables tables, Streams streams) {
+  Upkeep(Outbox outbox, Tables tables, Streams streams, Suspicion suspicion) {
     this.outbox = outbox;
     this.tables = tables;
     this.streams = streams;
+    this.suspicion = suspicion;
   }
 
-  /** Empty until the first survey. Until then the fixtures stay as they were found. */
+  /** Empty until the first survey. */
   Optional<Settings> settings() {
     return Optional.ofNullable(settings);
   }
@@ -60,6 +71,35 @@ final class Upkeep {
     settings = settings().map(Settings::unrevised).orElse(null);
   }
 
+  /** These are the fixtures until the first survey. */
+  void keep(List<Flow> fixtures) {
+    keptFixtures = fixtures;
+  }
+
+  /** Empty until a controller has been heard: what was only found is not worth putting back. */
+  Optional<Memory> memory(long generation) {
+    return capacity == 0
+        ? Optional.empty()
+        : Optional.of(new Memory(generation, tables, fixtures(), capacity));
+  }
+
+  /** Whatever the takeover found to be otherwise is drift. */
+  void restore(Memory memory) {
+    keep(memory.fixtures());
+    capacity = memory.capacity();
+    limitsInDoubt = true;
+    suspicion.add(Part.FIXTURES);
+    tables.revertTo(memory.tables()).forEach(suspicion::add);
+  }
+
+  private List<Flow> fixtures() {
+    List<Flow> fixtures =
+        settings()
+            .map(known -> Fixtures.of(known.linkPorts(), known.portsInUse(tables)))
+            .orElse(keptFixtures);
+    return MarkEntry.addTo(fixtures, tables.mark());
+  }
+
   boolean isNews(Settings offered) {
     return settings == null
         || settings.revision() < offered.revision()
@@ -67,36 +107,49 @@ final class Upkeep {
   }
 
   /** Puts newer settings into effect. If the switch refuses, they count as not yet seen. */
-  void adopt(Settings newer, Consumer<OpenFlowError> refused) {
+  void adopt(Settings newer, Consumer<OpenFlowError> onRefusal) {
     Settings older = settings;
     settings = newer;
+    capacity = newer.capacity();
+    setLimits(
+        () ->
+            reread(
+                Part.FIXTURES,
+                _ -> {},
+                _ -> {},
+                (_, error) -> {
+                  settings = older;
+                  onRefusal.accept(error);
+                }));
+  }
+
+  private void setLimits(Runnable then) {
+    limitsInDoubt = false;
     outbox.ask(
-        new Effect.SetLimits(newer.capacity()),
+        new Effect.SetLimits(capacity),
         Event.LimitsSet.class,
         limits -> {
-          ruleLimit = Math.min(newer.capacity(), limits.ruleLimit());
-          reread(
-              Part.FIXTURES,
-              _ -> {},
-              error -> {
-                settings = older;
-                refused.accept(error);
-              });
+          ruleLimit = Math.min(capacity, limits.ruleLimit());
+          then.run();
         });
   }
 
   void advanceCycle() {
     due.set(nextInCycle);
-    cyclic.set(nextInCycle);
     nextInCycle = (nextInCycle + 1) % Part.COUNT;
     maySweep = true;
+    refused.clear();
   }
 
-  /** Reads everything soon. At most once a step of the cycle, in case the cause can't be cured. */
+  /**
+   * The switch is not as it should be, and the monitor didn't say so, so all is in doubt. At most
+   * once a step of the cycle, in case the cause can't be cured.
+   */
   void sweep() {
     if (maySweep) {
       maySweep = false;
-      due.set(0, Part.COUNT);
+      limitsInDoubt = true;
+      suspicion.addAll();
     }
   }
 
@@ -107,79 +160,118 @@ final class Upkeep {
   void rereadNext() {
     var part = new Part(due.nextSetBit(0));
     due.clear(part.index());
-    reread(part, this::repaired, _ -> {});
+    reread(
+        part,
+        _ -> {},
+        entries -> {
+          mended(entries);
+          sweep();
+        },
+        (_, _) -> suspicion.add(part));
   }
 
-  /** A stray may have overwritten a tenant's entry, which is then missing from another part. */
-  private void repaired(int entries) {
+  /** Starts nothing while the monitor is paused and every part has been read since. */
+  void mendNext() {
+    if (limitsInDoubt && capacity > 0) {
+      setLimits(() -> {});
+    } else {
+      suspicion
+          .takeNext()
+          .ifPresent(
+              part ->
+                  reread(
+                      part,
+                      this::readBack,
+                      this::mended,
+                      (reading, _) -> postponeOrGiveUp(reading)));
+    }
+  }
+
+  private void readBack(Reading reading) {
+    if (reading.ruleCount() > 0) {
+      outbox.emit(new Effect.ReadBack(reading.ruleCount()));
+    }
+  }
+
+  private void mended(int entries) {
+    refused.clear();
     outbox.emit(new Effect.Repaired(entries));
-    sweep();
   }
 
-  private void reread(Part part, IntConsumer afterRepair, Consumer<OpenFlowError> refused) {
+  /** The room that one part needs may be taken by strays in another, or by a changed limit. */
+  private void postponeOrGiveUp(Reading reading) {
+    Part part = reading.part();
+    if (!refused.get(part.index())) {
+      refused.set(part.index());
+      limitsInDoubt = true;
+      suspicion.add(part);
+      return;
+    }
+    streams.endWaiting();
+    if (part.equals(Part.FIXTURES)) {
+      // No write is taken until a survey has brought the fixtures back.
+      keep(fixtures());
+      settings = null;
+      tellDrifted();
+    } else if (takeSwitchsWord(tables.driftIn(reading))) {
+      suspicion.add(part);
+    }
+  }
+
+  private boolean takeSwitchsWord(Map<TenantNumber, Holding> drift) {
+    boolean changed = tables.adopt(drift);
+    if (changed) {
+      suspicion.add(Part.FIXTURES);
+      tellDrifted();
+    }
+    return changed;
+  }
+
+  private void tellDrifted() {
+    var drifted = Report.newBuilder().setDrifted(Drifted.getDefaultInstance()).build();
+    streams.where(Inbox::isGreeted).forEach(inbox -> streams.send(inbox, List.of(drifted)));
+  }
+
+  private void reread(
+      Part part,
+      Consumer<Reading> onRead,
+      IntConsumer onMended,
+      BiConsumer<Reading, OpenFlowError> onRefusal) {
     outbox.read(
         part,
         dump -> {
           Reading reading = Reading.of(part, dump, tables);
           tables.recognise(reading);
-          if (!cyclic.get(part.index()) && reading.ruleCount() > 0) {
-            outbox.emit(new Effect.ReadBack(reading.ruleCount()));
+          onRead.accept(reading);
+          var bundle = new ArrayList<FlowMod>();
+          compare(reading).addTo(bundle);
+          int entries = bundle.size() + reading.foreign().size();
+          if (entries > 0) {
+            outbox.apply(
+                new Effect.Apply(bundle, reading.foreign()),
+                () -> onMended.accept(entries),
+                error -> onRefusal.accept(reading, error));
           }
-          cyclic.clear(part.index());
-          mend(tables.driftIn(reading), () -> repair(reading, afterRepair, refused));
         });
   }
 
-  /** Needs no controller, so drift ends on time even on a switch that is cut off. */
-  private void mend(SortedMap<TenantNumber, Holding> drift, Runnable then) {
-    var bundle = new ArrayList<FlowMod>();
+  /** What puts a part right. A slice that was never known whole is left to the controllers. */
+  private FlowDiff compare(Reading reading) {
+    var found = new ArrayList<>(reading.unowned());
+    var wanted = new ArrayList<Flow>(reading.part().equals(Part.FIXTURES) ? fixtures() : List.of());
     var unknown = new TreeMap<TenantNumber, Holding>();
-    drift.forEach(
-        (tenant, found) -> {
-          if (tables.of(tenant) instanceof Holding.Intact remembered) {
-            FlowDiff.between(found.flows(tenant), remembered.flows(tenant)).addTo(bundle);
-          } else {
-            unknown.put(tenant, found);
-          }
-        });
-    if (bundle.isEmpty()) {
-      report(drift, then);
-    } else {
-      outbox.apply(
-          new Effect.Apply(bundle, List.of()),
-          () -> {
-            outbox.emit(new Effect.Repaired(bundle.size()));
-            report(unknown, then);
-          },
-          _ -> report(drift, then));
-    }
-  }
-
-  private void report(Map<TenantNumber, Holding> drift, Runnable then) {
-    if (tables.adopt(drift)) {
-      due.set(Part.FIXTURES.index());
-      var drifted = Report.newBuilder().setDrifted(Drifted.getDefaultInstance()).build();
-      streams.where(Inbox::isGreeted).forEach(inbox -> streams.send(inbox, List.of(drifted)));
-    }
-    then.run();
-  }
-
-  private void repair(Reading reading, IntConsumer afterRepair, Consumer<OpenFlowError> refused) {
-    List<Flow> wanted = List.of();
-    if (reading.part().equals(Part.FIXTURES)) {
-      wanted =
-          settings()
-              .map(known -> Fixtures.of(known.linkPorts(), known.portsInUse(tables)))
-              .orElse(reading.unowned());
-      wanted = MarkEntry.addTo(wanted, tables.mark());
-    }
-    FlowDiff diff = FlowDiff.between(reading.unowned(), wanted);
-    int entries = diff.size() + reading.foreign().size();
-    if (entries > 0) {
-      var bundle = new ArrayList<FlowMod>();
-      diff.addTo(bundle);
-      outbox.apply(
-          new Effect.Apply(bundle, reading.foreign()), () -> afterRepair.accept(entries), refused);
-    }
+    tables
+        .driftIn(reading)
+        .forEach(
+            (tenant, holding) -> {
+              if (tables.of(tenant) instanceof Holding.Intact remembered) {
+                found.addAll(holding.flows(tenant));
+                wanted.addAll(remembered.flows(tenant));
+              } else {
+                unknown.put(tenant, holding);
+              }
+            });
+    takeSwitchsWord(unknown);
+    return FlowDiff.between(found, wanted);
   }
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -86,10 +87,18 @@ public final class Device implements AutoCloseable {
     return client.closed();
   }
 
-  public CompletableFuture<Event.Reply> read(List<FlowFilter> filters) {
+  /** The listener is called before any future completes for what the switch did afterwards. */
+  public CompletableFuture<Event.Reply> monitor(Consumer<Event.TablesChanged> listener) {
+    return orRefused(
+        client
+            .monitor(
+                Layout.TABLE_COUNT, updates -> listener.accept(new Event.TablesChanged(updates)))
+            .thenApply(_ -> new Event.Monitoring()));
+  }
+
+  public CompletableFuture<Event.Reply> read(FlowFilter filter) {
     var dump = new FlowDump();
-    return all(filters, filter -> client.dump(filter, dump))
-        .thenApply(_ -> new Event.FlowsRead(dump));
+    return client.dump(filter, dump).thenApply(_ -> new Event.FlowsRead(dump));
   }
 
   /**

@@ -51,13 +51,20 @@ public final class FenceFile {
     return new Event.Stored();
   }
 
-  /** Also makes the file's name durable, since a generation is always stored first. */
-  public Event.Stored storeGeneration(long generation) throws IOException {
+  /**
+   * Of several agents that store one generation, at most one finds no line but its own. Also makes
+   * the file's name durable, since a generation is always stored first.
+   */
+  public Event.Reply storeGeneration(long generation) throws IOException {
     Path folder = Files.createDirectories(Objects.requireNonNull(file.getParent()));
     append("generation " + generation);
     force(folder);
     force(folder.resolve(".."));
-    return new Event.Stored();
+    long claims =
+        Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
+            .filter(line -> line.startsWith("generation " + generation + " "))
+            .count();
+    return claims > 1 ? new Event.Taken() : new Event.Stored();
   }
 
   /**

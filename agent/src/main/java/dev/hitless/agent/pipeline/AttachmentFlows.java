@@ -39,9 +39,14 @@ public final class AttachmentFlows {
    * @throws InvalidPolicyException if it matches no port and VLAN
    */
   public static Attachment readIngress(Flow flow) {
+    return placeMatchedBy(flow.match());
+  }
+
+  /** As {@link #readIngress}. */
+  public static Attachment placeMatchedBy(Match match) {
     return new Attachment(
-        (int) flow.match().value(Field.IN_PORT),
-        Layout.vlanIn(flow.match().value(Field.VLAN_VID)),
+        (int) match.value(Field.IN_PORT),
+        Layout.vlanIn(match.value(Field.VLAN_VID)),
         Attachment.NO_MAC);
   }
 

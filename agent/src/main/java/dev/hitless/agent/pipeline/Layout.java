@@ -87,6 +87,11 @@ public final class Layout {
     return (int) cookie;
   }
 
+  /** The tenant whose tag a match asks for; 0 if none. */
+  public static int tenantMatchedBy(Match match) {
+    return numberIn(match.value(Field.ETH_DST));
+  }
+
   /** The version that an entry of the stamps table writes into packets. */
   public static int versionStampedBy(Flow stamp) {
     return numberIn(Assigned.field(stamp, Field.ETH_SRC, 0));

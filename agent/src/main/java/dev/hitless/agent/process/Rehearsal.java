@@ -102,6 +102,7 @@ final class Rehearsal {
 
   private static Event.Reply replyTo(Effect.Request request) {
     return switch (request) {
+      case Effect.Monitor _ -> new Event.Monitoring();
       case Effect.ReadFlows _ -> new Event.FlowsRead(new FlowDump());
       case Effect.RequestRole _ -> new Event.RoleKnown(new RoleState(Role.MASTER, 0));
       case Effect.ReadDisk _ -> new Event.DiskRead(Epoch.NONE, 0);

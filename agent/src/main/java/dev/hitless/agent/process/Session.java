@@ -141,7 +141,8 @@ final class Session {
   private CompletableFuture<Event.Reply> start(Effect.Request request) {
     FenceFile fence = assignment.fence();
     return switch (request) {
-      case Effect.ReadFlows(List<FlowFilter> filters) -> device.read(filters);
+      case Effect.Monitor _ -> device.monitor(event -> loop.execute(() -> handle(event)));
+      case Effect.ReadFlows(FlowFilter filter) -> device.read(filter);
       case Effect.RequestRole(Role role, long generation) -> device.requestRole(role, generation);
       case Effect.Apply apply -> device.apply(apply);
       case Effect.SetLimits(int capacity) -> device.setLimits(capacity);

@@ -87,8 +87,4 @@ public record Reading(
   public int ruleCount() {
     return holdings.values().stream().mapToInt(holding -> holding.usage().rules()).sum();
   }
-
-  public boolean hasDamage() {
-    return holdings.values().stream().anyMatch(Holding.Damaged.class::isInstance);
-  }
 }

@@ -1,7 +1,11 @@
 package dev.hitless.agent.tables;
 
+import dev.hitless.agent.pipeline.AttachmentFlows;
+import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.openflow.flow.Match;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
+import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.Mark;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -12,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +116,34 @@ public final class Tables {
     } else {
       holdings.put(tenant.value(), next);
     }
+  }
+
+  /** The part that has the agent's own entries with that match, if it has any. */
+  public Part partAt(int table, Match match) {
+    if (table != Layout.ATTACHMENTS) {
+      return Part.of(Layout.tenantMatchedBy(match));
+    }
+    try {
+      return Part.of(tenantByPlace.get(AttachmentFlows.placeMatchedBy(match).place()));
+    } catch (InvalidPolicyException noSuchPlace) {
+      return Part.FIXTURES;
+    }
+  }
+
+  /** Takes the earlier tables' word wherever that is whole, and returns the parts that differed. */
+  public Set<Part> revertTo(Tables earlier) {
+    mark = earlier.mark;
+    var tenants = new TreeSet<>(holdings.keySet());
+    tenants.addAll(earlier.holdings.keySet());
+    var differing = new HashSet<Part>();
+    for (int number : tenants) {
+      var tenant = new TenantNumber(number);
+      if (earlier.of(tenant) instanceof Holding.Intact whole && !whole.equals(of(tenant))) {
+        put(tenant, whole);
+        differing.add(Part.of(number));
+      }
+    }
+    return differing;
   }
 
   /** Notes how the holdings look that a reading found as they are remembered. */

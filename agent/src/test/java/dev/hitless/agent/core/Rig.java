@@ -5,6 +5,8 @@ import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.wire.FlowDump;
@@ -16,6 +18,7 @@ import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,6 +31,8 @@ final class Rig {
   static final int CAPACITY = 100;
 
   final FlowTables tables = new FlowTables(CAPACITY);
+  final List<Running> monitoring = new ArrayList<>();
+  private final Set<Long> claimed = new HashSet<>();
   Roles<Running> roles = new Roles<>();
   long storedEpoch;
   long storedGeneration;
@@ -44,6 +49,28 @@ final class Rig {
 
   Running starting() {
     return new Running(new Agent(new SwitchId("leaf-1")));
+  }
+
+  /** Unlike a write straight to {@link #tables}, this one is told by the flow monitor. */
+  void writeAsAStranger(List<FlowMod> mods) {
+    write(null, mods);
+  }
+
+  private void write(@Nullable Running author, List<FlowMod> mods) {
+    List<FlowUpdate> updates =
+        tables.apply(mods).steps().stream()
+            .<FlowUpdate>map(step -> FlowUpdate.Changed.of(step.entry()))
+            .toList();
+    monitoring.stream()
+        .filter(agent -> agent != author)
+        .forEach(agent -> agent.tell(new Event.TablesChanged(updates)));
+  }
+
+  /** The tables go, and the connections with them. */
+  void reboot() {
+    tables.apply(List.of(FlowMod.delete(FlowFilter.ALL)));
+    roles = new Roles<>();
+    monitoring.clear();
   }
 
   List<Flow> flowsIn(int table) {
@@ -147,8 +174,12 @@ final class Rig {
 
     private Event.Reply carryOut(Effect.Request request) {
       return switch (request) {
-        case Effect.ReadFlows(List<FlowFilter> filters) -> {
-          List<Flow> flows = filters.stream().flatMap(one -> tables.flows(one).stream()).toList();
+        case Effect.Monitor _ -> {
+          monitoring.add(this);
+          yield new Event.Monitoring();
+        }
+        case Effect.ReadFlows(FlowFilter filter) -> {
+          List<Flow> flows = tables.flows(filter);
           flowsRead += flows.size();
           yield new Event.FlowsRead(FlowDump.of(flows));
         }
@@ -161,7 +192,7 @@ final class Rig {
             throw new AssertionError("a write before the takeover");
           }
           roles.checkMayWrite(this);
-          tables.apply(apply.bundle());
+          write(this, apply.bundle());
           bundles++;
           flowMods += apply.bundle().size();
           yield new Event.Applied();
@@ -170,7 +201,7 @@ final class Rig {
         case Effect.ReadDisk _ -> new Event.DiskRead(new Epoch(storedEpoch), storedGeneration);
         case Effect.StoreGeneration(long generation) -> {
           storedGeneration = Math.max(storedGeneration, generation);
-          yield new Event.Stored();
+          yield claimed.add(generation) ? new Event.Stored() : new Event.Taken();
         }
         case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> {
           storedEpoch = storedEpoch == stray.value() ? next.value() : storedEpoch;

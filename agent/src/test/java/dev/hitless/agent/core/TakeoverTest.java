@@ -17,7 +17,6 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
-import dev.hitless.softswitch.control.Roles;
 import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,16 +72,17 @@ class TakeoverTest {
   }
 
   @Test
-  void onceMasterASuccessorReadsOnlyTheRowsOfUnchangedSlices() {
+  void onceMasterASuccessorReadsOnlyWhatHasChangedSinceItLooked() {
     Rig.Running old = rig.serving();
     IntStream.rangeClosed(1, 10).forEach(n -> old.ask(write(1, n, settled(1, forwarding(0, 10)))));
     Rig.Running fresh = rig.starting();
     fresh.runUntil(request -> request.equals(new Effect.RequestRole(Role.MASTER, 2)));
+    old.ask(write(1, 3, settled(2, forwarding(0, 4))));
     rig.flowsRead = 0;
     fresh.settle();
 
     assertThat(fresh.reports.getFirst().hasHello()).isTrue();
-    assertThat(rig.flowsRead).isEqualTo(10);
+    assertThat(rig.flowsRead).isEqualTo(5);
   }
 
   @Test
@@ -127,7 +127,7 @@ class TakeoverTest {
   void afterARebootOnlyTheNewestAgentComesBack() {
     Rig.Running old = rig.serving();
     Rig.Running fresh = rig.serving();
-    rig.roles = new Roles<>();
+    rig.reboot();
     Rig.Running oldAgain = rig.new Running(old.agent.afterReconnect());
     oldAgain.settle();
     Rig.Running freshAgain = rig.new Running(fresh.agent.afterReconnect());

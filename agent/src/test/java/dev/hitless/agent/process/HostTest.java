@@ -15,6 +15,7 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.softswitch.host.SwitchProcess;
 import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Surveyed;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
@@ -73,16 +74,17 @@ class HostTest {
   }
 
   @Test
-  void aRebootEndsTheStreamsAndIsFollowedByANewHello() throws Exception {
+  void aRebootEndsTheStreamsAndIsFollowedByTheOldRulesAndANewHello() throws Exception {
     site.startAgent(openflow);
     Peer before = site.surveyed(1, CAPACITY);
     before.ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    Surveyed held = before.ask(survey(1, CAPACITY)).join().getSurveyed();
     switches.execute(new Command.OnSwitch(Command.SwitchVerb.POWER_OFF, Site.ID.value())).join();
     before.ended.join();
     switches.execute(new Command.OnSwitch(Command.SwitchVerb.POWER_ON, Site.ID.value())).join();
 
-    assertThat(site.nextHello().ask(survey(1, CAPACITY)).join().getSurveyed().getDigestsList())
-        .containsOnly(0L);
+    assertThat(site.nextHello().ask(survey(1, CAPACITY)).join().getSurveyed()).isEqualTo(held);
+    assertThat(site.witnessed()).contains("repaired 6");
   }
 
   @Test

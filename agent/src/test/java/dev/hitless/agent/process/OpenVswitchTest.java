@@ -40,7 +40,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -136,16 +138,15 @@ class OpenVswitchTest {
   }
 
   @Test
-  void aRestartOfTheForwarderIsAReboot() throws Exception {
+  void aRestartedForwarderGetsItsFlowsBackWithNoController() throws Exception {
     site.startAgent(ovs.openflow());
     site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    Set<String> before = flows();
+    site.controller.close();
     ovs.powerOff();
     ovs.powerOn();
-    Peer after = site.nextHello();
 
-    assertThat(after.ask(survey(1, CAPACITY)).join().getSurveyed().getDigestsList())
-        .containsOnly(0L);
-    assertThat(after.ask(write(1, 7, settled(1, forwarding(0, 5)))).join().hasWritten()).isTrue();
+    await().atMost(Site.PATIENCE).until(() -> flows().equals(before));
   }
 
   @Test
@@ -294,6 +295,10 @@ class OpenVswitchTest {
 
   private SocketChannel connect(int port) throws IOException {
     return site.own(SocketChannel.open(PrivateOvs.port(folder, port).address()));
+  }
+
+  private Set<String> flows() throws IOException {
+    return ofctl("dump-flows", "--no-stats").lines().collect(Collectors.toSet());
   }
 
   private String ofctl(String command, String flow) throws IOException {

@@ -133,8 +133,10 @@ final class Delivery {
       // Every live version was prepared before it was committed, so a healthy switch has them all.
       tenant.live().forEach(policy -> held.add(policy.sliceOn(target.id)));
     }
+    boolean clears = target.needsClearing();
+    LiveSlice next = clears ? LiveSlice.ABSENT : target.desired();
     var write =
-        SliceWrites.describe(tenant.number(), target.desired(), held, target.key)
+        SliceWrites.describe(tenant.number(), next, held, target.key)
             .setBackground(target.isSuspect() && !tenant.isUnfinished());
     long digest = target.desiredDigest();
     Target.Proof proof = current;
@@ -150,6 +152,8 @@ final class Delivery {
               writing--;
               if (answer.isEmpty()) {
                 target.onUnknown();
+              } else if (answer.get().hasWritten() && clears) {
+                target.onCleared();
               } else if (answer.get().hasWritten()) {
                 target.onWritten(digest, proof, current);
               } else {
@@ -160,7 +164,7 @@ final class Delivery {
                         declined.getCause() == Declined.Cause.MISMATCH
                             ? Counters.Name.WRITES_MISMATCHED
                             : Counters.Name.WRITES_DECLINED);
-                target.onDeclined(declined, around.nowMs());
+                target.onDeclined(declined, proof, around.nowMs());
               }
               onNews.run();
             });

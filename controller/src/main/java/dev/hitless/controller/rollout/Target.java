@@ -42,6 +42,7 @@ final class Target {
   private boolean writing;
   private boolean suspect;
   private boolean needsWhole;
+  private boolean needsClearing;
   private int failures;
   private long retryAtMs;
   private Optional<Declined> lastDecline = Optional.empty();
@@ -99,6 +100,11 @@ final class Target {
     return needsWhole;
   }
 
+  /** Whether its slice must be removed before it is written again. */
+  boolean needsClearing() {
+    return needsClearing;
+  }
+
   LiveSlice desired() {
     return desired;
   }
@@ -140,8 +146,23 @@ final class Target {
     proven = isSatisfied() ? current : sent;
   }
 
-  void onDeclined(Declined declined, long nowMs) {
+  void onCleared() {
     writing = false;
+    needsClearing = false;
+    needsWhole = true;
+    failures = 0;
+  }
+
+  /**
+   * Every committed attachment was once confirmed there. So a switch that has another tenant on one
+   * has gone back to an older state, in which two tenants may each wait for the other's place.
+   */
+  void onDeclined(Declined declined, Proof sent, long nowMs) {
+    writing = false;
+    needsClearing =
+        declined.getCause() == Declined.Cause.ATTACHMENT_IN_USE
+            && sent.attempt() == 0
+            && failures >= MOST_DOUBLINGS;
     if (declined.getCause() == Declined.Cause.MISMATCH && !needsWhole) {
       needsWhole = true;
     } else {

@@ -179,7 +179,6 @@ public final class Agents {
     arguments.add("--data-dir=" + site.dir().agentDisks());
     arguments.add("--witness=" + site.dir().witnesses().resolve(name));
     arguments.add("--control-socket=" + control);
-    arguments.add("--reread-period-ms=" + site.layout().rereadPeriodMs());
     site.layout().controllers().forEach(one -> arguments.add("--controller=" + one.agents()));
     for (String id : switchIds) {
       arguments.add("--switch=" + id + "=" + switches.openflow(id));

@@ -80,8 +80,7 @@ public record Lab(Site site, Controllers controllers, Switches switches, Agents 
         switchEntries,
         site.dir().ca().toString(),
         AdminToken.read(site.dir().certificates()),
-        layout.dataplane(),
-        layout.rereadPeriodMs());
+        layout.dataplane());
   }
 
   private static @Nullable Long number(Optional<Pid> pid) {

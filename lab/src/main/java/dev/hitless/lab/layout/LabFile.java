@@ -15,16 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code lab.json}: all that it takes to drive a lab from outside. A process on another host has no
  * pid here.
- *
- * @param rereadPeriodMs how often each agent reads all its switch's tables back
  */
 public record LabFile(
     List<Controller> controllers,
     List<Switch> switches,
     String ca,
     String token,
-    String dataplane,
-    long rereadPeriodMs) {
+    String dataplane) {
 
   public record Controller(String name, @Nullable Long pid, String url) {}
 
@@ -61,6 +58,6 @@ public record LabFile(
         controllers.stream()
             .map(one -> one.name().equals(name) ? new Controller(name, pid, one.url()) : one)
             .toList();
-    return new LabFile(updated, switches, ca, token, dataplane, rereadPeriodMs);
+    return new LabFile(updated, switches, ca, token, dataplane);
   }
 }

@@ -6,7 +6,6 @@ import java.util.Map;
 /**
  * Which processes a lab has, on which hosts and ports.
  *
- * @param rereadPeriodMs how often each agent reads all its switch's tables back
  * @param edgePorts by switch, where the dataplane has only the ports that it is given
  */
 public record Layout(
@@ -14,7 +13,6 @@ public record Layout(
     List<SwitchGroup> groups,
     String dataplane,
     int switchesPerProcess,
-    long rereadPeriodMs,
     Map<String, List<Integer>> edgePorts) {
 
   public static final String LOOPBACK = "127.0.0.1";

@@ -38,11 +38,6 @@ public record Shape(
 
   private static final int SHARED_PROCESSES = 10;
 
-  /** The agents of any lab re-read this many entries a second; at full size, all in 5 minutes. */
-  private static final long REREAD_RATE = 160_000;
-
-  private static final long SHORTEST_REREAD_MS = 5_000;
-
   /**
    * Where processes run. A host may be named several times, and in both lists.
    *
@@ -65,7 +60,7 @@ public record Shape(
       groups.add(new SwitchGroup(groups.size() + 1, Layout.LOOPBACK, 0, ids));
     }
     List<String> hosts = Stream.generate(() -> Layout.LOOPBACK).limit(controllers).toList();
-    return layout(fabric, sites(hosts, _ -> ports.next()), groups, perProcess);
+    return new Layout(sites(hosts, _ -> ports.next()), groups, dataplane, perProcess, edgePorts);
   }
 
   /** The hosts decide the number of controllers. */
@@ -83,14 +78,7 @@ public record Shape(
       used.merge(host, 1 + ids.size(), Integer::sum);
       groups.add(new SwitchGroup(groups.size() + 1, host, port, ids));
     }
-    return layout(fabric, sites, groups, perProcess);
-  }
-
-  private Layout layout(
-      Fabric fabric, List<ControllerSite> sites, List<SwitchGroup> groups, int perProcess) {
-    long capacity = fabric.capacities().values().stream().mapToLong(Integer::longValue).sum();
-    long rereadMs = Math.clamp(1000 * capacity / REREAD_RATE, SHORTEST_REREAD_MS, 300_000);
-    return new Layout(sites, groups, dataplane, perProcess, rereadMs, edgePorts);
+    return new Layout(sites, groups, dataplane, perProcess, edgePorts);
   }
 
   private int perProcess(int switches) {

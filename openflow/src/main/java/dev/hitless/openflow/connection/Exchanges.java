@@ -1,8 +1,10 @@
 package dev.hitless.openflow.connection;
 
+import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.wire.FlowMonitorCodec;
 import dev.hitless.openflow.wire.Messages;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFRoleStatus;
 
@@ -35,6 +38,7 @@ final class Exchanges extends OpenFlowHandler {
   final CompletableFuture<Void> greeted = new CompletableFuture<>();
   final CompletableFuture<RoleState> demoted = new CompletableFuture<>();
   final CompletableFuture<Void> closed = new CompletableFuture<>();
+  volatile Consumer<List<FlowUpdate>> monitor = _ -> {};
 
   private final Endpoint peer;
   private final Map<Integer, Exchange<?>> open = new HashMap<>();
@@ -72,6 +76,12 @@ final class Exchanges extends OpenFlowHandler {
         demoted.complete(new RoleState(role, status.getGenerationId().getValue()));
       }
       return;
+    }
+    if (FlowMonitorCodec.hasUpdates(message)) {
+      List<FlowUpdate> updates = FlowMonitorCodec.readUpdates(message);
+      if (!updates.isEmpty()) {
+        monitor.accept(updates);
+      }
     }
     int xid = Messages.xid(message);
     Exchange<?> exchange = open.get(xid);

@@ -6,12 +6,14 @@ import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.FlowSink;
 import dev.hitless.openflow.flow.FlowTotals;
+import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.ForeignFlow;
 import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.openflow.wire.FlowModCodec;
+import dev.hitless.openflow.wire.FlowMonitorCodec;
 import dev.hitless.openflow.wire.FlowStatsCodec;
 import dev.hitless.openflow.wire.Messages;
 import dev.hitless.openflow.wire.Multipart;
@@ -114,6 +116,15 @@ public final class SwitchClient implements AutoCloseable {
 
   public CompletableFuture<Void> barrier() {
     return confirm((_, _) -> {});
+  }
+
+  /**
+   * From its completion on, tells the listener what other connections change in the first so many
+   * tables. It is told on the connection's thread, before any later request of this one completes.
+   */
+  public CompletableFuture<Void> monitor(int tableCount, Consumer<List<FlowUpdate>> listener) {
+    exchanges.monitor = listener;
+    return stream((out, xid) -> FlowMonitorCodec.writeRequest(out, xid, tableCount), _ -> {});
   }
 
   /** Hands the entries to the sink as they arrive, on the connection's thread. */

@@ -46,6 +46,7 @@ public record OpenFlowError(int type, int code) {
   public static final OpenFlowError BAD_LIMIT_TABLE = known(13, 0, "no such table to limit");
   public static final OpenFlowError BAD_LIMIT =
       known(13, 5, "the limit is too high, or below what the table holds");
+  public static final OpenFlowError BAD_MONITOR = known(16, 2, "unsupported kind of flow monitor");
   public static final OpenFlowError BAD_BUNDLE = known(17, 2, "no such bundle");
   public static final OpenFlowError BUNDLE_CLOSED = known(17, 4, "the bundle is closed");
   public static final OpenFlowError TOO_MANY_BUNDLES = known(17, 5, "too many open bundles");

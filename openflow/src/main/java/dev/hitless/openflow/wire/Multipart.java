@@ -10,6 +10,7 @@ public final class Multipart {
   public static final int TABLES = 3;
   public static final int TABLE_FEATURES = 12;
   public static final int PORT_DESCRIPTIONS = 13;
+  public static final int FLOW_MONITOR = 16;
 
   private static final int KIND_AT = 8;
   private static final int FLAGS_AT = 10;
@@ -24,9 +25,13 @@ public final class Multipart {
 
   /** Starts the reply to a request. */
   public Multipart(ByteBuf out, ByteBuf request) {
+    this(out, Messages.xid(request), kind(request));
+  }
+
+  Multipart(ByteBuf out, int xid, int kind) {
     this.out = out;
-    this.xid = Messages.xid(request);
-    this.kind = kind(request);
+    this.xid = xid;
+    this.kind = kind;
     this.start = begin(out, Messages.MULTIPART_REPLY, xid, kind);
   }
 

@@ -3,6 +3,7 @@ package dev.hitless.simulation.check;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
 /** Hands each thing that happens to the check that it concerns. */
 public final class Referee implements Observer {
   private final Map<TenantId, TenantWatch> tenants = new TreeMap<>();
+  private final Map<SwitchId, DriftWatch> drifts = new TreeMap<>();
   private final Engine engine;
   private final Scenario scenario;
   private final LedgerWatch ledger;
@@ -54,7 +56,8 @@ public final class Referee implements Observer {
             scenario.cabling(),
             id -> tenants.values().stream().anyMatch(tenant -> tenant.on(id).isStale()));
     time = new TimeWatch(engine);
-    rest = new Rest(ledger, tenants.values());
+    scenario.switchIds().forEach(id -> drifts.put(id, new DriftWatch(engine, id)));
+    rest = new Rest(ledger, tenants.values(), drifts.values());
   }
 
   /** The state after every record so far, which no controller may know yet. */
@@ -136,7 +139,8 @@ public final class Referee implements Observer {
   }
 
   @Override
-  public void bundleApplied(SwitchId on, List<Flow> removed, List<Flow> added) {
+  public void bundleApplied(
+      SwitchId on, List<FlowMod> bundle, List<Flow> removed, List<Flow> added) {
     engine.coverage().add(Volume.BUNDLES_JUDGED, 1);
     rest.bundleApplied(on, removed, added);
     List<TenantWatch> owners =
@@ -146,6 +150,7 @@ public final class Referee implements Observer {
             .distinct()
             .toList();
     owners.forEach(owner -> owner.bundleApplied(on, of(owner, removed), of(owner, added)));
+    noteMending(on, bundle, removed, added);
     links.bundleApplied(on, removed, added);
     links.judge(ledger());
   }
@@ -156,10 +161,25 @@ public final class Referee implements Observer {
         .toList();
   }
 
+  private void noteMending(
+      SwitchId on, List<FlowMod> bundle, List<Flow> removed, List<Flow> added) {
+    if (driftOn(on).wrote(bundle, removed, added)) {
+      for (Tenant tenant : ledger().tenants()) {
+        if (!driftOn(on).mayHaveInherited(tenant.number().value())) {
+          watch(tenant.id()).on(on).noteMended();
+        }
+      }
+    }
+  }
+
+  private DriftWatch driftOn(SwitchId id) {
+    return Objects.requireNonNull(drifts.get(id));
+  }
+
   @Override
-  public void tablesLost(SwitchId on) {
+  public void tablesLost(SwitchId on, boolean remembered) {
     links.tablesLost(on);
-    tenants.values().forEach(tenant -> tenant.on(on).wipe(engine.nowMicros()));
+    tenants.values().forEach(tenant -> tenant.on(on).wipe(engine.nowMicros(), remembered));
     for (Tenant tenant : ledger().tenants()) {
       if (tenant.open().filter(wave -> wave.touched().contains(on)).isPresent()) {
         engine.reach(RarePath.REBOOT_DURING_OPEN_WAVE);
@@ -178,13 +198,33 @@ public final class Referee implements Observer {
   }
 
   @Override
-  public void corrupted(SwitchId on, Flow removed, List<Flow> added) {
-    ownerOf(removed).on(on).corrupt(removed, added);
+  public void corrupted(SwitchId on, List<Flow> removed, List<Flow> added) {
+    driftOn(on).corrupted(removed, added);
+    links.bundleApplied(on, removed, List.of());
+    boolean fixtures =
+        Stream.concat(removed.stream(), added.stream())
+            .anyMatch(flow -> Flows.tenantOf(flow) == 0 && flow.table() != Flows.RULES);
+    for (TenantWatch tenant : tenants.values()) {
+      if (fixtures || !of(tenant, removed).isEmpty() || !of(tenant, added).isEmpty()) {
+        tenant.on(on).corrupt(of(tenant, removed), of(tenant, added));
+      }
+    }
+  }
+
+  @Override
+  public void mendingExcused(SwitchId on) {
+    driftOn(on).excuse();
+  }
+
+  @Override
+  public void hadTimeToMend(SwitchId on, long micros) {
+    driftOn(on).hadTime(micros);
   }
 
   @Override
   public void answered(SwitchId on, Order order, Report report, long decidedMicros) {
     fence.answered(on, order, report, decidedMicros);
+    driftOn(on).answered(report, decidedMicros);
     rest.answered(on, order, report);
     if (report.hasSurveyed()) {
       links.surveyed(on, order.getSurvey().getRevision());

@@ -30,9 +30,11 @@ public final class Rest {
   private final LedgerWatch watch;
   private final Collection<TenantWatch> tenants;
   private final Set<String> tickedWhileIdle = new HashSet<>();
+  private final Collection<DriftWatch> drifts;
   private Demand demand = Demand.NONE;
 
-  Rest(LedgerWatch watch, Collection<TenantWatch> tenants) {
+  Rest(LedgerWatch watch, Collection<TenantWatch> tenants, Collection<DriftWatch> drifts) {
+    this.drifts = drifts;
     this.watch = watch;
     this.tenants = tenants;
   }
@@ -78,6 +80,7 @@ public final class Rest {
   /** Called once all has settled, with the controllers' replicas. */
   public void audit(List<Ledger> replicas) {
     tenants.forEach(tenant -> tenant.slices().forEach(SliceWatch::endExcuses));
+    drifts.forEach(DriftWatch::endExcuses);
     watch.audit();
     replicas.forEach(replica -> watch.requireSame(Check.REPLICAS_AGREE, "a replica", replica));
   }

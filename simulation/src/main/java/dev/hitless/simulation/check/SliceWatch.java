@@ -45,22 +45,33 @@ final class SliceWatch {
   }
 
   void change(List<Flow> removed, List<Flow> added, long nowMicros) {
-    stampedUntilMicros.put(holding.stamp(), nowMicros);
+    noteStamping(nowMicros);
     holding.change(removed, added);
-    blank = false;
+    blank &= corrupted && holding.flowCount() == 0;
   }
 
   /** Its packets may be dropped until the first write, which must then bring back everything. */
-  void wipe(long nowMicros) {
-    stampedUntilMicros.put(holding.stamp(), nowMicros);
+  void wipe(long nowMicros, boolean remembered) {
+    noteStamping(nowMicros);
     holding.clear();
     blank = true;
-    corrupted = false;
+    corrupted &= remembered;
   }
 
-  void corrupt(Flow removed, List<Flow> added) {
-    holding.change(List.of(removed), added);
+  /** A stamp that a stranger has put back obliges no other switch. */
+  private void noteStamping(long nowMicros) {
+    if (!corrupted) {
+      stampedUntilMicros.put(holding.stamp(), nowMicros);
+    }
+  }
+
+  void corrupt(List<Flow> removed, List<Flow> added) {
+    holding.change(removed, added);
     corrupted = true;
+  }
+
+  void noteMended() {
+    corrupted = false;
   }
 
   boolean isCorrupted() {
@@ -97,7 +108,7 @@ final class SliceWatch {
   /** Whether a packet that entered here under that version since that time must still be served. */
   boolean stampedSince(int version, long sinceMicros) {
     return version > evictedThrough
-        && (holding.stamp() == version
+        && ((holding.stamp() == version && !corrupted)
             || stampedUntilMicros.getOrDefault(version, Long.MIN_VALUE) > sinceMicros);
   }
 

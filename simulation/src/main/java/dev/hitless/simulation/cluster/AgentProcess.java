@@ -27,6 +27,10 @@ public final class AgentProcess {
   private final SwitchNode site;
   private final int number;
   private final Trouble paused;
+
+  /** If not, the run is too short for its slow cycle to begin, as with the period that ships. */
+  private final boolean rereads;
+
   private Agent core;
   private SwitchConnection connection;
   private long lastStream;
@@ -38,6 +42,7 @@ public final class AgentProcess {
     this.site = site;
     this.number = number;
     paused = new Trouble(engine);
+    rereads = engine.dice().percent(50);
     core = new Agent(site.id());
     connection = new SwitchConnection(cluster, this, site.roles());
   }
@@ -116,7 +121,9 @@ public final class AgentProcess {
         dial(controller);
       }
     }
-    deliver(new Event.RereadDue(), engine.nowMicros());
+    if (rereads) {
+      deliver(new Event.RereadDue(), engine.nowMicros());
+    }
   }
 
   private void dial(ControllerNode controller) {
@@ -161,8 +168,12 @@ public final class AgentProcess {
   private void perform(Effect effect, long decidedMicros) {
     switch (effect) {
       case Effect.Request request -> connection.request(request);
-      case Effect.Send(long id, var reports) ->
-          find(id).ifPresent(stream -> reports.forEach(each -> stream.report(each, decidedMicros)));
+      case Effect.Send(long id, var reports) -> {
+        if (reports.getFirst().hasHello()) {
+          connection.saidHello();
+        }
+        find(id).ifPresent(stream -> reports.forEach(each -> stream.report(each, decidedMicros)));
+      }
       case Effect.EndStream(long id, _) -> find(id).ifPresent(this::end);
       case Effect.Replaced() -> {
         engine.reach(RarePath.AGENT_DEMOTED);

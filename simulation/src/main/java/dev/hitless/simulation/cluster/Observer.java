@@ -1,6 +1,7 @@
 package dev.hitless.simulation.cluster;
 
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -17,16 +18,23 @@ public interface Observer {
   /** A replica has applied one more record. */
   void applied(Host replica, Disk disk);
 
-  void bundleApplied(SwitchId on, List<Flow> removed, List<Flow> added);
+  void bundleApplied(SwitchId on, List<FlowMod> bundle, List<Flow> removed, List<Flow> added);
 
-  void tablesLost(SwitchId on);
+  /** {@code remembered} if an agent lives on, and may put back what was there. */
+  void tablesLost(SwitchId on, boolean remembered);
 
   void diskLost(SwitchId on);
 
   void saidHello(SwitchId on, long epoch, long decidedMicros);
 
-  /** A rule was removed or altered behind the agent's back. */
-  void corrupted(SwitchId on, Flow removed, List<Flow> added);
+  /** Entries were changed behind the agent's back. */
+  void corrupted(SwitchId on, List<Flow> removed, List<Flow> added);
+
+  /** No agent is left that knows how the tables were before what is still unmended. */
+  void mendingExcused(SwitchId on);
+
+  /** For that long, nothing has kept the agent from its switch. */
+  void hadTimeToMend(SwitchId on, long micros);
 
   /** An agent has answered an order, on the word that its switch gave at the given time. */
   void answered(SwitchId on, Order order, Report report, long decidedMicros);

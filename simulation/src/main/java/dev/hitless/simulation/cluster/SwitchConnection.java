@@ -3,6 +3,7 @@ package dev.hitless.simulation.cluster;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.wire.FlowDump;
@@ -10,14 +11,18 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.simulation.cluster.Tripwire.Moment;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Pipe;
+import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.simulation.engine.Trouble;
 import dev.hitless.softswitch.control.Roles;
+import java.util.List;
 
 /**
  * One agent's way to its switch and its disk. A request that has left takes effect even if the
  * agent has died since, for as long as the switch takes this connection for its master.
  */
 final class SwitchConnection {
+  private static final long MAX_MONITOR_PAUSE_MICROS = 200 * Engine.MILLISECOND;
+
   private final Cluster cluster;
   private final Engine engine;
   private final SwitchNode site;
@@ -26,6 +31,7 @@ final class SwitchConnection {
   private final Trouble stalled;
   private final Pipe toSwitch;
   private final Pipe toAgent;
+  private boolean monitorPaused;
 
   SwitchConnection(Cluster cluster, AgentProcess agent, Roles<SwitchConnection> roles) {
     this.cluster = cluster;
@@ -56,7 +62,50 @@ final class SwitchConnection {
 
   void close() {
     toAgent.close();
-    toSwitch.send(() -> roles.disconnect(this));
+    site.disown(this);
+    toSwitch.send(
+        () -> {
+          roles.disconnect(this);
+          site.monitors().remove(this);
+        });
+  }
+
+  /** Whether nothing keeps its agent from the switch. */
+  boolean isUnhindered() {
+    return agent.isRunning() && !site.frozen().isOn() && !stalled.isOn();
+  }
+
+  /** Its agent has said hello, and so knows the tables, unless it has been replaced since. */
+  void saidHello() {
+    if (isUp() && roles.state(this).role() == Role.MASTER) {
+      site.entrust(this);
+    }
+  }
+
+  /** The flow monitor. Now and then it pauses for a while, and tells nothing of what it misses. */
+  void tell(List<FlowUpdate> updates) {
+    if (monitorPaused || updates.isEmpty()) {
+      return;
+    }
+    if (cluster.isStormy() && engine.dice().percent(10)) {
+      engine.reach(RarePath.FLOW_MONITOR_PAUSED);
+      monitorPaused = true;
+      send(List.of(new FlowUpdate.Paused()));
+      engine.after(engine.dice().spread(10, MAX_MONITOR_PAUSE_MICROS), this::resumeMonitor);
+    } else {
+      send(updates);
+    }
+  }
+
+  private void resumeMonitor() {
+    monitorPaused = false;
+    if (isUp()) {
+      send(List.of(new FlowUpdate.Resumed()));
+    }
+  }
+
+  private void send(List<FlowUpdate> updates) {
+    toAgent.send(() -> agent.deliver(new Event.TablesChanged(updates), engine.nowMicros()));
   }
 
   void request(Effect.Request request) {
@@ -83,12 +132,12 @@ final class SwitchConnection {
   private Event.Reply serve(Effect.Request request) {
     try {
       return switch (request) {
-        case Effect.ReadFlows(var filters) ->
-            new Event.FlowsRead(
-                FlowDump.of(
-                    filters.stream()
-                        .flatMap(filter -> site.tables().flows(filter).stream())
-                        .toList()));
+        case Effect.Monitor() -> {
+          site.monitors().add(this);
+          yield new Event.Monitoring();
+        }
+        case Effect.ReadFlows(var filter) ->
+            new Event.FlowsRead(FlowDump.of(site.tables().flows(filter)));
         case Effect.RequestRole(var role, long generation) -> {
           roles.request(this, role, generation).ifPresent(SwitchConnection::tellDemoted);
           if (role == Role.MASTER) {
@@ -98,13 +147,13 @@ final class SwitchConnection {
         }
         case Effect.Apply apply -> {
           roles.checkMayWrite(this);
-          site.apply(apply.bundle());
+          site.apply(this, apply.bundle());
           yield new Event.Applied();
         }
         case Effect.SetLimits(int capacity) -> setLimits(capacity);
         case Effect.ReadDisk() -> site.readDisk();
-        case Effect.StoreGeneration(long generation) -> site.store(Epoch.NONE, generation);
         case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> site.replaceEpoch(stray, next);
+        case Effect.StoreGeneration(long generation) -> site.storeGeneration(generation);
         case Effect.StoreEpoch(Epoch epoch) -> site.store(epoch, 0);
       };
     } catch (OpenFlowException refusal) {
@@ -126,6 +175,7 @@ final class SwitchConnection {
 
   /** Not every switch says so, and no agent may depend on it. */
   private void tellDemoted() {
+    site.disown(this);
     if (engine.dice().percent(50)) {
       toAgent.send(() -> agent.deliver(new Event.Demoted(), engine.nowMicros()));
     }

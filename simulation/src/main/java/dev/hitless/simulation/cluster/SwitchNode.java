@@ -3,10 +3,10 @@ package dev.hitless.simulation.cluster;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 
 import dev.hitless.agent.core.Event;
-import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.policy.Epoch;
@@ -21,11 +21,17 @@ import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.softswitch.pipeline.Verdict;
 import dev.hitless.softswitch.table.FlowTables;
 import dev.hitless.softswitch.table.TableChange;
+import dev.hitless.softswitch.table.TableFullException;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A switch, the disk beside it, and its agents, one of which is started whenever there is none. */
 public final class SwitchNode {
+  private static final long SUPERVISION_MICROS = 100 * MILLISECOND;
   private static final Event.DiskRead EMPTY_DISK = new Event.DiskRead(Epoch.NONE, 0);
 
   private final List<AgentProcess> agents = new ArrayList<>();
@@ -35,6 +41,15 @@ public final class SwitchNode {
   private final Host host;
   private final Trouble frozen;
   private final Trouble unattended;
+  private final Set<SwitchConnection> monitors = new LinkedHashSet<>();
+  private final Set<Long> generations = new HashSet<>();
+
+  /** The master, once its agent knows the tables and so answers for mending them. */
+  private @Nullable SwitchConnection keeper;
+
+  /** A stranger may have taken room that the agent counts on. */
+  private boolean tamperedWith;
+
   private FlowTables tables;
   private Roles<SwitchConnection> roles = new Roles<>();
   private Event.DiskRead disk = EMPTY_DISK;
@@ -92,10 +107,13 @@ public final class SwitchNode {
 
   void start() {
     startAgent();
-    engine.repeat(() -> 100 * MILLISECOND, () -> true, this::supervise);
+    engine.repeat(() -> SUPERVISION_MICROS, () -> true, this::supervise);
   }
 
   private void supervise() {
+    if (keeper != null && keeper.isUnhindered()) {
+      cluster.observer().hadTimeToMend(id(), SUPERVISION_MICROS);
+    }
     if (agents().isEmpty() && !unattended.isOn()) {
       startAgent();
     }
@@ -115,6 +133,7 @@ public final class SwitchNode {
     killAgents();
     engine.note(this, () -> "loses its disk");
     disk = EMPTY_DISK;
+    generations.clear();
     cluster.observer().diskLost(id());
     return this;
   }
@@ -123,34 +142,72 @@ public final class SwitchNode {
     engine.note(this, () -> "reboots with empty tables");
     tables = new FlowTables(plan.capacity());
     roles = new Roles<>();
-    cluster.observer().tablesLost(id());
+    monitors.clear();
+    disown(keeper);
+    cluster.observer().tablesLost(id(), !agents().isEmpty());
   }
 
-  /** Removes one rule behind the agent's back, or makes it drop. */
-  public void corrupt() {
-    List<Flow> rules = tables.flows(FlowFilter.ALL.table(Layout.RULES));
-    if (!rules.isEmpty()) {
-      Flow victim = engine.dice().oneOf(rules);
-      List<Flow> added =
-          engine.dice().percent(50) ? List.of() : List.of(victim.withActions(List.of()));
-      engine.note(this, () -> "has " + victim + " turned into " + added);
-      tables.apply(
-          List.of(added.isEmpty() ? FlowMod.deleteStrict(victim) : FlowMod.add(added.getFirst())));
-      cluster.observer().corrupted(id(), victim, added);
+  public Stranger stranger() {
+    return new Stranger(engine, this);
+  }
+
+  Set<SwitchConnection> monitors() {
+    return monitors;
+  }
+
+  void entrust(SwitchConnection connection) {
+    keeper = connection;
+  }
+
+  void disown(@Nullable SwitchConnection connection) {
+    if (keeper == connection) {
+      keeper = null;
+      cluster.observer().mendingExcused(id());
     }
   }
 
-  void apply(List<FlowMod> bundle) {
+  /** Does nothing if the tables have no room for it. */
+  void applyAsAStranger(List<FlowMod> mods) {
+    try {
+      TableChange change = tables.apply(mods);
+      tamperedWith = true;
+      cluster.observer().corrupted(id(), change.removed(), change.added());
+      if (keeper == null) {
+        cluster.observer().mendingExcused(id());
+      }
+      tellMonitors(null, change);
+    } catch (TableFullException full) {
+      engine.note(this, () -> "has no room for the stranger's write");
+    }
+  }
+
+  void apply(SwitchConnection author, List<FlowMod> bundle) {
     try {
       TableChange change = tables.apply(bundle);
-      cluster.observer().bundleApplied(id(), change.removed(), change.added());
+      cluster.observer().bundleApplied(id(), bundle, change.removed(), change.added());
+      tellMonitors(author, change);
     } catch (OpenFlowException refusal) {
-      Check check =
-          refusal.error().equals(OpenFlowError.TABLE_FULL)
-              ? Check.TABLE_BOUNDS
-              : Check.CORE_KEEPS_RUNNING;
-      throw new Violation(check, this + " refused a bundle: " + refusal.error());
+      boolean full = refusal.error().equals(OpenFlowError.TABLE_FULL);
+      if (full && tamperedWith) {
+        throw refusal;
+      }
+      throw new Violation(
+          full ? Check.TABLE_BOUNDS : Check.CORE_KEEPS_RUNNING,
+          this + " refused a bundle: " + refusal.error());
     }
+  }
+
+  private void tellMonitors(@Nullable SwitchConnection author, TableChange change) {
+    List<FlowUpdate> updates =
+        change.steps().stream()
+            .<FlowUpdate>map(step -> FlowUpdate.Changed.of(step.entry()))
+            .toList();
+    monitors.stream().filter(each -> each != author).forEach(each -> each.tell(updates));
+  }
+
+  Event.Reply storeGeneration(long generation) {
+    Event.Stored stored = store(Epoch.NONE, generation);
+    return generations.add(generation) ? stored : new Event.Taken();
   }
 
   Event.DiskRead readDisk() {

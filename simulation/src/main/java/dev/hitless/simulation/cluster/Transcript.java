@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 public final class Transcript {
   private static final Pattern NOISE =
       Pattern.compile(
-          " ?\\b((delete|put): \"([^\"\\\\]|\\\\.)*\"|(incarnation|time_ms|agreed_time_ms|deadline_ms|level): \\d+|digests: 0\\b)");
+          " ?\\b((delete|put): \"([^\"\\\\]++|\\\\.)*+\"|(incarnation|time_ms|agreed_time_ms|deadline_ms|level): \\d+|digests: 0\\b)");
 
   private Transcript() {}
 

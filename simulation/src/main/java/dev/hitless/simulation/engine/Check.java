@@ -18,6 +18,8 @@ public enum Check {
   TENANT_ISOLATION,
   /** No link is open to a switch that still holds slices from before it was entered. */
   STALE_SWITCH_IS_CUT_OFF,
+  /** An agent mends what another has written within 2 s, and answers nothing until it has. */
+  FOREIGN_WRITE_MENDED,
   /** No bundle overflows a table, and no switch is promised more than its capacity. */
   TABLE_BOUNDS,
   /** From an answer IN_FORCE on, every edge stamps that version or a later one. */

@@ -28,6 +28,8 @@ public enum RarePath {
   STALE_WRITE_REJECTED,
   STREAM_SUPERSEDED,
   AGENT_DEMOTED,
+  FOREIGN_WRITE_MENDED,
+  FLOW_MONITOR_PAUSED,
   /** A commit was sent again while an earlier attempt had no answer yet. */
   COMMIT_HEDGED,
   /** Another change came under a request id that had no outcome yet. */

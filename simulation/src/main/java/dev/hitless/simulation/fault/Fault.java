@@ -44,6 +44,13 @@ public enum Fault {
   CUT_REPORTS,
   SLOW_CONTROL,
   CORRUPT_RULE,
+  /** Rules are corrupted again and again. */
+  KEEP_CORRUPTING,
+  FLUSH_TABLES,
+  /** Flows are saved, and put back later while the switch runs on. */
+  RESTORE_SAVED_FLOWS,
+  /** Flows are saved, the switch restarts, and they are put back before or after its agent is. */
+  RESTART_WITH_SAVED_FLOWS,
   EVICT,
   CHANGE_FABRIC,
   /** It falls silent, every tenant moves off it, and it is evicted, removed and added again. */

@@ -1,6 +1,7 @@
 package dev.hitless.simulation.fault;
 
 import dev.hitless.controller.event.Event;
+import dev.hitless.openflow.flow.Flow;
 import dev.hitless.simulation.cluster.AgentProcess;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
@@ -52,7 +53,11 @@ record Strike(
       case CUT_ORDERS -> cut(controller.host(), target().host());
       case CUT_REPORTS -> cut(target().host(), controller.host());
       case SLOW_CONTROL -> target().host().slow().lastFor(micros);
-      case CORRUPT_RULE -> site.corrupt();
+      case CORRUPT_RULE -> site.stranger().corruptRule();
+      case KEEP_CORRUPTING -> keepCorrupting();
+      case FLUSH_TABLES -> target().stranger().flush();
+      case RESTORE_SAVED_FLOWS -> restoreSavedFlows();
+      case RESTART_WITH_SAVED_FLOWS -> restartWithSavedFlows();
       case EVICT -> administrator.evict(site.id());
       case CHANGE_FABRIC -> administrator.changeFabric(site.id());
       case RETIRE_SWITCH -> retire();
@@ -70,6 +75,35 @@ record Strike(
       node.crash();
       node.start();
     }
+  }
+
+  private void keepCorrupting() {
+    Engine engine = cluster.engine();
+    long overAtMicros = engine.nowMicros() + micros;
+    long gapMicros = engine.dice().spread(1 + micros / 200, 1 + micros / 2);
+    engine.repeat(
+        () -> gapMicros, () -> engine.nowMicros() < overAtMicros, target().stranger()::corruptRule);
+  }
+
+  private void restoreSavedFlows() {
+    List<Flow> saved = target().flows();
+    cluster.engine().after(micros, () -> site.stranger().restore(saved));
+  }
+
+  /** A switch that is frozen meanwhile stands for one whose agent waits for flow-restore-wait. */
+  private void restartWithSavedFlows() {
+    restoreSavedFlows();
+    long restoringMicros = cluster.engine().dice().spread(1, micros);
+    cluster
+        .engine()
+        .after(
+            micros - restoringMicros,
+            () -> {
+              site.reboot();
+              if (cluster.engine().dice().percent(50)) {
+                site.frozen().lastFor(restoringMicros + 1);
+              }
+            });
   }
 
   private void retire() {

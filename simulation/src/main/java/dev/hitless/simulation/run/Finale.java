@@ -37,6 +37,7 @@ record Finale(
     RESTART_AGENTS,
     UPGRADE_AGENTS,
     REBOOT,
+    RESTART_WITH_NO_CONTROLLER,
     FILL_A_TABLE,
     OUTRUN_COLLECTION,
     DEAD_SWITCH,
@@ -62,6 +63,7 @@ record Finale(
       case UPGRADE_AGENTS ->
           hold(Rest.Demand.QUIET_HANDOVER, () -> cluster.sites().forEach(SwitchNode::startAgent));
       case REBOOT -> reboot(site);
+      case RESTART_WITH_NO_CONTROLLER -> restartWithNoController(site);
       case FILL_A_TABLE -> fill(site, engine.dice().oneOf(referee.histories()));
       case OUTRUN_COLLECTION -> outrunCollection(engine.dice().oneOf(referee.histories()));
       case DEAD_SWITCH -> workAround(site);
@@ -96,6 +98,22 @@ record Finale(
         () ->
             "a rebuild of %s lacks %s and adds %s"
                 .formatted(site, without(before, after), without(after, before)));
+  }
+
+  /** An agent that outlives its switch's tables puts them back by itself. */
+  private void restartWithNoController(SwitchNode site) {
+    cluster.engine().runFor(AFTERMATH_MICROS);
+    List<String> before = Rest.canonical(site.flows());
+    for (ControllerNode controller : cluster.controllers()) {
+      cluster.network().cut(controller.host(), site.host()).lastFor(3 * SECOND);
+    }
+    site.reboot();
+    cluster.engine().runFor(2 * SECOND);
+    List<String> after = Rest.canonical(site.flows());
+    Check.FOREIGN_WRITE_MENDED.require(
+        before.equals(after),
+        () -> "2 s after a restart, %s lacks %s".formatted(site, without(before, after)));
+    settling.await("after " + site + " restarted with no controller in reach");
   }
 
   private static List<String> without(List<String> flows, List<String> others) {

@@ -8,4 +8,9 @@ import java.util.function.Consumer;
 public interface Outbox {
   /** Calls the writer at once with an empty buffer, and sends that unless the writer throws. */
   void send(Consumer<ByteBuf> writer);
+
+  /** Whether much is still unsent. If so, {@link Session#caughtUp} is called once it is not. */
+  default boolean isBackedUp() {
+    return false;
+  }
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The role of each connection to one switch. No stricter than OpenFlow or Open vSwitch, so that
@@ -25,6 +26,10 @@ public final class Roles<C> {
 
   public void disconnect(C connection) {
     roles.remove(connection);
+  }
+
+  Set<C> connections() {
+    return roles.keySet();
   }
 
   public RoleState state(C connection) {

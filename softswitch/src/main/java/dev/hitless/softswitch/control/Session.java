@@ -8,8 +8,10 @@ import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.wire.FlowModCodec;
+import dev.hitless.openflow.wire.FlowMonitorCodec;
 import dev.hitless.openflow.wire.Messages;
 import dev.hitless.openflow.wire.SwitchConfigCodec;
+import dev.hitless.softswitch.table.TableChange;
 import dev.hitless.softswitch.table.TableFullException;
 import dev.hitless.softswitch.table.Validation;
 import io.netty.buffer.ByteBuf;
@@ -31,10 +33,12 @@ public final class Session implements AutoCloseable {
   private final Datapath datapath;
   private final Outbox outbox;
   private final Bundles bundles = new Bundles();
+  private final Monitor monitor;
 
   public Session(Datapath datapath, Outbox outbox) {
     this.datapath = datapath;
     this.outbox = outbox;
+    monitor = new Monitor(outbox);
     datapath.roles().connect(this);
   }
 
@@ -48,6 +52,11 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  /** The peer has read what was waiting for it. */
+  public void caughtUp() {
+    monitor.resume();
+  }
+
   @Override
   public void close() {
     datapath.roles().disconnect(this);
@@ -57,7 +66,7 @@ public final class Session implements AutoCloseable {
     switch (Messages.type(message)) {
       case Messages.FLOW_MOD -> {
         datapath.roles().checkMayWrite(this);
-        apply(List.of(Messages.read(message, FlowModCodec::read)));
+        apply(List.of(Messages.read(message, FlowModCodec::read)), Messages.xid(message));
       }
       case Messages.BUNDLE_ADD -> {
         datapath.roles().checkMayWrite(this);
@@ -85,8 +94,20 @@ public final class Session implements AutoCloseable {
     SwitchConfigCodec.write(out, Messages.GET_CONFIG_REPLY, xid, datapath.tables().fragmentMode());
   }
 
-  private void apply(List<FlowMod> mods) {
-    datapath.witness().accept(datapath.tables().apply(mods));
+  private void apply(List<FlowMod> mods, int xid) {
+    TableChange change = datapath.tables().apply(mods);
+    datapath.witness().accept(change);
+    for (Session session : List.copyOf(datapath.roles().connections())) {
+      if (session == this) {
+        monitor.tellOwn(change, xid);
+      } else {
+        session.monitor.tell(change);
+      }
+    }
+  }
+
+  void watch(ByteBuf request) {
+    monitor.watch(Messages.read(request, FlowMonitorCodec::readRequest));
   }
 
   private void controlBundle(ByteBuf message) {
@@ -99,7 +120,7 @@ public final class Session implements AutoCloseable {
       case OPEN_REQUEST -> bundles.open(id);
       case CLOSE_REQUEST -> bundles.close(id);
       case DISCARD_REQUEST -> bundles.take(id);
-      case COMMIT_REQUEST -> commit(bundles.take(id));
+      case COMMIT_REQUEST -> commit(bundles.take(id), Messages.xid(message));
       default -> throw OpenFlowError.BAD_BUNDLE_TYPE.exception();
     }
     // Each request's reply has the next number.
@@ -108,9 +129,9 @@ public final class Session implements AutoCloseable {
   }
 
   /** A failure is answered twice: for the message that failed, then for the commit. */
-  private void commit(Bundles.Bundle bundle) {
+  private void commit(Bundles.Bundle bundle, int xid) {
     try {
-      apply(bundle.mods);
+      apply(bundle.mods, xid);
     } catch (TableFullException full) {
       ByteBuf culprit = Unpooled.buffer();
       int position = full.position();

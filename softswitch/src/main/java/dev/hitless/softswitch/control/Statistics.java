@@ -43,6 +43,10 @@ record Statistics(Datapath datapath, Session asker, ByteBuf request, ByteBuf out
       case Multipart.DESCRIPTION ->
           writeWhole(
               FACTORY.buildDescStatsReply().setMfrDesc(MANUFACTURER).setDpDesc(datapath.id()));
+      case Multipart.FLOW_MONITOR -> {
+        asker.watch(request);
+        new Multipart(out, request).finish();
+      }
       // Every port number exists, so there is no list to give.
       case Multipart.PORT_DESCRIPTIONS -> new Multipart(out, request).finish();
       default -> throw OpenFlowError.BAD_MULTIPART.exception();

@@ -2,6 +2,7 @@ package dev.hitless.softswitch.host;
 
 import dev.hitless.openflow.connection.OpenFlowHandler;
 import dev.hitless.softswitch.control.Datapath;
+import dev.hitless.softswitch.control.Outbox;
 import dev.hitless.softswitch.control.Session;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,7 +16,9 @@ import java.util.function.Consumer;
  * Joins a {@link Session} to a socket. It stops reading while the switch is paused or the peer is
  * not taking its replies, so what waits stays in the kernel's bounded buffers.
  */
-final class OpenFlowConnection extends OpenFlowHandler {
+final class OpenFlowConnection extends OpenFlowHandler implements Outbox {
+  private static final int MAX_BACKLOG_BYTES = 128 << 10;
+
   private final Channel channel;
   private final Session session;
   private final BooleanSupplier paused;
@@ -24,7 +27,7 @@ final class OpenFlowConnection extends OpenFlowHandler {
   /** {@code turn} runs a task at once, while no frame is being forwarded. */
   OpenFlowConnection(Channel channel, Datapath datapath, BooleanSupplier paused, Executor turn) {
     this.channel = channel;
-    this.session = new Session(datapath, this::send);
+    this.session = new Session(datapath, this);
     this.paused = paused;
     this.turn = turn;
   }
@@ -68,6 +71,7 @@ final class OpenFlowConnection extends OpenFlowHandler {
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
       // Later, because a flush inside the decoder can be what made room.
+      channel.eventLoop().execute(session::caughtUp);
       channel.eventLoop().execute(this::carryOn);
     }
   }
@@ -78,7 +82,13 @@ final class OpenFlowConnection extends OpenFlowHandler {
     session.close();
   }
 
-  private void send(Consumer<ByteBuf> writer) {
+  @Override
+  public boolean isBackedUp() {
+    return channel.bytesBeforeWritable() > MAX_BACKLOG_BYTES;
+  }
+
+  @Override
+  public void send(Consumer<ByteBuf> writer) {
     ByteBuf out = channel.alloc().ioBuffer();
     try {
       writer.accept(out);

@@ -2,8 +2,10 @@ package dev.hitless.softswitch.table;
 
 import dev.hitless.openflow.flow.Flow;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +15,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableChange {
   /** One entry's change, with what is needed to take it back. */
-  record Step(@Nullable Flow before, long packetsBefore, @Nullable Flow after) {}
+  public record Step(@Nullable Flow before, long packetsBefore, @Nullable Flow after) {
+    /** The entry as this step left it, or the one that it removed. */
+    public Flow entry() {
+      return after != null ? after : Objects.requireNonNull(before);
+    }
+  }
 
   final List<Step> steps = new ArrayList<>();
 
   TableChange() {}
+
+  /** In order, with those that a later one took back. */
+  public List<Step> steps() {
+    return Collections.unmodifiableList(steps);
+  }
 
   public List<Flow> removed() {
     return net(false);

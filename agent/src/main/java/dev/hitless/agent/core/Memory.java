@@ -1,0 +1,19 @@
+package dev.hitless.agent.core;
+
+import dev.hitless.agent.tables.Tables;
+import dev.hitless.openflow.flow.Flow;
+import java.util.List;
+
+/**
+ * What an agent had put on its switch when it lost the connection. A switch that restarts comes
+ * back blank, or with flows that were saved earlier, and is given this again with no controller.
+ * That leaves it as if it had only been cut off, which the controllers allow for anyway.
+ *
+ * @param generation the last that the agent has claimed. If any other agent has claimed a later
+ *     one, that may have written, and this memory is void
+ */
+record Memory(long generation, Tables tables, List<Flow> fixtures, int capacity) {
+  Memory under(long later) {
+    return new Memory(later, tables, fixtures, capacity);
+  }
+}

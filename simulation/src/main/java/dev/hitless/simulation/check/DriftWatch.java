@@ -1,0 +1,131 @@
+package dev.hitless.simulation.check;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.flow.Match;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.wire.agent.Report;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows each entry of one switch that a stranger has changed, until the agent has written it
+ * again. Meanwhile the agent may confirm nothing, and it has two seconds.
+ */
+final class DriftWatch {
+  private static final long MAX_MENDING_MICROS = 2 * Engine.SECOND;
+
+  private record Identity(int table, int priority, Match match) {
+    Identity(Flow flow) {
+      this(flow.table(), flow.priority(), flow.match());
+    }
+  }
+
+  /** {@code right} is null where there was no entry. */
+  private record Wrong(@Nullable Flow right, int tenant, long sinceMicros, long dueMicros) {}
+
+  private final Engine engine;
+  private final SwitchId on;
+  private final Map<Identity, Wrong> unmended = new LinkedHashMap<>();
+
+  /** The tenants, and 0 for the fixtures, whose damage an agent may not know of. */
+  private final Set<Integer> inherited = new HashSet<>();
+
+  private long unhinderedMicros;
+
+  DriftWatch(Engine engine, SwitchId on) {
+    this.engine = engine;
+    this.on = on;
+  }
+
+  void corrupted(List<Flow> removed, List<Flow> added) {
+    removed.forEach(flow -> changed(flow, flow, null));
+    added.forEach(flow -> changed(flow, null, flow));
+  }
+
+  private void changed(Flow entry, @Nullable Flow before, @Nullable Flow after) {
+    long due = unhinderedMicros + MAX_MENDING_MICROS;
+    var fresh = new Wrong(before, Flows.tenantOf(entry), engine.nowMicros(), due);
+    Wrong wrong = unmended.computeIfAbsent(new Identity(entry), _ -> fresh);
+    if (Objects.equals(wrong.right(), after) || inherited.contains(wrong.tenant())) {
+      unmended.remove(new Identity(entry));
+    }
+    if (inherited.contains(wrong.tenant())) {
+      inherited.add(fresh.tenant());
+    }
+  }
+
+  /** Returns whether that was the last that needed mending. */
+  boolean wrote(List<FlowMod> bundle, List<Flow> removed, List<Flow> added) {
+    if (unmended.isEmpty()) {
+      return false;
+    }
+    // To remove a stray doesn't bring back the entry whose place it took.
+    Set<Integer> written =
+        Stream.concat(removed.stream(), added.stream()).map(Flows::tenantOf).collect(toSet());
+    Set<Identity> vacated = removed.stream().map(Identity::new).collect(toSet());
+    for (FlowMod mod : bundle) {
+      if (mod instanceof FlowMod.Add(Flow flow)) {
+        unmended.remove(new Identity(flow));
+      } else if (mod instanceof FlowMod.DeleteStrict(var filter, int priority)) {
+        var entry = new Identity(filter.table(), priority, filter.match());
+        Wrong wrong = unmended.get(entry);
+        if (wrong == null || wrong.right() == null || written.contains(wrong.tenant())) {
+          unmended.remove(entry);
+        } else if (!vacated.contains(entry)) {
+          // There was nothing, so it can't be told whether a stray was meant, or the right entry.
+          inherited.add(wrong.tenant());
+          unmended.remove(entry);
+        }
+      }
+    }
+    if (unmended.isEmpty()) {
+      engine.reach(RarePath.FOREIGN_WRITE_MENDED);
+    }
+    return unmended.isEmpty();
+  }
+
+  void excuse() {
+    unmended.values().forEach(wrong -> inherited.add(wrong.tenant()));
+    unmended.clear();
+  }
+
+  void endExcuses() {
+    inherited.clear();
+  }
+
+  boolean mayHaveInherited(int tenant) {
+    return inherited.contains(tenant) || inherited.contains(0);
+  }
+
+  void hadTime(long micros) {
+    unhinderedMicros += micros;
+    unmended.forEach(
+        (entry, wrong) ->
+            Check.FOREIGN_WRITE_MENDED.require(
+                unhinderedMicros <= wrong.dueMicros(),
+                () -> "%s's agent has had 2 s, and has not mended %s".formatted(on, entry)));
+  }
+
+  /** The switch tells of a foreign write before it answers, so the agent knew of it by then. */
+  void answered(Report report, long decidedMicros) {
+    unmended.forEach(
+        (entry, wrong) ->
+            Check.FOREIGN_WRITE_MENDED.require(
+                wrong.sinceMicros() >= decidedMicros,
+                () ->
+                    "%s's agent answered %s before it had mended %s"
+                        .formatted(on, report.getKindCase(), entry)));
+  }
+}

@@ -1,0 +1,50 @@
+package dev.hitless.simulation.cluster;
+
+import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.simulation.engine.Engine;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes to a switch behind its agent's back. */
+public record Stranger(Engine engine, SwitchNode site) {
+  /** Removes one rule, makes it drop, or puts an entry of no tenant in its place. */
+  public void corruptRule() {
+    List<Flow> rules = site.tables().flows(FlowFilter.ALL.table(Layout.RULES));
+    if (rules.isEmpty()) {
+      return;
+    }
+    Flow victim = engine.dice().oneOf(rules);
+    var stray = new Flow(victim.table(), victim.priority(), 0, victim.match(), List.of());
+    FlowMod mod =
+        engine
+            .dice()
+            .oneOf(
+                List.of(
+                    FlowMod.deleteStrict(victim),
+                    FlowMod.modifyStrict(victim.withActions(List.of())),
+                    FlowMod.add(stray)));
+    engine.note(site, () -> "has " + victim + " hit by " + mod);
+    site.applyAsAStranger(List.of(mod));
+  }
+
+  /** Empties one table, or all. */
+  public void flush() {
+    int table = engine.dice().between(0, 2 * Layout.TABLE_COUNT);
+    FlowFilter doomed = table < Layout.TABLE_COUNT ? FlowFilter.ALL.table(table) : FlowFilter.ALL;
+    engine.note(site, () -> "has table " + doomed.table() + " flushed");
+    site.applyAsAStranger(List.of(FlowMod.delete(doomed)));
+  }
+
+  /** As {@code ovs-ofctl replace-flows}: one bundle of what differs. */
+  public void restore(List<Flow> saved) {
+    List<Flow> present = site.flows();
+    var mods = new ArrayList<FlowMod>();
+    present.stream().filter(f -> !saved.contains(f)).map(FlowMod::deleteStrict).forEach(mods::add);
+    saved.stream().filter(f -> !present.contains(f)).map(FlowMod::add).forEach(mods::add);
+    engine.note(site, () -> "has its saved flows put back, by " + mods.size() + " changes");
+    site.applyAsAStranger(mods);
+  }
+}
