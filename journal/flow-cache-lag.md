@@ -48,3 +48,21 @@ The first version skipped the purge when the database said `flow-limit=0`. That 
 can change while the agent runs, so now it always purges.
 
 `OpenVswitchTest` holds a prepare, a flip and a collection to this with 10,000 flows. Both of its tests of the cache fail when the purge is taken out.
+
+## A purge can miss a flow
+
+Much later one of those tests failed once, at a load average of 41: a frame had the old stamp after its flip was confirmed. It
+showed again with none of our code, as flows left in the cache after `revalidator/purge`. As far as we can tell, Open vSwitch 3.1
+skips a flow that a revalidator thread has locked. We cached 3,000 flows, committed two bundles within 5 ms, applied a cure and
+dumped the cache, on three cores that builds were using too.
+
+| cure | flips that left a stale flow | ms to confirm, median |
+|---|---|---|
+| purge | 5 of 150, and in a second run 1 of 300 | 10.0, 11.1 |
+| purge twice | 1 of 300 | 11.7 |
+| `dpctl/del-flows`, purge | 0 of 150 | 10.8 |
+| **purge, `dpctl/del-flows`, purge** | 0 of 300 | 11.4 |
+
+The counts are small, so the choice rests also on the reason: `dpctl/del-flows` empties the datapath without asking the revalidators.
+The first purge hands the packet counts to the tables. The last forgets flows that were cached in between, which would otherwise
+not be cached again. The kernel's datapath was again not available.

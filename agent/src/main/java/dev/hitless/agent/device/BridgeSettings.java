@@ -15,9 +15,10 @@ import java.util.stream.Stream;
 /**
  * What Open vSwitch's database says about a bridge.
  *
+ * @param datapath the name of its flow cache, which all bridges of its type share
  * @param evictingTables those of the agent's tables that make room by dropping entries
  */
-record BridgeSettings(String name, boolean secure, List<Integer> evictingTables) {
+record BridgeSettings(String name, String datapath, boolean secure, List<Integer> evictingTables) {
 
   /** Reads the named bridge, or the only one if none has that name. */
   static BridgeSettings read(Path socket, String name) throws IOException {
@@ -36,7 +37,7 @@ record BridgeSettings(String name, boolean secure, List<Integer> evictingTables)
               .filter(table -> table < Layout.TABLE_COUNT)
               .toList();
       return new BridgeSettings(
-          bridge.get("name").getAsString(), is(bridge.get("fail_mode"), "secure"), evictingTables);
+          bridge.get("name").getAsString(), datapathOf(bridge), is(bridge.get("fail_mode"), "secure"), evictingTables);
     }
   }
 
@@ -56,6 +57,11 @@ record BridgeSettings(String name, boolean secure, List<Integer> evictingTables)
               .formatted(table, name, name, table));
     }
     return flaws;
+  }
+
+  private static String datapathOf(JsonObject bridge) {
+    String type = bridge.get("datapath_type").getAsString();
+    return "%1$s@ovs-%1$s".formatted(type.isEmpty() ? "system" : type);
   }
 
   private static JsonObject choose(List<JsonObject> bridges, String name) {

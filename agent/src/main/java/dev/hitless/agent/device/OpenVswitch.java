@@ -65,8 +65,14 @@ final class OpenVswitch implements Vendor {
     return CompletableFuture.runAsync(this::purge, Thread::startVirtualThread);
   }
 
+  /**
+   * A purge skips a flow that a revalidator has locked, so the datapath is flushed as well. That
+   * alone would lose packet counts, and a flow that is flushed isn't cached again until a purge.
+   */
   private void purge() {
     try {
+      control.call("revalidator/purge");
+      control.call("dpctl/del-flows", bridge.datapath());
       control.call("revalidator/purge");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
