@@ -20,7 +20,7 @@ public record ClientSettings(
     }
     for (URI each : controllers) {
       boolean known = "https".equals(each.getScheme()) || "http".equals(each.getScheme());
-      if (!known || each.getHost() == null || each.getPort() < 0) {
+      if (!known || each.getHost() == null || each.getPort() < 0 || each.getPort() > 65_535) {
         throw new IllegalArgumentException(
             each + " is not a controller's address, such as https://c1.example.net:7101");
       }

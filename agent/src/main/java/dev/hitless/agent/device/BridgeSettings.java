@@ -37,7 +37,10 @@ record BridgeSettings(String name, String datapath, boolean secure, List<Integer
               .filter(table -> table < Layout.TABLE_COUNT)
               .toList();
       return new BridgeSettings(
-          bridge.get("name").getAsString(), datapathOf(bridge), is(bridge.get("fail_mode"), "secure"), evictingTables);
+          bridge.get("name").getAsString(),
+          datapathOf(bridge),
+          is(bridge.get("fail_mode"), "secure"),
+          evictingTables);
     }
   }
 

@@ -65,7 +65,12 @@ final class Link implements Call.Listener {
     ManagedChannel channel = spare;
     if (channel == null || channel.getState(false) != ConnectivityState.READY) {
       dropSpare();
-      channel = dialer.open(address);
+      try {
+        channel = dialer.open(address);
+      } catch (RuntimeException e) {
+        missed(Status.INVALID_ARGUMENT.withDescription("it can't be dialled").withCause(e));
+        return;
+      }
     }
     spare = null;
     dialing = new Call(channel, dialer.loop(), this);
@@ -138,6 +143,10 @@ final class Link implements Call.Listener {
     }
     dropSpare();
     spare = call.channel();
+    missed(status);
+  }
+
+  private void missed(Status status) {
     complain(status);
     dialer.redialer().missed(address);
     redialIfNeeded();

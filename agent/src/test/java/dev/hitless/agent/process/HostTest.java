@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.Examples;
+import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.agent.process.FakeController.Peer;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.plane.Command;
@@ -24,6 +25,8 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -121,6 +124,14 @@ class HostTest {
     returned.send(Orders.newBuilder().addControllers(other.address().toString()).build());
     site.nextHello();
     returned.ended.join();
+  }
+
+  @Test
+  void anAddressThatCannotBeDialledKeepsItFromNoOtherController() throws Exception {
+    var malformed = new ControllerAddress("127.0..1", 7101);
+    site.startAgent(openflow, Duration.ofHours(1), List.of(malformed, site.controller.address()));
+
+    site.surveyed(1, 10);
   }
 
   @Test

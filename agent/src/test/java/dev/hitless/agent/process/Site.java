@@ -6,6 +6,7 @@ import dev.hitless.agent.Examples;
 import dev.hitless.agent.device.SwitchAddress;
 import dev.hitless.agent.disk.FenceFile;
 import dev.hitless.agent.disk.Witness;
+import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.agent.link.Controllers;
 import dev.hitless.agent.process.FakeController.Peer;
 import dev.hitless.openflow.connection.Endpoint;
@@ -54,10 +55,14 @@ final class Site implements AutoCloseable {
   }
 
   Host startAgent(Endpoint openflow, Duration rereadPeriod) {
+    return startAgent(openflow, rereadPeriod, List.of(controller.address()));
+  }
+
+  Host startAgent(Endpoint openflow, Duration rereadPeriod, List<ControllerAddress> controllers) {
     var assignment =
         new Assignment(
             new SwitchAddress(ID, openflow, Optional.empty()),
-            new Controllers(List.of(controller.address()), false),
+            new Controllers(controllers, false),
             Credentials.load(folder, Identity.agent(ID.value())).forDialingControllers(),
             new FenceFile(folder.resolve("disk")));
     Host host = own(new Host(List.of(assignment), witness, rereadPeriod));

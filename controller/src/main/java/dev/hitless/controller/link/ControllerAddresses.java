@@ -1,27 +1,31 @@
 package dev.hitless.controller.link;
 
 import dev.hitless.ledger.log.Member;
+import dev.hitless.protocol.HostAndPort;
 import dev.hitless.trust.Identity;
-import java.net.InetSocketAddress;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Where a controller is reached, each as HOST:PORT. Bad ones throw IllegalArgumentException.
  *
  * @param agents if every controller has one, agents are told them all
+ * @param addedAt see {@link Member#addedAt}
  */
 public record ControllerAddresses(
-    String name, String ledger, String peer, Optional<String> agents) {
-  private static final Pattern HOST_AND_PORT =
-      Pattern.compile("(?:\\[([0-9a-fA-F:.]+)]|([A-Za-z0-9.-]{1,253})):(\\d{1,5})");
-
+    String name, String ledger, String peer, Optional<String> agents, long addedAt) {
   public ControllerAddresses {
     name = Identity.controller(name).name();
-    split(ledger);
-    split(peer);
-    agents.ifPresent(ControllerAddresses::split);
+    HostAndPort.parse(ledger);
+    HostAndPort.parse(peer);
+    agents.ifPresent(HostAndPort::parse);
+  }
+
+  public ControllerAddresses(String name, String ledger, String peer, Optional<String> agents) {
+    this(name, ledger, peer, agents, Member.FOUNDING);
+  }
+
+  public ControllerAddresses withAddedAt(long index) {
+    return new ControllerAddresses(name, ledger, peer, agents, index);
   }
 
   /** Reads NAME=LEDGER,PEER[,AGENTS]. */
@@ -36,20 +40,12 @@ public record ControllerAddresses(
   }
 
   public static ControllerAddresses of(Member member) {
-    return parse(member.name() + "=" + member.address() + "," + member.details());
+    return parse(member.name() + "=" + member.address() + "," + member.details())
+        .withAddedAt(member.addedAt());
   }
 
   public Member toMember() {
-    return new Member(name, ledger, peer + agents.map(address -> "," + address).orElse(""));
-  }
-
-  /** Reads HOST:PORT without looking the host up. */
-  public static InetSocketAddress split(String address) {
-    Matcher parts = HOST_AND_PORT.matcher(address);
-    if (!parts.matches() || Integer.parseInt(parts.group(3)) > 65_535) {
-      throw new IllegalArgumentException("'%.80s' is not HOST:PORT".formatted(address));
-    }
-    return InetSocketAddress.createUnresolved(
-        parts.group(parts.group(1) == null ? 2 : 1), Integer.parseInt(parts.group(3)));
+    return new Member(
+        name, ledger, peer + agents.map(address -> "," + address).orElse(""), addedAt);
   }
 }

@@ -10,12 +10,15 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One connection to another controller, dialled again whenever it breaks or falls silent. The other
  * end sends nothing on it but signs of life. What is sent while it is down is dropped.
  */
 final class PeerLane implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerLane.class);
   private static final long MOST_QUEUED_BYTES = 128 << 20;
 
   /** In units of {@link PeerPort#CHECK_PERIOD}. */
@@ -23,6 +26,7 @@ final class PeerLane implements AutoCloseable {
 
   private final Supplier<ManagedChannel> dial;
   private volatile @Nullable Attempt attempt;
+  private boolean complained;
 
   PeerLane(Supplier<ManagedChannel> dial) {
     this.dial = dial;
@@ -45,9 +49,23 @@ final class PeerLane implements AutoCloseable {
     Attempt last = attempt;
     if (last == null || last.failed || last.silentChecks.incrementAndGet() > MOST_SILENT_CHECKS) {
       close();
+      redial();
+    }
+  }
+
+  /** However a dial fails, it costs only this connection, and the next check tries again. */
+  private void redial() {
+    attempt = null;
+    try {
       var next = new Attempt(dial.get());
-      PeerStreamGrpc.newStub(next.channel).send(next);
       attempt = next;
+      PeerStreamGrpc.newStub(next.channel).send(next);
+    } catch (RuntimeException e) {
+      if (!complained) {
+        complained = true;
+        LOG.error(
+            "can't dial another controller ({}). Correct its address in --member", e.toString());
+      }
     }
   }
 

@@ -3,7 +3,9 @@ package dev.hitless.controller.node;
 import dev.hitless.controller.event.Tuning;
 import dev.hitless.controller.link.ControllerAddresses;
 import dev.hitless.ledger.log.LogTuning;
+import dev.hitless.ledger.log.Member;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.protocol.HostAndPort;
 import dev.hitless.wire.ledger.Retention;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -37,6 +39,12 @@ final class ControllerOptions {
       paramLabel = "NAME=LEDGER,PEER[,AGENT]",
       description = "Each controller, this one too, and the HOST:PORTs that others dial.")
   private List<String> members;
+
+  @Option(
+      names = "--moved",
+      paramLabel = "NAME",
+      description = "Dial this member as --member says, although it was added at other addresses.")
+  private List<String> moved = List.of();
 
   @Option(names = "--join", description = "It is no founder, and waits to be added.")
   private boolean joining;
@@ -133,7 +141,7 @@ final class ControllerOptions {
         dataDirectory,
         certificates,
         new NodeSettings.Listening(resolve(api), resolve(agents), resolve(peers), resolve(ledger)),
-        members.stream().map(ControllerAddresses::parse).toList(),
+        members(),
         joining,
         Duration.ofMillis(electionTimeoutMs),
         new Tuning(
@@ -153,6 +161,19 @@ final class ControllerOptions {
     return Duration.ofMillis(warmUpMs);
   }
 
+  private List<ControllerAddresses> members() {
+    List<ControllerAddresses> all = members.stream().map(ControllerAddresses::parse).toList();
+    for (String name : moved) {
+      if (all.stream().noneMatch(each -> each.name().equals(name))) {
+        throw new IllegalArgumentException(
+            "--moved %.80s needs a --member with its new addresses".formatted(name));
+      }
+    }
+    return all.stream()
+        .map(each -> moved.contains(each.name()) ? each.withAddedAt(Member.AFTER_ALL) : each)
+        .toList();
+  }
+
   private static void requireAtLeast(String setting, long value, long least) {
     if (value < least) {
       throw new IllegalArgumentException(setting + " must be at least " + least);
@@ -160,7 +181,7 @@ final class ControllerOptions {
   }
 
   private static InetSocketAddress resolve(String text) {
-    InetSocketAddress parts = ControllerAddresses.split(text);
+    InetSocketAddress parts = HostAndPort.parse(text);
     var address = new InetSocketAddress(parts.getHostString(), parts.getPort());
     if (address.isUnresolved()) {
       throw new IllegalArgumentException("the host of " + text + " is not known");

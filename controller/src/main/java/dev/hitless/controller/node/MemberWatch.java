@@ -37,7 +37,11 @@ final class MemberWatch {
     known = members;
     var all = new TreeMap<ControllerId, ControllerAddresses>();
     members.forEach(each -> all.put(new ControllerId(each.name()), ControllerAddresses.of(each)));
-    configured.forEach(each -> all.replace(new ControllerId(each.name()), each));
+    for (ControllerAddresses given : configured) {
+      all.computeIfPresent(
+          new ControllerId(given.name()),
+          (_, logged) -> logged.addedAt() > given.addedAt() ? logged : given);
+    }
     decider.post(new Event.MembersChanged(Set.copyOf(all.keySet())));
 
     var peers = new TreeMap<ControllerId, String>();

@@ -9,6 +9,7 @@ import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.AgentPort;
+import dev.hitless.controller.link.NewcomerPorts;
 import dev.hitless.controller.link.PeerPort;
 import dev.hitless.controller.metrics.CommitTimes;
 import dev.hitless.controller.metrics.Scrapes;
@@ -48,6 +49,7 @@ public final class Node implements AutoCloseable {
   private final Scrapes scrapes;
   private final AuditLog audit;
   private final LogFollower follower;
+  private final NewcomerPorts newcomerPorts;
   final Parts parts;
   private final Gateway gateway;
   private final ApiServer api;
@@ -82,7 +84,11 @@ public final class Node implements AutoCloseable {
     var tokens = new Tokens(new AdminToken(settings.certificates()));
     var agents = new AgentPort(decider, scrapes.meters());
     follower = new LogFollower(decider, tokens, agents, health, logger);
-    var log = ReplicatedLog.start(settings.forLog(credentials), follower, decider, onFatal::accept);
+    newcomerPorts =
+        new NewcomerPorts(credentials, settings.listening().peers(), settings.listening().agents());
+    var log =
+        ReplicatedLog.start(
+            settings.forLog(credentials), follower, newcomerPorts, decider, onFatal::accept);
     var desk = new Desk(decider, log);
     var times = new CommitTimes(scrapes.meters());
     parts =
@@ -167,6 +173,7 @@ public final class Node implements AutoCloseable {
       return;
     }
     scrapes.includeCore();
+    newcomerPorts.release();
     parts.peers().listen(settings.listening().peers(), parts.own());
     var members = new MemberWatch(decider, parts, settings.members());
     members.check();
@@ -243,6 +250,7 @@ public final class Node implements AutoCloseable {
     parts.desk().abandonAll();
     timers.close();
     api.close();
+    newcomerPorts.release();
     parts.agents().close();
     parts.peers().close();
     parts.log().close();

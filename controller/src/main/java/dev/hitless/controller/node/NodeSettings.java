@@ -16,7 +16,7 @@ import java.util.Optional;
  * All that one controller is started with.
  *
  * @param members on an empty disk, the founders. Later the ledger says who the members are, and
- *     those that are listed here are dialled at these addresses
+ *     those that are listed here are dialled at these addresses, unless they were added later
  */
 public record NodeSettings(
     ControllerId name,

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hitless.controller.link.ControllerAddresses;
+import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
@@ -13,6 +14,7 @@ import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Member;
 import dev.hitless.wire.ledger.OwnershipRecord;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +41,69 @@ class MembershipApiTest {
       assertThat(after.get("controllers").findValuesAsText("name")).containsExactly("c1");
       cluster.assertUnharmed();
     }
+  }
+
+  @Test
+  void controllerIsAddedOnlyIfItAnswersAtEachOfItsAddresses() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1")) {
+      Rest api = cluster.api(0);
+      ControllerAddresses c2 = cluster.startJoiner(folder, "c2");
+      ControllerAddresses twin = cluster.startJoiner(folder, "c2");
+      String ledger = c2.ledger();
+      String peer = c2.peer();
+      String agents = c2.agents().orElseThrow();
+      String ownPeer = api.get("/v1/cluster").ok().at("/controllers/0/peerAddress").asText();
+
+      assertThat(add(api, "c2", ledger, "127.0..1:7102", agents).problem(400, "INVALID"))
+          .contains("127.0..1");
+      assertThat(add(api, "c2", ledger, peer, "127.0..1:7101").problem(400, "INVALID"))
+          .contains("127.0..1");
+      assertThat(add(api, "c3", ledger, peer, agents).problem(409, "CONFLICT"))
+          .contains("is c2, not c3");
+      for (String wrong : List.of("127.0.0.1:1", ledger, agents, ownPeer, twin.peer())) {
+        assertThat(add(api, "c2", ledger, wrong, agents).problem(409, "CONFLICT"))
+            .contains("peer port doesn't answer at " + wrong);
+      }
+      assertThat(add(api, "c2", ledger, peer, peer).problem(409, "CONFLICT"))
+          .contains("agent port");
+      assertThat(api.get("/v1/cluster").ok().get("controllers")).hasSize(1);
+
+      add(api, c2).ok();
+      assertThat(add(api, twin).problem(409, "CONFLICT")).contains("member already", "remove it");
+      add(api, c2).ok();
+      await().atMost(TestCluster.PATIENCE).until(() -> shardsOfSecond(api.get("/v1/cluster")) > 0);
+      cluster.assertUnharmed();
+    }
+  }
+
+  @Test
+  void removedNameReturnsAtNewAddressesThoughTheOthersWereStartedWithTheOld() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1", "c2", "c3")) {
+      cluster.node(2).close();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .untilAsserted(
+              () -> cluster.api(0).send("DELETE", "/v1/cluster/controllers/c3", "").ok());
+
+      add(cluster.api(0), cluster.startJoiner(folder, "c3")).ok();
+      // Its start gate opens only if the new c3 answers, and its old flags name the old one.
+      cluster.restart(1);
+
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> cluster.node(1).parts.peers().channelTo(new ControllerId("c3")).isPresent());
+      cluster.assertUnharmed();
+    }
+  }
+
+  private static Rest.Reply add(Rest api, ControllerAddresses at) {
+    return add(api, at.name(), at.ledger(), at.peer(), at.agents().orElseThrow());
+  }
+
+  private static Rest.Reply add(Rest api, String name, String ledger, String peer, String agents) {
+    String body =
+        "{'name': '%s', 'ledgerAddress': '%s', 'peerAddress': '%s', 'agentAddress': '%s'}";
+    return api.send("POST", "/v1/cluster/controllers", body.formatted(name, ledger, peer, agents));
   }
 
   private static int shardsOfSecond(Rest.Reply status) {

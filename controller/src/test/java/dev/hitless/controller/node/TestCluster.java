@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
@@ -89,12 +90,13 @@ final class TestCluster implements AutoCloseable {
   ControllerAddresses startJoiner(Path folder, String name) throws IOException, LogFailure {
     NodeSettings alone = PrivateCluster.in(folder, List.of(name)).getFirst();
     var members = new ArrayList<>(settings.getFirst().members());
+    members.removeIf(member -> member.name().equals(name));
     members.addAll(alone.members());
     var node =
         new Node(
             new NodeSettings(
                 alone.name(),
-                alone.dataDirectory(),
+                folder.resolve(name + "-" + nodes.size()),
                 alone.certificates(),
                 alone.listening(),
                 members,
@@ -109,7 +111,21 @@ final class TestCluster implements AutoCloseable {
     nodes.add(node);
     node.joinWhenCaughtUp();
     playAgents(alone);
-    return members.getLast();
+    ControllerAddresses own = members.getLast();
+    InetSocketAddress agents = alone.listening().agents();
+    return new ControllerAddresses(
+        name,
+        own.ledger(),
+        own.peer(),
+        Optional.of(agents.getHostString() + ":" + agents.getPort()));
+  }
+
+  /** Starts a founder again, with the settings that it had. */
+  void restart(int index) throws IOException, LogFailure {
+    nodes.get(index).close();
+    nodes.set(index, new Node(settings.get(index), failures::add));
+    nodes.get(index).joinWhenCaughtUp();
+    await().atMost(PATIENCE).until(nodes.get(index)::isReady);
   }
 
   private void playAgents(NodeSettings node) {

@@ -5,6 +5,8 @@ import com.google.protobuf.MessageLite;
 import dev.hitless.ledger.log.transport.Call;
 import dev.hitless.ledger.log.transport.Call.Codec;
 import dev.hitless.ledger.log.transport.Call.Parser;
+import dev.hitless.wire.replication.AddressCheck;
+import dev.hitless.wire.replication.AddressCheckAnswer;
 import dev.hitless.wire.replication.Parcel;
 import dev.hitless.wire.replication.RoleChange;
 import dev.hitless.wire.replication.RoleChangeResult;
@@ -47,6 +49,9 @@ final class Calls {
       new Call<>("RollCall", own(Empty::parseFrom), own(RollCallAnswer::parseFrom));
   static final Call<RoleChange, RoleChangeResult> CHANGE_ROLE =
       new Call<>("ChangeRole", own(RoleChange::parseFrom), own(RoleChangeResult::parseFrom));
+  static final Call<AddressCheck, AddressCheckAnswer> CHECK_ADDRESSES =
+      new Call<>(
+          "CheckAddresses", own(AddressCheck::parseFrom), own(AddressCheckAnswer::parseFrom));
 
   private Calls() {}
 

@@ -82,8 +82,7 @@ final class GateOpener implements Runnable {
 
   /** An old disk doesn't know the voters that were added since. */
   private void meet(MemberAddress voter) {
-    if (known.add(voter.getName())) {
-      transport.learn(voter.getName(), voter.getAddress());
-    }
+    known.add(voter.getName());
+    transport.learn(voter.getName(), voter.getAddress(), voter.getAddedAt());
   }
 }

@@ -91,7 +91,9 @@ final class GatedRpc implements RaftServerRpc {
 
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {
-    peers.forEach(peer -> transport.learn(peer.getId().toString(), peer.getAddress()));
+    peers.stream()
+        .map(Member::of)
+        .forEach(member -> transport.learn(member.name(), member.address(), member.addedAt()));
   }
 
   @Override

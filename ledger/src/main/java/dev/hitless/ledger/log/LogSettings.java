@@ -10,7 +10,8 @@ import java.util.Optional;
  * How one member is started. The same settings serve a first start and any later one.
  *
  * @param members this member and the others. On an empty disk they are the founding voters; later
- *     the log says who the members are. A member listed here is always dialled at this address
+ *     the log says who the members are. A member listed here is dialled at this address, unless the
+ *     log has it as added later: see {@link Member#addedAt}
  * @param joining this member is no founder, and waits to be added to a running cluster
  * @param tls without it, anybody who reaches the port can write to the log
  */

@@ -31,22 +31,28 @@ final class Membership {
   private final RollCall rollCall;
   private final Handover handover;
   private final Transport transport;
+  private final NewcomerCheck newcomerCheck;
 
-  Membership(LocalRaft raft, RollCall rollCall, Handover handover, Transport transport) {
+  Membership(
+      LocalRaft raft,
+      RollCall rollCall,
+      Handover handover,
+      Transport transport,
+      NewcomerCheck newcomerCheck) {
     this.raft = raft;
     this.rollCall = rollCall;
     this.handover = handover;
     this.transport = transport;
+    this.newcomerCheck = newcomerCheck;
     transport.serve(Calls.CHANGE_ROLE, this::onRequest);
   }
 
   void add(Member member, boolean voter) throws InterruptedException {
-    transport.learn(member.name(), member.address());
-    awaitAnswer(member, LEADER_LIMIT, false);
-    ask(member, Role.LISTENER);
-    awaitAnswer(member, CATCH_UP_LIMIT, true);
+    boolean checked = checkIfNew(member);
+    ask(member, Role.LISTENER, checked);
+    awaitCaughtUp(member.name());
     if (voter) {
-      ask(member, Role.VOTER);
+      ask(member, Role.VOTER, false);
     }
   }
 
@@ -54,26 +60,43 @@ final class Membership {
     if (raft.roster().roleOf(name) == Role.NONE) {
       throw new MembershipRefused(name + " is not a member");
     }
-    ask(new Member(name, "", ""), Role.NONE);
+    ask(new Member(name, "", ""), Role.NONE, false);
   }
 
-  private void awaitAnswer(Member member, Duration limit, boolean caughtUp)
-      throws InterruptedException {
+  /** False for a member that is asked for again, as by a retry or to make it a voter. */
+  private boolean checkIfNew(Member member) throws InterruptedException {
+    if (isMember(member)) {
+      return false;
+    }
+    Optional<String> objection = newcomerCheck.objectionTo(member);
+    if (objection.isPresent() && !isMember(member)) {
+      throw new MembershipRefused(member.name() + " was not added: " + objection.get());
+    }
+    return objection.isEmpty();
+  }
+
+  private boolean isMember(Member member) {
+    return raft.roster().roleOf(member.name()) != Role.NONE;
+  }
+
+  private void awaitCaughtUp(String name) throws InterruptedException {
     long start = System.nanoTime();
-    while (rollCall.ask(member.name()).join().filter(a -> !caughtUp || a.getServing()).isEmpty()) {
-      if (System.nanoTime() - start > limit.toNanos()) {
+    while (rollCall.ask(name).join().filter(RollCallAnswer::getServing).isEmpty()) {
+      if (System.nanoTime() - start > CATCH_UP_LIMIT.toNanos()) {
         throw new MembershipRefused(
-            caughtUp
-                ? member.name() + " is a listener now, but has not caught up. Add it again later"
-                : "no controller named %s answers at %s. Start it first, as a joining member"
-                    .formatted(member.name(), member.address()));
+            name + " is a listener now, but has not caught up. Add it again later");
       }
       Thread.sleep(PAUSE);
     }
   }
 
-  private void ask(Member member, Role role) throws InterruptedException {
-    var change = RoleChange.newBuilder().setMember(member.toWire()).setRole(role).build();
+  private void ask(Member member, Role role, boolean checked) throws InterruptedException {
+    var change =
+        RoleChange.newBuilder()
+            .setMember(member.toWire())
+            .setRole(role)
+            .setChecked(checked)
+            .build();
     long start = System.nanoTime();
     String obstacle = "there is no leader";
     do {
@@ -104,12 +127,23 @@ final class Membership {
     if (!raft.leads()) {
       throw new IOException(raft.name() + " is not the leader");
     }
-    Member member = Member.of(change.getMember());
+    Member asked = Member.of(change.getMember());
     Roster current = raft.roster();
+    Member member = current.find(asked.name()).orElse(asked.withAddedAt(raft.commitIndex() + 1));
+    if (change.getRole() != Role.NONE && !member.equals(asked.withAddedAt(member.addedAt()))) {
+      return CompletableFuture.completedFuture(
+          result(
+              "%s is a member already, at %s,%s. Give those addresses, or remove it first"
+                  .formatted(member.name(), member.address(), member.details())));
+    }
     Role had = current.roleOf(member.name());
     if (had == change.getRole() || (had == Role.VOTER && change.getRole() == Role.LISTENER)) {
       // Asked again after a lost reply. The step may be in the log and not committed yet.
       return raft.changeMembers(current, current).thenApply(_ -> result(""));
+    }
+    if (had == Role.NONE && !change.getChecked()) {
+      return CompletableFuture.completedFuture(
+          result(member.name() + " has just been removed. Add it again"));
     }
     Roster next = current.with(member, change.getRole());
     Optional<String> objection = current.objectionTo(next, healthy(next));

@@ -32,10 +32,12 @@ final class RatisSettings {
         settings.members().stream()
             .map(
                 member ->
-                    member.toPeer(
-                        settings.joining() && member.name().equals(settings.name())
-                            ? RaftPeerRole.LISTENER
-                            : RaftPeerRole.FOLLOWER))
+                    member
+                        .withAddedAt(Member.FOUNDING)
+                        .toPeer(
+                            settings.joining() && member.name().equals(settings.name())
+                                ? RaftPeerRole.LISTENER
+                                : RaftPeerRole.FOLLOWER))
             .toList();
     return RaftGroup.valueOf(GROUP, peers);
   }

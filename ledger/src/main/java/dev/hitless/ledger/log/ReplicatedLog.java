@@ -39,11 +39,12 @@ public final class ReplicatedLog implements AutoCloseable {
   public static ReplicatedLog start(
       LogSettings settings,
       ReplicatedState state,
+      OtherPorts otherPorts,
       Executor decidingThread,
       Consumer<LogFailure> onFatal)
       throws LogFailure {
     try {
-      var parts = new Replication(settings, state, decidingThread, onFatal);
+      var parts = new Replication(settings, state, otherPorts, decidingThread, onFatal);
       parts.start();
       return new ReplicatedLog(parts);
     } catch (IOException e) {
@@ -115,8 +116,9 @@ public final class ReplicatedLog implements AutoCloseable {
   }
 
   /**
-   * Adds a running member that was started as joining: first as a listener, and once it has caught
-   * up, as a voter if so asked. Fails with {@link MembershipRefused}.
+   * Adds a running member that was started as joining, if it answers at all its addresses: first as
+   * a listener, and once it has caught up, as a voter if so asked. Fails with {@link
+   * MembershipRefused}.
    */
   public CompletableFuture<Void> add(Member member, boolean voter) {
     return inBackground(() -> parts.membership.add(member, voter));

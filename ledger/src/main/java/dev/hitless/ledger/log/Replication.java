@@ -1,7 +1,5 @@
 package dev.hitless.ledger.log;
 
-import static java.util.stream.Collectors.toMap;
-
 import dev.hitless.ledger.log.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,6 +43,7 @@ final class Replication {
   Replication(
       LogSettings settings,
       ReplicatedState state,
+      OtherPorts otherPorts,
       Executor decidingThread,
       Consumer<LogFailure> onFatal)
       throws IOException {
@@ -57,8 +56,10 @@ final class Replication {
     snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
     driver = new StateDriver(decidingThread, state, packer, standing, snapshotter, alarm);
     applier = new Applier(shelf, driver, packer, standing, snapshotter, alarm);
-    var addresses = settings.members().stream().collect(toMap(Member::name, Member::address));
-    transport = new Transport(name, addresses, tls(settings));
+    transport = new Transport(name, tls(settings));
+    settings
+        .members()
+        .forEach(each -> transport.learn(each.name(), each.address(), each.addedAt()));
     var plugin = new RatisPlugin.Factory(settings, transport, standing, snapshotter, alarm);
     raft =
         new LocalRaft(
@@ -72,7 +73,8 @@ final class Replication {
                 .build());
     rollCall = new RollCall(raft, standing, transport);
     handover = new Handover(raft, rollCall, standing, settings.tuning());
-    membership = new Membership(raft, rollCall, handover, transport);
+    var newcomerCheck = new NewcomerCheck(name, transport, otherPorts);
+    membership = new Membership(raft, rollCall, handover, transport, newcomerCheck);
   }
 
   private static Optional<Transport.Tls> tls(LogSettings settings) throws SSLException {

@@ -13,6 +13,10 @@ record Roster(List<Member> voters, List<Member> listeners) {
     return Stream.concat(voters.stream(), listeners.stream()).toList();
   }
 
+  Optional<Member> find(String name) {
+    return all().stream().filter(member -> member.name().equals(name)).findFirst();
+  }
+
   Role roleOf(String name) {
     if (names(voters).contains(name)) {
       return Role.VOTER;

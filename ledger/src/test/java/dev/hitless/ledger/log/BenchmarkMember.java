@@ -55,7 +55,11 @@ final class BenchmarkMember implements ReplicatedState {
     var member = new BenchmarkMember();
     var log =
         ReplicatedLog.start(
-            settings, member, Executors.newSingleThreadExecutor(), BenchmarkMember::halt);
+            settings,
+            member,
+            OtherPorts.NONE,
+            Executors.newSingleThreadExecutor(),
+            BenchmarkMember::halt);
     for (String line; (line = IO.readln()) != null; ) {
       IO.println(member.answer(log, line.split(" ")));
     }

@@ -32,6 +32,7 @@ final class Cluster implements AutoCloseable {
 
   LogTuning tuning = LogTuning.DEFAULT;
   List<String> laterMembers = List.of();
+  List<String> moved = List.of();
   Function<String, Optional<Credentials>> credentials = _ -> Optional.empty();
 
   private final Path root;
@@ -86,7 +87,8 @@ final class Cluster implements AutoCloseable {
   Node start(String name) throws LogFailure {
     List<Member> members = new ArrayList<>();
     for (String other : Stream.concat(founders.stream(), laterMembers.stream()).toList()) {
-      members.add(new Member(other, relay(name, other).address(), "details of " + other));
+      long addedAt = moved.contains(other) ? Member.AFTER_ALL : Member.FOUNDING;
+      members.add(new Member(other, relay(name, other).address(), "details of " + other, addedAt));
     }
     if (!founders.contains(name)) {
       members.add(newcomer(name));

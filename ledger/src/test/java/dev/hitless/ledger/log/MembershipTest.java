@@ -88,6 +88,21 @@ class MembershipTest {
   }
 
   @Test
+  void aMemberThatHasMovedSinceItWasAddedIsDialledWhereTheOperatorSays() throws Exception {
+    try (var cluster = new Cluster(root, "a").startAll()) {
+      cluster.start("b");
+      cluster.node("a").log.add(cluster.newcomer("b"), true).join();
+      cluster.stop("a");
+      cluster.setCut("b", "b", true); // The address that it was added with.
+
+      cluster.laterMembers = List.of("b");
+      cluster.moved = List.of("b");
+
+      cluster.start("a").commit("with b's vote");
+    }
+  }
+
+  @Test
   void aListenerFollowsAndRestartsWithoutVoting() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       cluster.start("d");

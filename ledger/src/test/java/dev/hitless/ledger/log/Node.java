@@ -25,7 +25,7 @@ final class Node {
 
   Node(LogSettings settings) throws LogFailure {
     name = settings.name();
-    log = ReplicatedLog.start(settings, notebook, decider, failure::complete);
+    log = ReplicatedLog.start(settings, notebook, OtherPorts.NONE, decider, failure::complete);
   }
 
   Phase phase() {

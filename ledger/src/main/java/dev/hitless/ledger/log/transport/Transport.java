@@ -67,22 +67,20 @@ public final class Transport implements AutoCloseable {
     }
   }
 
+  private record Address(String hostAndPort, long addedAt) {}
+
   private final Optional<Tls> tls;
-  private final Map<String, String> fixedAddresses;
   private final EventLoopGroup network;
   private final ExecutorService handlers;
   private final ServerServiceDefinition.Builder service =
       ServerServiceDefinition.builder(Call.SERVICE);
-  private final Map<String, String> addresses = new HashMap<>();
+  private final Map<String, Address> addresses = new HashMap<>();
   private final Map<String, Link> links = new HashMap<>();
   private @Nullable Server server;
   private boolean closed;
 
-  /** Members named in {@code fixedAddresses} are dialled there, whatever is learnt later. */
-  public Transport(String name, Map<String, String> fixedAddresses, Optional<Tls> tls) {
+  public Transport(String name, Optional<Tls> tls) {
     this.tls = tls;
-    this.fixedAddresses = Map.copyOf(fixedAddresses);
-    addresses.putAll(fixedAddresses);
     network =
         new MultiThreadIoEventLoopGroup(
             NETWORK_THREADS,
@@ -135,8 +133,12 @@ public final class Transport implements AutoCloseable {
     return server.getPort();
   }
 
-  public synchronized void learn(String member, String address) {
-    addresses.put(member, fixedAddresses.getOrDefault(member, address));
+  /** The first address that is learnt for a name stays, until a later addition brings another. */
+  public synchronized void learn(String member, String address, long addedAt) {
+    addresses.merge(
+        member,
+        new Address(address, addedAt),
+        (known, told) -> told.addedAt() > known.addedAt() ? told : known);
   }
 
   /** The reply completes on a network thread, which must not be blocked. */
@@ -149,21 +151,34 @@ public final class Transport implements AutoCloseable {
     }
   }
 
+  /**
+   * Calls whoever is at an address, on a connection of its own that no member's calls depend on.
+   */
+  public <Q, R> CompletableFuture<R> callAt(
+      String address, Call<Q, R> call, Q request, Duration deadline) {
+    try {
+      Link link = dial(address);
+      return link.call(call, request, deadline).whenComplete((_, _) -> link.close());
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
   public synchronized Optional<Duration> sinceReply(String member) {
     return Optional.ofNullable(links.get(member)).flatMap(Link::sinceReply);
   }
 
   private synchronized Link linkTo(String member) throws IOException {
-    String address = addresses.get(member);
+    Address address = addresses.get(member);
     if (closed || address == null) {
       throw new IOException(closed ? "the log is closed" : "no address is known for " + member);
     }
     Link link = links.get(member);
-    if (link == null || !link.address().equals(address)) {
+    if (link == null || !link.address().equals(address.hostAndPort())) {
       if (link != null) {
         link.close();
       }
-      link = dial(address);
+      link = dial(address.hostAndPort());
       links.put(member, link);
     }
     return link;

@@ -1,0 +1,37 @@
+package dev.hitless.protocol;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+
+/** Reads the addresses of controllers as strictly as gRPC does when it dials them. */
+public final class HostAndPort {
+  private static final int MAX_LENGTH = 260;
+  private static final int MAX_PORT = 65_535;
+
+  private HostAndPort() {}
+
+  /** Doesn't look the host up. Throws IllegalArgumentException if the text is not HOST:PORT. */
+  public static InetSocketAddress parse(String text) {
+    try {
+      URI uri = new URI("//" + text);
+      String host = uri.getHost();
+      int port = uri.getPort();
+      if (text.length() <= MAX_LENGTH
+          && port >= 0
+          && port <= MAX_PORT
+          && text.equals(host + ":" + port)) {
+        return InetSocketAddress.createUnresolved(host.replaceAll("^\\[|]$", ""), port);
+      }
+      throw malformed(text);
+    } catch (URISyntaxException _) {
+      throw malformed(text);
+    }
+  }
+
+  private static IllegalArgumentException malformed(String text) {
+    return new IllegalArgumentException(
+        "'%.80s' is not HOST:PORT, such as c1.example.net:7102, 10.0.0.1:7102 or [fd00::1]:7102"
+            .formatted(text));
+  }
+}
