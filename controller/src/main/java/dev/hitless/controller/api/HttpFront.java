@@ -103,7 +103,7 @@ final class HttpFront implements HttpService {
       case UNKNOWN, UNRECOGNIZED -> HttpStatus.SERVICE_UNAVAILABLE;
       case INVALID -> HttpStatus.BAD_REQUEST;
       case CONFLICT, REQUEST_ID_REUSED -> HttpStatus.CONFLICT;
-      case TABLE_FULL, SWITCH_UNREACHABLE, TIMED_OUT -> HttpStatus.UNPROCESSABLE_ENTITY;
+      case TABLE_FULL, SWITCH_UNREACHABLE, TIMED_OUT, QUOTA -> HttpStatus.UNPROCESSABLE_ENTITY;
       case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
       case FORBIDDEN -> HttpStatus.FORBIDDEN;
       case NOT_FOUND -> HttpStatus.NOT_FOUND;

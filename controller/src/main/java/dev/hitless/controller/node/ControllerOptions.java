@@ -122,6 +122,24 @@ final class ControllerOptions {
       description = "A tenant's versions that are kept however old (default: ${DEFAULT-VALUE}).")
   private int keepVersions = Tuning.DEFAULT.retention().getVersions();
 
+  @Option(
+      names = "--keep-history-bytes",
+      paramLabel = "N",
+      description = "The most history that is kept of one tenant (default: ${DEFAULT-VALUE}).")
+  private long keepBytes = Tuning.DEFAULT.retention().getHistoryBytes();
+
+  @Option(
+      names = "--max-commit-id-bytes",
+      paramLabel = "N",
+      description = "Room for the request ids of a tenant's commits (default: ${DEFAULT-VALUE}).")
+  private long maxCommitIdBytes = Tuning.DEFAULT.retention().getCommitIdBytes();
+
+  @Option(
+      names = "--max-refusal-bytes",
+      paramLabel = "N",
+      description = "Room for a tenant's recorded refusals (default: ${DEFAULT-VALUE}).")
+  private long maxRefusalBytes = Tuning.DEFAULT.retention().getRefusalBytes();
+
   /** Throws IllegalArgumentException, naming the setting, if one makes no sense. */
   NodeSettings settings() {
     requireAtLeast("warm-up-ms", warmUpMs, 0);
@@ -132,6 +150,9 @@ final class ControllerOptions {
     requireAtLeast("refill-rate", refillRate, 1);
     requireAtLeast("keep-history-ms", keepMs, 60_000);
     requireAtLeast("keep-versions", keepVersions, 1);
+    requireAtLeast("keep-history-bytes", keepBytes, 1);
+    requireAtLeast("max-commit-id-bytes", maxCommitIdBytes, 1);
+    requireAtLeast("max-refusal-bytes", maxRefusalBytes, 1);
     if (Stream.of(api, agents, peers, ledger).distinct().count() < 4) {
       throw new IllegalArgumentException("the four addresses to listen on must differ");
     }
@@ -154,7 +175,13 @@ final class ControllerOptions {
             usual.mostCallsPerTenant(),
             usual.fewEdges(),
             usual.writeWindow(),
-            Retention.newBuilder().setMs(keepMs).setVersions(keepVersions).build()));
+            Retention.newBuilder()
+                .setMs(keepMs)
+                .setVersions(keepVersions)
+                .setHistoryBytes(keepBytes)
+                .setCommitIdBytes(maxCommitIdBytes)
+                .setRefusalBytes(maxRefusalBytes)
+                .build()));
   }
 
   Duration warmUp() {

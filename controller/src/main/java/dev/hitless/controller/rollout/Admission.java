@@ -84,6 +84,10 @@ final class Admission {
                   + Integer.toUnsignedString(call.getBaseVersion())
                   + ". Read it again, and redo the change"));
     }
+    Optional<Obstacle> overQuota = Quota.of(around).obstacleToCommit(tenant, request.id());
+    if (overQuota.isPresent()) {
+      return new Stop(overQuota.get());
+    }
     try {
       Change difference = request.differenceTo(base, tenant, around.ledger());
       return new Go(difference, base.after(difference, base.version().plus(1)));

@@ -19,17 +19,20 @@ import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
 import dev.hitless.wire.ledger.Verdict;
+import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** One tenant's undecided requests in order of arrival, and the making of waves from them. */
 final class Backlog {
   private static final int MOST_STEPS = 256;
   private static final int MOST_SHARED_BYTES = 4 << 20;
+  private static final int MAX_MESSAGE_LENGTH = 1_000;
   private static final long LEAST_ROOM_POLL_MS = 10;
   private static final long MOST_ROOM_POLL_MS = 100;
   private static final long LONGEST_TURN_WAIT_MS = 2_000;
@@ -40,7 +43,8 @@ final class Backlog {
   private final Runnable onNews;
   private final Admission admission;
   private final Map<String, Request> requests = new LinkedHashMap<>();
-  private final Map<String, ByteString> unbound = new LinkedHashMap<>();
+  private final Map<String, Binding> unbound = new LinkedHashMap<>();
+  private final Map<String, Answer> unrecorded = new LinkedHashMap<>();
 
   /** How many were waiting for a switch or for room when a wave was last planned. */
   private int heldBack;
@@ -73,16 +77,19 @@ final class Backlog {
     return find(requestId).map(request -> request.call().getFingerprint());
   }
 
-  void bind(String requestId, ByteString fingerprint) {
-    unbound.putIfAbsent(requestId, fingerprint);
+  void bind(String requestId, ByteString fingerprint, String account) {
+    unbound.putIfAbsent(
+        requestId,
+        Binding.newBuilder()
+            .setRequestId(requestId)
+            .setFingerprint(fingerprint)
+            .setAccount(account)
+            .build());
   }
 
   /** If the record is ignored, the calls that wait for it end as unknown and are sent again. */
   void addBindings(TenantRecord.Builder record) {
-    unbound.forEach(
-        (requestId, fingerprint) ->
-            record.addBindings(
-                Binding.newBuilder().setRequestId(requestId).setFingerprint(fingerprint)));
+    record.addAllBindings(unbound.values());
     unbound.clear();
   }
 
@@ -130,19 +137,38 @@ final class Backlog {
         tenant.version().equals(Version.NONE)
             ? ". Nothing has changed."
             : ". Version " + tenant.version() + " stays in force.";
-    ByteString fingerprint =
-        tenant
-            .open()
-            .flatMap(wave -> wave.step(requestId))
-            .map(Step::getFingerprint)
-            .or(() -> fingerprintOf(requestId))
-            .orElseThrow();
+    Optional<Step> begun = tenant.open().flatMap(wave -> wave.step(requestId));
+    Supplier<Call> call = () -> find(requestId).orElseThrow().call();
+    String account =
+        Quota.accountOf(
+            tenant, begun.map(Step::getProvenance).orElseGet(() -> call.get().getProvenance()));
+    String why = refusal.getMessage();
+    why = why.length() > MAX_MESSAGE_LENGTH ? why.substring(0, MAX_MESSAGE_LENGTH) + "..." : why;
+    Optional<Answer> instead = Quota.of(around).inPlaceOfRefusal(account, requestId, why);
+    if (instead.isPresent()) {
+      unrecorded.put(requestId, instead.get());
+      return;
+    }
     record.addRefusals(
         Verdict.newBuilder()
             .setRequestId(requestId)
-            .setFingerprint(fingerprint)
-            .setRefusal(refusal.toBuilder().setMessage(refusal.getMessage() + stays)));
+            .setFingerprint(
+                begun.map(Step::getFingerprint).orElseGet(() -> call.get().getFingerprint()))
+            .setAccount(account)
+            .setRefusal(refusal.toBuilder().setMessage(why + stays)));
     around.out().count(Counters.Name.COMMITS_REFUSED);
+  }
+
+  /** Drops the requests whose refusals there was no room for, and gives what to answer them. */
+  Map<String, Answer> takeUnrecorded() {
+    if (unrecorded.isEmpty()) {
+      return Map.of();
+    }
+    var taken = new LinkedHashMap<>(unrecorded);
+    unrecorded.clear();
+    taken.keySet().forEach(requests::remove);
+    heldBack = Math.min(heldBack, requests.size());
+    return taken;
   }
 
   /**

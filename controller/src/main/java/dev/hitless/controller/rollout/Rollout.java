@@ -104,7 +104,16 @@ final class Rollout {
     Optional<Outcome> outcome =
         recorded.filter(first -> other.isPresent() || Archive.isDecided(first));
     boolean isNew = outcome.isEmpty() && other.isEmpty() && backlog.find(requestId).isEmpty();
-    Optional<Answer> objection = objectionTo(call, isNew, throttle);
+    boolean mustBind = other.isPresent() && recorded.isEmpty();
+    String account = Quota.accountOf(tenant, call.getProvenance());
+    Optional<Answer> objection =
+        objectionTo(call, isNew, throttle)
+            .or(
+                () ->
+                    mustBind
+                        ? Quota.of(around)
+                            .inPlaceOfRefusal(account, requestId, "the requestId is in use")
+                        : Optional.empty());
     if (objection.isPresent()) {
       around.out().count(Counters.Name.CALLS_SHED);
       around.post().answer(caller, objection.get());
@@ -112,10 +121,10 @@ final class Rollout {
     }
     if (isNew) {
       backlog.add(call);
-    } else if (other.isPresent() && recorded.isEmpty()) {
+    } else if (mustBind) {
       // A queue dies with its owner, and the next might take this call for the first. So it is
       // turned away only once the ledger knows which change the id belongs to.
-      backlog.bind(requestId, other.get());
+      backlog.bind(requestId, other.get(), account);
     }
     waiters.add(caller, call, outcome);
   }
@@ -249,6 +258,7 @@ final class Rollout {
     } else {
       backlog.leaveWindow();
     }
+    backlog.takeUnrecorded().forEach(waiters::answerUndecided);
     collector
         .report(tenant, record, open.isPresent() && !timer.reached(phaseBeganMs + STUCK_MS))
         .ifPresent(record::setProgress);

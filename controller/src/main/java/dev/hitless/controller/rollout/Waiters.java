@@ -84,6 +84,20 @@ final class Waiters {
     }
   }
 
+  void answerUndecided(String requestId, Answer answer) {
+    waiters
+        .entrySet()
+        .removeIf(
+            each -> {
+              boolean waits =
+                  each.getValue().requestId.equals(requestId) && each.getValue().outcome.isEmpty();
+              if (waits) {
+                around.post().answer(each.getKey(), answer);
+              }
+              return waits;
+            });
+  }
+
   void answer(Tenant tenant) {
     waiters.entrySet().removeIf(each -> isDealtWith(tenant, each.getKey(), each.getValue()));
   }

@@ -10,11 +10,10 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.protocol.PolicyReader;
+import dev.hitless.protocol.Sha256;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Items;
 import java.math.BigInteger;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -74,10 +73,7 @@ final class Fingerprints {
     if (request.hasRollbackTo()) {
       terms.setRollbackTo(request.getRollbackTo());
     }
-    MessageDigest digest = sha256();
-    digest.update(form);
-    digest.update(hash(terms.build()));
-    return ByteString.copyFrom(digest.digest(items));
+    return ByteString.copyFrom(Sha256.of(new byte[] {form}, hash(terms.build()), items));
   }
 
   /** Leaves out the deletes that a replace or a put makes idle. */
@@ -108,14 +104,6 @@ final class Fingerprints {
   }
 
   private static byte[] hash(MessageLite message) {
-    return sha256().digest(message.toByteArray());
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java runtime has SHA-256", e);
-    }
+    return Sha256.of(message.toByteArray());
   }
 }

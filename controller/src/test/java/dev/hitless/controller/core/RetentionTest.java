@@ -6,14 +6,21 @@ import dev.hitless.controller.event.Tuning;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.TenantId;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Retention;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest {
   private static final TenantId ACME = new TenantId("acme");
 
-  private final Bench bench = new Bench(Bench.oneSwitch(), keepingForMs(5_000));
+  private Bench bench = start(Archive.USUAL_RETENTION.toBuilder().setMs(5_000));
 
   @Test
   void theLedgerForgetsARequestIdWhenTheControllersSettingSaysSo() {
@@ -30,23 +37,82 @@ class RetentionTest {
     assertThat(archive.outcome(ACME, "second")).isPresent();
   }
 
-  private void commit(String requestId) {
-    var call = Bench.commitOf(ACME, requestId, Change.NOTHING, Stage.COMMITTED);
-    bench.await(bench.call(bench.controllers.firstKey(), call));
+  @Test
+  void aTenantWhoseIdsFillTheirRoomIsRefusedUntilSomeExpire() {
+    bench = start(Archive.USUAL_RETENTION.toBuilder().setMs(5_000).setCommitIdBytes(1));
+    ask(nothing(ACME, "first").setConfirmWithinMs(1_000));
+
+    assertThat(commit("second").getRefused().getReason()).isEqualTo(Refusal.Reason.QUOTA);
+    assertThat(commit("first").hasCommitted()).isTrue();
+    assertThat(ask(nothing(new TenantId("bolt"), "first")).hasCommitted()).isTrue();
+    bench.runUntil(() -> bench.rollbacks.size() == 1);
+    bench.run(20_000);
+    assertThat(commit("third").hasCommitted()).isTrue();
   }
 
-  private static Tuning keepingForMs(long ms) {
+  @Test
+  void refusalsStopBeingRecordedWhenTheirRoomIsFullAndCommitsGoOn() {
+    bench = start(Archive.USUAL_RETENTION.toBuilder().setRefusalBytes(5_000));
+    commit("first");
+
+    List<Answer> answers = flood(_ -> ACME);
+
+    assertThat(answers.getFirst().hasRefused()).isTrue();
+    assertThat(answers.getLast().getUndecided().getMessage()).contains("--max-refusal-bytes");
+    assertThat(answers).filteredOn(Answer::hasRefused).hasSizeLessThan(6);
+    assertThat(ask(malformed(ACME, 0))).isEqualTo(answers.getFirst());
+    assertThat(commit("second").hasCommitted()).isTrue();
+  }
+
+  @Test
+  void refusalsForTenantsThatDoNotExistCountAgainstTheToken() {
+    bench = start(Archive.USUAL_RETENTION.toBuilder().setRefusalBytes(5_000));
+
+    assertThat(flood(number -> new TenantId("t" + number)))
+        .filteredOn(Answer::hasRefused)
+        .hasSizeBetween(1, 5);
+    assertThat(
+            ask(malformed(ACME, 0).setProvenance(Provenance.newBuilder().setAuthor("ana")))
+                .hasRefused())
+        .isTrue();
+  }
+
+  private List<Answer> flood(IntFunction<TenantId> tenants) {
+    return IntStream.range(0, 50)
+        .mapToObj(number -> ask(malformed(tenants.apply(number), number)))
+        .toList();
+  }
+
+  private static Call.Builder malformed(TenantId tenant, int number) {
+    return nothing(tenant, number + "x".repeat(250)).setMalformed("?".repeat(100_000));
+  }
+
+  private static Call.Builder nothing(TenantId tenant, String requestId) {
+    return Bench.commitOf(tenant, requestId, Change.NOTHING, Stage.COMMITTED);
+  }
+
+  private Answer commit(String requestId) {
+    return ask(nothing(ACME, requestId));
+  }
+
+  private Answer ask(Call.Builder call) {
+    return bench.await(bench.call(bench.controllers.firstKey(), call));
+  }
+
+  private static Bench start(Retention.Builder retention) {
     Tuning usual = Tuning.DEFAULT;
-    return new Tuning(
-        usual.shardCount(),
-        usual.silenceMs(),
-        usual.graceMs(),
-        usual.repairEntriesPerSecond(),
-        usual.refillEntriesPerSecond(),
-        usual.mostCalls(),
-        usual.mostCallsPerTenant(),
-        usual.fewEdges(),
-        usual.writeWindow(),
-        Retention.newBuilder().setMs(ms).setVersions(1).build());
+    var tuning =
+        new Tuning(
+            usual.shardCount(),
+            usual.silenceMs(),
+            usual.graceMs(),
+            usual.repairEntriesPerSecond(),
+            usual.refillEntriesPerSecond(),
+            usual.mostCalls(),
+            usual.mostCallsPerTenant(),
+            usual.fewEdges(),
+            usual.writeWindow(),
+            retention.build());
+    return new Bench(Bench.oneSwitch(), tuning);
   }
 }

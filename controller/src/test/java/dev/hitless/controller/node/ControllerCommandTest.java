@@ -77,9 +77,19 @@ class ControllerCommandTest {
             "--certificates=unused",
             "--member=c1=c1:7103,c1:7102",
             "--keep-history-ms=600000",
-            "--keep-versions=10");
+            "--keep-versions=10",
+            "--keep-history-bytes=3",
+            "--max-commit-id-bytes=4",
+            "--max-refusal-bytes=5");
 
     assertThat(options.settings().tuning().retention())
-        .isEqualTo(Retention.newBuilder().setMs(600_000).setVersions(10).build());
+        .isEqualTo(
+            Retention.newBuilder()
+                .setMs(600_000)
+                .setVersions(10)
+                .setHistoryBytes(3)
+                .setCommitIdBytes(4)
+                .setRefusalBytes(5)
+                .build());
   }
 }

@@ -7,13 +7,15 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.ledger.Expiry;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.ledger.RequestIdUsage;
 import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.Step;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -23,9 +25,18 @@ import java.util.function.Function;
  * history. Any thread may read it.
  */
 public final class Archive {
-  /** The promised day, and an hour of slack. */
+  /**
+   * The promised day, and an hour of slack. The history has room for the largest change twice, and
+   * the ids of commits for about 2,500 a second all day.
+   */
   public static final Retention USUAL_RETENTION =
-      Retention.newBuilder().setMs(25 * 3_600_000L).setVersions(100).build();
+      Retention.newBuilder()
+          .setMs(25 * 3_600_000L)
+          .setVersions(100)
+          .setHistoryBytes(64L << 20)
+          .setCommitIdBytes(32L << 30)
+          .setRefusalBytes(256L << 20)
+          .build();
 
   /** More than a record adds on average, and few enough not to hold up the next. */
   private static final int MAX_TRIMMED_AT_ONCE = 256;
@@ -33,11 +44,13 @@ public final class Archive {
   private static final Version FIRST = new Version(1);
 
   private final Store store;
+  private final HistoryBudget budget;
   // Only saves work: nothing is stored below it, but the store may be slow to skip deleted keys.
   private byte[] trimmedUntil;
 
   Archive(Store store) {
     this.store = store;
+    budget = new HistoryBudget(store);
     byte[] lastTrim = store.get(Keys.LAST_TRIM);
     trimmedUntil = lastTrim == null ? Keys.expiry(0, new byte[0]) : lastTrim;
   }
@@ -54,6 +67,10 @@ public final class Archive {
   public Optional<Outcome> recorded(TenantId tenant, String requestId) {
     return Optional.ofNullable(store.get(Keys.outcome(tenant, requestId)))
         .map(value -> Keys.parse(Outcome.parser(), value));
+  }
+
+  public RequestIdUsage usage(String account) {
+    return Keys.parse(RequestIdUsage.parser(), store.get(Keys.requestIdUsage(account)));
   }
 
   /** The commit that made a version, unless it has been trimmed. */
@@ -82,7 +99,16 @@ public final class Archive {
         : rewind(tenant.number(), tenant.committed(), version, Fabric.EMPTY);
   }
 
-  Optional<Policy> rewind(TenantNumber tenant, Policy from, Version to, Fabric fabric) {
+  /** A live version, given the next one. */
+  Optional<Policy> liveBefore(TenantNumber tenant, Policy later, Version version, Fabric fabric) {
+    return later.version().equals(version)
+        ? Optional.of(later)
+        : budget
+            .saved(tenant, version, later, fabric)
+            .or(() -> rewind(tenant, later, version, fabric));
+  }
+
+  private Optional<Policy> rewind(TenantNumber tenant, Policy from, Version to, Fabric fabric) {
     Policy policy = to.equals(Version.NONE) ? Policy.NONE : from;
     while (to.isBefore(policy.version())) {
       Optional<Step> step = storedStep(tenant, policy.version());
@@ -108,15 +134,44 @@ public final class Archive {
       // It would be a second copy of nearly every rule in the fabric, and can be worked out.
       kept.clearDifference();
     }
-    store.put(Keys.step(tenant, version), kept.build().toByteArray());
+    budget.add(tenant, version, kept.build().toByteArray());
   }
 
-  void add(TenantId tenant, String requestId, Outcome outcome, long ageMs) {
+  void trimHistory(Tenant tenant, Retention kept) {
+    budget.trim(tenant, Version.NONE, kept);
+  }
+
+  void add(TenantId tenant, String requestId, Outcome outcome, String account, long ageMs) {
     byte[] key = Keys.outcome(tenant, requestId);
-    store.put(key, outcome.toByteArray());
-    store.put(
-        Keys.expiry(ageMs, key),
-        ByteBuffer.allocate(Integer.BYTES).putInt(outcome.getVersion()).array());
+    byte[] value = outcome.toByteArray();
+    byte[] expiryKey =
+        isDecided(outcome) ? Keys.expiry(ageMs, key) : Keys.bindingExpiry(ageMs, key);
+    var expiry =
+        Expiry.newBuilder()
+            .setVersion(outcome.getVersion())
+            .setAccount(account.equals(tenant.value()) ? "" : account);
+    expiry.setBytes(
+        key.length + value.length + expiryKey.length + expiry.build().getSerializedSize());
+    store.put(key, value);
+    store.put(expiryKey, expiry.build().toByteArray());
+    charge(tenant, expiry.build(), 1);
+  }
+
+  private void charge(TenantId tenant, Expiry entry, int sign) {
+    String account = entry.getAccount().isEmpty() ? tenant.value() : entry.getAccount();
+    RequestIdUsage.Builder usage = usage(account).toBuilder();
+    long bytes = (long) sign * entry.getBytes();
+    if (entry.getVersion() > 0) {
+      usage.setCommitBytes(usage.getCommitBytes() + bytes);
+    } else {
+      usage.setRefusalBytes(usage.getRefusalBytes() + bytes);
+    }
+    byte[] value = usage.build().toByteArray();
+    if (value.length == 0) {
+      store.delete(Keys.requestIdUsage(account));
+    } else {
+      store.put(Keys.requestIdUsage(account), value);
+    }
   }
 
   /**
@@ -132,31 +187,25 @@ public final class Archive {
         trimmedUntil,
         until,
         (key, value) -> expired.add(Map.entry(key, value)) && expired.size() < MAX_TRIMMED_AT_ONCE);
+    var expiredVersions = new LinkedHashMap<TenantId, Version>();
     for (var each : expired) {
       byte[] outcome = Keys.outcomeOfExpiry(each.getKey());
-      store.delete(outcome);
+      // An outcome that has taken a binding's place has a day of its own.
+      if (!Keys.isBindingExpiry(each.getKey())
+          || !isDecided(Keys.parse(Outcome.parser(), store.get(outcome)))) {
+        store.delete(outcome);
+      }
       store.delete(each.getKey());
       String name = Keys.rest(outcome);
-      trimHistory(
-          tenants.apply(new TenantId(name.substring(0, name.indexOf(' ')))),
-          new Version(ByteBuffer.wrap(each.getValue()).getInt()),
-          kept.getVersions());
+      var tenant = new TenantId(name.substring(0, name.indexOf(' ')));
+      Expiry entry = Keys.parse(Expiry.parser(), each.getValue());
+      charge(tenant, entry, -1);
+      if (entry.getVersion() > 0) {
+        expiredVersions.merge(tenant, new Version(entry.getVersion()), Version::max);
+      }
     }
+    expiredVersions.forEach((tenant, version) -> budget.trim(tenants.apply(tenant), version, kept));
     trimmedUntil = expired.size() < MAX_TRIMMED_AT_ONCE ? until : expired.getLast().getKey();
     store.put(Keys.LAST_TRIM, trimmedUntil);
-  }
-
-  /** Live versions are rebuilt from the history, and so is a rollback, so their steps must stay. */
-  private void trimHistory(Tenant tenant, Version expired, int keptVersions) {
-    Version version =
-        expired
-            .min(tenant.version().plus(-keptVersions))
-            .min(tenant.live().getFirst().version())
-            .min(tenant.rollback().map(Rollback::to).orElse(expired));
-    for (;
-        version.value() > 0 && store.get(Keys.step(tenant.number(), version)) != null;
-        version = version.plus(-1)) {
-      store.delete(Keys.step(tenant.number(), version));
-    }
   }
 }

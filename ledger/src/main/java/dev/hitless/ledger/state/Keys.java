@@ -6,9 +6,11 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Sha256;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of the store. Numbers are big-endian, so keys sort as their parts do. */
@@ -28,6 +30,8 @@ final class Keys {
   /** In a tenant's own key, where its slices' keys have a switch. Sorts after any switch. */
   static final String NO_SWITCH = "~";
 
+  private static final int MAX_PLAIN_ID_BYTES = 45;
+
   private Keys() {}
 
   static byte[] setting(String key) {
@@ -42,8 +46,32 @@ final class Keys {
     return text("t" + tenant + ' ' + switchId);
   }
 
+  /** A long id is hashed, so that it takes no more room. No id has a control character. */
   static byte[] outcome(TenantId tenant, String requestId) {
-    return text("r" + tenant + ' ' + requestId);
+    byte[] id = text(requestId);
+    return id.length <= MAX_PLAIN_ID_BYTES
+        ? text("r" + tenant + ' ' + requestId)
+        : text("r" + tenant + " \0" + Base64.getEncoder().encodeToString(Sha256.of(id)));
+  }
+
+  static byte[] requestIdUsage(String account) {
+    return text("I" + account);
+  }
+
+  static byte[] historyUsage(TenantNumber tenant) {
+    return ByteBuffer.allocate(5).put((byte) 'U').putInt(tenant.value()).array();
+  }
+
+  static byte[] savedPolicy(TenantNumber tenant, Version version) {
+    return ByteBuffer.allocate(9)
+        .put((byte) 'P')
+        .putInt(tenant.value())
+        .putInt(version.value())
+        .array();
+  }
+
+  static Version versionOfStep(byte[] key) {
+    return new Version(ByteBuffer.wrap(key).getInt(5));
   }
 
   static byte[] step(TenantNumber tenant, Version version) {
@@ -76,8 +104,21 @@ final class Keys {
         .array();
   }
 
+  /** Sorts before the expiry of an outcome that takes the binding's place at the same age. */
+  static byte[] bindingExpiry(long ageMs, byte[] outcome) {
+    byte[] key = expiry(ageMs, outcome);
+    key[9] = 'b';
+    return key;
+  }
+
+  static boolean isBindingExpiry(byte[] expiry) {
+    return expiry[9] == 'b';
+  }
+
   static byte[] outcomeOfExpiry(byte[] expiry) {
-    return Arrays.copyOfRange(expiry, 9, expiry.length);
+    byte[] key = Arrays.copyOfRange(expiry, 9, expiry.length);
+    key[0] = 'r';
+    return key;
   }
 
   /** The first key past all that start with a one-letter prefix. */

@@ -132,6 +132,9 @@ public final class Ledger {
     if (tenant.revision() > 0 || record.hasBegin()) {
       tenants.save(next);
     }
+    if (record.hasCommit()) {
+      archive.trimHistory(next, retentionOf(envelope));
+    }
     archive.trim(ageMs, retentionOf(envelope), this::tenantOrUnborn);
     return new Applied.Advanced(id, transition.outcomes());
   }

@@ -181,7 +181,8 @@ final class Tenants {
     for (int version : stored.getLiveList().reversed()) {
       policy =
           archive
-              .rewind(new TenantNumber(stored.getNumber()), policy, new Version(version), fabric)
+              .liveBefore(
+                  new TenantNumber(stored.getNumber()), policy, new Version(version), fabric)
               .orElseThrow(
                   () ->
                       new IllegalStateException(

@@ -62,7 +62,8 @@ final class Transition {
             Outcome.newBuilder()
                 .setRefusal(verdict.getRefusal())
                 .setFingerprint(verdict.getFingerprint())
-                .build());
+                .build(),
+            verdict.getAccount());
         if (tenant
             .rollback()
             .filter(due -> due.isGivenUpAt(requestId, verdict.getRefusal()))
@@ -109,7 +110,8 @@ final class Transition {
           Outcome.newBuilder()
               .setVersion(version.value())
               .setFingerprint(step.getFingerprint())
-              .build());
+              .build(),
+          tenant.id().value());
     }
     tenants.saveSlices(tenant.id(), wave);
     Tenant committed = tenant.committing(wave, ledger.fabric(), this::windowOf);
@@ -143,7 +145,10 @@ final class Transition {
             .isPresent();
     if (!begunAsAnother && ledger.archive().recorded(tenant.id(), requestId).isEmpty()) {
       decide(
-          tenant, requestId, Outcome.newBuilder().setFingerprint(binding.getFingerprint()).build());
+          tenant,
+          requestId,
+          Outcome.newBuilder().setFingerprint(binding.getFingerprint()).build(),
+          binding.getAccount());
     }
   }
 
@@ -156,8 +161,8 @@ final class Transition {
         .orElse(true);
   }
 
-  private void decide(Tenant tenant, String requestId, Outcome outcome) {
-    ledger.archive().add(tenant.id(), requestId, outcome, ageMs);
+  private void decide(Tenant tenant, String requestId, Outcome outcome, String account) {
+    ledger.archive().add(tenant.id(), requestId, outcome, account, ageMs);
     outcomes.putLast(requestId, outcome);
   }
 }

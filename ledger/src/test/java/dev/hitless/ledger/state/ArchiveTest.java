@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.Binding;
+import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Member;
 import dev.hitless.wire.ledger.Retention;
@@ -69,5 +71,62 @@ class ArchiveTest extends OneSwitchLedger {
     ledger.apply(second);
 
     assertThat(ledger.ageMs()).isEqualTo(Age.TICK_MS);
+  }
+
+  @Test
+  void historyStaysWithinItsBytesAndLiveVersionsAndOutcomesOutlastIt() {
+    commit(ACME, "r1", rules(1, 2));
+    commit(ACME, "r2", rules(2, 3));
+    for (int version = 3; version <= 200; version++) {
+      var begin = begin(ACME, "r" + version, rules(version, version + 1)).toBuilder();
+      begin
+          .getTenantBuilder()
+          .getBeginBuilder()
+          .getStepsBuilder(0)
+          .getProvenanceBuilder()
+          .setSource("x".repeat(1 << 20));
+      ledger.apply(begin.build());
+      ledger.apply(record(ACME, record -> record.setCommit(Commit.getDefaultInstance())));
+      // A silent edge pins the first two.
+      collect(ACME, version == 3 ? 0 : version - 1);
+    }
+
+    assertThat(storedBytes()).isBetween(60L << 20, 65L << 20);
+    assertThat(ledger.archive().outcome(ACME, "r1")).isPresent();
+    assertThat(ledger.archive().policyAt(ledger.tenantOrUnborn(ACME), new Version(150)))
+        .isPresent();
+    assertThat(new Ledger(store).tenantOrUnborn(ACME).live())
+        .map(policy -> policy.sliceOn(LEAF))
+        .containsExactly(rules(1, 2), rules(2, 3), rules(200, 201));
+  }
+
+  @Test
+  void anOutcomeHasItsWholeTimeThoughItsIdWasBoundEarlierAndThenLeavesNothing() {
+    Retention brief = Archive.USUAL_RETENTION.toBuilder().setMs(60_000).build();
+    String requestId = "long".repeat(64);
+    ledger.apply(
+        record(
+            ACME,
+            record ->
+                record.addBindings(
+                    Binding.newBuilder().setRequestId(requestId).setAccount("token ana"))));
+    age(50_000, brief);
+    commit(ACME, requestId, Slice.EMPTY);
+
+    age(60_000, brief);
+    assertThat(ledger.archive().outcome(ACME, requestId)).isPresent();
+    age(Age.TICK_MS, brief);
+    assertThat(ledger.archive().recorded(ACME, requestId)).isEmpty();
+    assertThat(List.of("acme", "token ana"))
+        .allMatch(account -> store.get(Keys.requestIdUsage(account)) == null);
+  }
+
+  private long storedBytes() {
+    long[] bytes = {0};
+    store.scan(
+        new byte[0],
+        new byte[] {-1},
+        (key, value) -> (bytes[0] += key.length + (long) value.length) > 0);
+    return bytes[0];
   }
 }

@@ -81,7 +81,8 @@ public final class Simulation {
     paths.expect(Tripwire.Moment.values());
     paths.expect(Finale.Kind.values());
     for (Refusal.Reason reason : Refusal.Reason.values()) {
-      if (reason != Refusal.Reason.UNRECOGNIZED) {
+      // A quota lasts a day, and a run must settle.
+      if (reason != Refusal.Reason.UNRECOGNIZED && reason != Refusal.Reason.QUOTA) {
         paths.add(reason, 0);
       }
     }

@@ -82,7 +82,10 @@ public record Scenario(
           case 3 -> 16;
           default -> Tuning.DEFAULT.writeWindow();
         },
-        Tuning.DEFAULT.retention());
+        // A history this small loses steps that live versions were rebuilt from.
+        repairRate == 500
+            ? Tuning.DEFAULT.retention().toBuilder().setHistoryBytes(2_000).build()
+            : Tuning.DEFAULT.retention());
   }
 
   public boolean isCalm() {

@@ -1,0 +1,59 @@
+package dev.hitless.controller.rollout;
+
+import dev.hitless.controller.event.Answers;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Archive;
+import dev.hitless.ledger.state.Obstacle;
+import dev.hitless.ledger.state.Rollback;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Retention;
+import dev.hitless.wire.peer.Answer;
+import java.util.Optional;
+
+/**
+ * Bounds what a tenant's request ids take on disk, which must all be remembered for a day. Commits
+ * and refusals have room of their own, so that a flood of refusals stops no commit. An automatic
+ * rollback is never held up.
+ */
+record Quota(Archive archive, Retention limits) {
+  private static final int RETRY_AFTER_MS = 1_000;
+
+  static Quota of(Surroundings around) {
+    return new Quota(around.ledger().archive(), around.tuning().retention());
+  }
+
+  /** Anybody can think of more names, so what has no tenant counts against the token. */
+  static String accountOf(Tenant tenant, Provenance request) {
+    return tenant.version().equals(Version.NONE)
+        ? "token " + request.getAuthor()
+        : tenant.id().value();
+  }
+
+  Optional<Obstacle> obstacleToCommit(Tenant tenant, String requestId) {
+    return archive.usage(tenant.id().value()).getCommitBytes() < limits.getCommitIdBytes()
+            || Rollback.isReserved(requestId)
+        ? Optional.empty()
+        : Optional.of(
+            Obstacle.lasting(
+                Refusal.Reason.QUOTA,
+                "the request ids of this tenant's commits of the last day take all the room that they may. Wait for some to expire, or have --max-commit-id-bytes raised"));
+  }
+
+  /**
+   * The answer in place of a refusal that there is no room to record. Only a record could promise
+   * that the request never takes effect, so its outcome stays unknown.
+   */
+  Optional<Answer> inPlaceOfRefusal(String account, String requestId, String why) {
+    return archive.usage(account).getRefusalBytes() < limits.getRefusalBytes()
+            || Rollback.isReserved(requestId)
+        ? Optional.empty()
+        : Optional.of(
+            Answers.undecided(
+                "the refusals of %s in the last day take all the room that they may (--max-refusal-bytes), so this one can't be recorded. Valid changes still commit. It would be: %s"
+                    .formatted(account, why),
+                RETRY_AFTER_MS));
+  }
+}
