@@ -34,13 +34,6 @@ groups:
         annotations:
           summary: "A controller raised an alarm. See: hitless cluster status"
           runbook: docs/runbook.md#hitlessalarm
-      - alert: HitlessRestoreNotConfirmed
-        expr: max(hitless_restoring) == 1
-        for: 15m
-        labels: {severity: critical}
-        annotations:
-          summary: "A restored ledger waits to be confirmed, and takes no commits."
-          runbook: docs/runbook.md#hitlessrestorenotconfirmed
       - alert: HitlessCommitsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(hitless_commit_seconds_bucket{wait="in_force"}[10m]))) > 0.5
         for: 10m

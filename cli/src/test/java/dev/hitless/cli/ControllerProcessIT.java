@@ -134,13 +134,11 @@ class ControllerProcessIT {
         .isEqualTo(
             "[{\"switch\":\"s0\",\"changedTenants\":[\"edited\"],\"unknownSlices\":1},"
                 + "{\"switch\":\"s1\",\"changedTenants\":[],\"unknownSlices\":1}]");
-    assertThat(call(0, "/v1/cluster", "").get("alarms")).hasSize(1);
+    assertThat(call(0, "/v1/cluster", "").at("/hold/cause").asText()).isEqualTo("RESTORED");
     assertThat(call(0, "/v1/switches/s0", "").get("used").asInt()).isEqualTo(usedBefore);
 
     long confirmedMicros = 1000 * System.currentTimeMillis();
     JsonNode done = call(2, "/v1/restore", "{\"confirm\": true}");
-    // The backup agrees with this switch, but the tenant must leave it until all are put back.
-    assertThat(rulesRemovedFrom("s5", confirmedMicros)).isOne();
     assertThat(done.get("ledgerEpoch").asInt())
         .isGreaterThan(done.get("highestSwitchEpoch").asInt());
     await()
@@ -149,7 +147,10 @@ class ControllerProcessIT {
             () -> call(0, "/v1/switches/s0", ""),
             each ->
                 each.get("reachable").asBoolean() && each.get("used").asInt() == usedBefore - 2);
-    assertThat(commit(1, "edited", "again", 20, 21).get("version").asInt()).isEqualTo(2);
+    assertThat(commit(1, "edited", "again", 20, 21).get("version").asInt())
+        .isGreaterThan(1_000_000);
+    // The backup agrees with this switch, so none of its rules is touched.
+    assertThat(rulesRemovedFrom("s5", confirmedMicros)).isZero();
   }
 
   private long rulesRemovedFrom(String switchId, long sinceMicros) throws IOException {

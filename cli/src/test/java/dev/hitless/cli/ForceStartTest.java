@@ -9,6 +9,7 @@ import dev.hitless.controller.rehearsal.PrivateCluster;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -44,18 +45,27 @@ class ForceStartTest {
                   forceStart(founders.getFirst(), true).code() == 0
                       && told.isReady()
                       && other.isReady());
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(cluster(founders.get(1), "status").out())
+                      .contains("started by force"));
       assertThat(failures).isEmpty();
     }
   }
 
   private static Finished forceStart(NodeSettings controller, boolean acceptRisk) {
+    return cluster(controller, "force-start", "--accept-risk=" + acceptRisk);
+  }
+
+  private static Finished cluster(NodeSettings controller, String... words) {
     InetSocketAddress api = controller.listening().api();
-    return Finished.inProcess(
-        "cluster",
-        "force-start",
-        "--accept-risk=" + acceptRisk,
-        "--controller=" + api.getHostString() + ":" + api.getPort(),
-        "--ca=" + controller.certificates().resolve("ca.pem"),
-        "--token-file=" + controller.certificates().resolve("admin.token"));
+    var arguments = new ArrayList<>(List.of("cluster"));
+    arguments.addAll(List.of(words));
+    arguments.add("--controller=" + api.getHostString() + ":" + api.getPort());
+    arguments.add("--ca=" + controller.certificates().resolve("ca.pem"));
+    arguments.add("--token-file=" + controller.certificates().resolve("admin.token"));
+    return Finished.inProcess(arguments.toArray(String[]::new));
   }
 }

@@ -56,6 +56,7 @@ class ModuleRulesTest {
               "controller.ownership",
               "controller.rollout",
               "controller.reconcile",
+              "controller.restore",
               "agent.core",
               "agent.pipeline",
               "agent.tables",

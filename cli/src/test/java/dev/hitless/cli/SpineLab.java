@@ -89,6 +89,10 @@ final class SpineLab implements AutoCloseable {
     return own.lab();
   }
 
+  LabFile file() {
+    return file;
+  }
+
   HitlessClient client() {
     return client;
   }

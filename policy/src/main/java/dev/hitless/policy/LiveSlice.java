@@ -68,6 +68,26 @@ public record LiveSlice(List<Row> rows, boolean openEnded, Version stamp) {
         : Slice.EMPTY;
   }
 
+  /**
+   * This slice, with a row in front for each of those versions that shows its packets what {@code
+   * held} shows them.
+   *
+   * @param versions in rising order, and below this slice's
+   * @param keepStamp whether to stamp as {@code held} does, if that version still has a row
+   */
+  public LiveSlice keeping(LiveSlice held, List<Version> versions, boolean keepStamp) {
+    var all = new ArrayList<Row>();
+    versions.forEach(version -> all.add(new Row(version, held.at(version))));
+    all.removeIf(row -> row.slice().isEmpty());
+    all.addAll(rows);
+    boolean stampHasRow =
+        all.stream()
+            .anyMatch(row -> row.version().equals(held.stamp) && row.slice().attachmentCount() > 0);
+    return all.isEmpty()
+        ? ABSENT
+        : new LiveSlice(List.copyOf(all), openEnded, keepStamp && stampHasRow ? held.stamp : stamp);
+  }
+
   /** The distinct slices among the rows, oldest first. */
   public List<Slice> generations() {
     var generations = new ArrayList<Slice>(rows.size());

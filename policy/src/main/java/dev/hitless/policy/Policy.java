@@ -151,6 +151,13 @@ public final class Policy {
     return result.build(next);
   }
 
+  /** The same slices under a later version, which is then the floor of each. */
+  public Policy renewedAs(Version next) {
+    int[] since = new int[switches.length];
+    Arrays.fill(since, next.value());
+    return new Policy(next, switches, slices, since);
+  }
+
   /** Puts a policy together from slices that arrive in the order of their switches. */
   public static final class Builder {
     private SwitchId[] switches = new SwitchId[16];

@@ -93,12 +93,29 @@ public final class SliceWrites {
     return Optional.of(result);
   }
 
+  /** Likewise, with the rows and the stamp that the write keeps of what the switch holds. */
+  public static Optional<LiveSlice> resolveAgainst(Write write, LiveSlice held, DigestKey key) {
+    Optional<LiveSlice> named = resolve(write, held.generations(), key);
+    if (write.getKeptVersionsCount() == 0 && !write.getKeepStamp()) {
+      return named;
+    }
+    List<Version> kept = write.getKeptVersionsList().stream().map(Version::new).toList();
+    return named.map(slice -> slice.keeping(held, kept, write.getKeepStamp()));
+  }
+
   private static void requireSensible(Write write) {
     boolean sensible =
         write.getTenant() > 0
             && write.getStamp() >= 0
-            && Math.max(write.getRowsCount(), write.getDerivationsCount()) <= LiveSlice.MOST_ROWS;
+            && Math.max(
+                    write.getKeptVersionsCount() + write.getRowsCount(),
+                    write.getDerivationsCount())
+                <= LiveSlice.MOST_ROWS;
     int previous = 0;
+    for (int kept : write.getKeptVersionsList()) {
+      sensible &= kept > previous;
+      previous = kept;
+    }
     for (RowName row : write.getRowsList()) {
       sensible &= row.getVersion() > previous;
       previous = row.getVersion();

@@ -11,6 +11,7 @@ import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Fenced;
 import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.agent.ListSlices;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Report;
@@ -20,13 +21,19 @@ import dev.hitless.wire.agent.Surveyed;
 import dev.hitless.wire.agent.Written;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 
 /** Builds reports. Those that answer an order still lack its id. */
 final class Answers {
   private Answers() {}
 
-  static Report hello(SwitchId id, Epoch epoch, Mark mark) {
-    var hello = Hello.newBuilder().setSwitch(id.value()).setEpoch(epoch.value()).setMark(mark);
+  static Report hello(SwitchId id, Epoch epoch, Mark mark, Highest highest) {
+    var hello =
+        Hello.newBuilder()
+            .setHighest(highest)
+            .setSwitch(id.value())
+            .setEpoch(epoch.value())
+            .setMark(mark);
     return Report.newBuilder()
         .setHello(hello.setLevel(FormatLevel.SUPPORTED).setRelease(Release.NAME))
         .build();
@@ -34,6 +41,14 @@ final class Answers {
 
   static Report.Builder fenced(Epoch epoch, Mark mark) {
     return Report.newBuilder().setFenced(Fenced.newBuilder().setEpoch(epoch.value()).setMark(mark));
+  }
+
+  static Highest highest(Tables tables, Optional<Settings> settings) {
+    return Highest.newBuilder()
+        .setVersion(tables.highestVersion())
+        .setTenant(tables.highestTenant())
+        .setRevision(settings.map(Settings::revision).orElse(0L))
+        .build();
   }
 
   static Report.Builder written() {
@@ -80,7 +95,11 @@ final class Answers {
         .digests(
             tenant -> shards.contains(tenant.shard(request.getShardCount())),
             DigestKeys.read(request.getDigestKey()))
-        .forEach((tenant, digest) -> list.addTenants(tenant.value()).addDigests(digest));
+        .forEach(
+            (tenant, digest) ->
+                list.addTenants(tenant.value())
+                    .addDigests(digest)
+                    .addStamps(tables.of(tenant).live().stamp().value()));
     return Report.newBuilder().setSliceList(list);
   }
 }

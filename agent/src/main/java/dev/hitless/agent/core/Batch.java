@@ -112,7 +112,7 @@ final class Batch {
         upkeep.settings().orElseThrow(() -> new InvalidPolicyException("a write before a survey"));
     var tenant = new TenantNumber(write.getTenant());
     Holding held = tables.of(tenant).verified(tenant, settings.key());
-    Optional<LiveSlice> desired = SliceWrites.resolve(write, held.slices(), settings.key());
+    Optional<LiveSlice> desired = SliceWrites.resolveAgainst(write, held.live(), settings.key());
     if (desired.isEmpty()) {
       return Answers.declined(Declined.Cause.MISMATCH, "doesn't hold the slice that was expected");
     }

@@ -5,6 +5,7 @@ import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
@@ -74,7 +75,8 @@ final class Fence {
   private void greet(Inbox inbox) {
     if (!inbox.isGreeted()) {
       inbox.greet();
-      streams.send(inbox, List.of(Answers.hello(id, epoch, tables.mark())));
+      Highest highest = Answers.highest(tables, upkeep.settings());
+      streams.send(inbox, List.of(Answers.hello(id, epoch, tables.mark(), highest)));
     }
   }
 

@@ -31,8 +31,8 @@ public sealed interface Holding {
   /** The attachments whose places it takes; one may appear more than once. */
   List<Attachment> claims();
 
-  /** The slices that a write may build on. */
-  List<Slice> slices();
+  /** What a write may build on, or keep. Absent if it is damaged. */
+  LiveSlice live();
 
   /** Where the next slice goes. */
   Placement place(LiveSlice desired, DigestKey key);
@@ -76,13 +76,13 @@ public sealed interface Holding {
     @Override
     default List<Attachment> claims() {
       var claims = new ArrayList<Attachment>();
-      slices().forEach(slice -> claims.addAll(slice.attachments()));
+      live().generations().forEach(slice -> claims.addAll(slice.attachments()));
       return claims;
     }
 
     @Override
-    default List<Slice> slices() {
-      return placement().live().generations();
+    default LiveSlice live() {
+      return placement().live();
     }
 
     @Override
@@ -154,8 +154,8 @@ public sealed interface Holding {
     }
 
     @Override
-    public List<Slice> slices() {
-      return List.of();
+    public LiveSlice live() {
+      return LiveSlice.ABSENT;
     }
 
     @Override

@@ -75,6 +75,21 @@ public final class Tables {
     return holdings.isEmpty();
   }
 
+  /** 0 if there is none. */
+  public int highestTenant() {
+    return holdings.keySet().intStream().max().orElse(0);
+  }
+
+  /** That any row or stamp names. */
+  public int highestVersion() {
+    return holdings.values().stream()
+        .map(Holding::live)
+        .filter(live -> !live.isAbsent())
+        .mapToInt(live -> live.rows().getLast().version().max(live.stamp()).value())
+        .max()
+        .orElse(0);
+  }
+
   /** The ports that have attachments. */
   public Set<Integer> edgePorts() {
     return Collections.unmodifiableSet(placesByPort.keySet());

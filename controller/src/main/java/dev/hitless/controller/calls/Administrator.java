@@ -6,11 +6,14 @@ import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.controller.reach.Surveys;
+import dev.hitless.controller.restore.Acceptance;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.SwitchesReady;
@@ -40,6 +43,7 @@ public final class Administrator {
   private Replica.@Nullable Proposal proposal;
   private long heardAtRevision;
   private long nextSurveyMs;
+  private boolean startedByForce;
 
   public Administrator(Surroundings around) {
     this.around = around;
@@ -84,13 +88,23 @@ public final class Administrator {
     }
   }
 
+  public void onStartedByForce() {
+    startedByForce = true;
+  }
+
   public void flush() {
     Queued first = queue.peek();
     if (first != null && around.nowMs() > first.deadlineMs()) {
       abandon();
       reply(queue.remove().id(), Answers.undecided("the ledger did not answer in time"));
+    } else if (proposal == null && startedByForce) {
+      propose(
+          AdminRecord.newBuilder().setHold(Hold.Cause.FORCED_START),
+          applied -> startedByForce = applied instanceof Applied.Stale);
     } else if (proposal == null && around.replica().hasJoined()) {
-      if (first != null) {
+      if (first != null && first.change().hasAcceptLedger()) {
+        accept(first);
+      } else if (first != null) {
         propose(first.change().toBuilder(), applied -> onApplied(first, applied));
       } else if (!heard.isEmpty()) {
         var ready = SwitchesReady.newBuilder().setSurveyRevision(heardAtRevision);
@@ -103,6 +117,24 @@ public final class Administrator {
       nextSurveyMs = around.nowMs() + RESURVEY_MS;
       around.ledger().unready().forEach(around.switches()::surveyAgain);
       around.ledger().evicted().forEach(around.switches()::surveyAgain);
+    }
+  }
+
+  /** The operator names only the switches to go on without. How far to skip is decided here. */
+  private void accept(Queued queued) {
+    var acceptance =
+        new Acceptance(
+            around.ledger(), around.switches().hellos(), around.tuning().restoreMargin());
+    switch (acceptance.decide(queued.change().getAcceptLedger().getWithoutList())) {
+      case Acceptance.Skip(AcceptLedger record) ->
+          propose(
+              AdminRecord.newBuilder().setAcceptLedger(record),
+              applied -> onApplied(queued, applied));
+      case Acceptance.UnderWay _ -> reply(queue.remove().id(), Answers.DONE);
+      case Acceptance.Refuse(String why) ->
+          reply(
+              queue.remove().id(),
+              Answers.refused(Obstacle.lasting(Refusal.Reason.CONFLICT, why).refusal()));
     }
   }
 

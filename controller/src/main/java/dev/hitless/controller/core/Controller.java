@@ -20,12 +20,15 @@ import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.controller.reach.Surveys;
 import dev.hitless.controller.reach.Switchboard;
 import dev.hitless.controller.reconcile.Reconciler;
+import dev.hitless.controller.restore.Acceptance;
+import dev.hitless.controller.restore.Restorer;
 import dev.hitless.controller.rollout.Rollouts;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DigestKey;
+import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -54,7 +57,11 @@ public final class Controller {
   private final Administrator administrator;
   private final Rollouts rollouts;
   private final Reconciler reconciler;
+  private final Restorer restorer;
+  private final int restoreMargin;
   private final List<Surveys.Findings> findings = new ArrayList<>();
+  private Epoch seenEpoch = Epoch.NONE;
+  private boolean seenRestoring;
 
   /**
    * @param incarnation tells this start of the controller from all others, so should be random
@@ -71,6 +78,8 @@ public final class Controller {
     administrator = new Administrator(around);
     rollouts = new Rollouts(around);
     reconciler = new Reconciler(around, rollouts);
+    restorer = new Restorer(around);
+    restoreMargin = tuning.restoreMargin();
   }
 
   public void on(Event event, long nowMs) {
@@ -93,6 +102,7 @@ public final class Controller {
       case Event.PeerSaid(ControllerId from, PeerMessage message) -> onMessage(from, message);
       case Event.Called(CallId id, Call call) -> reception.take(id, call);
       case Event.Administered(CallId id, AdminRecord change) -> administrator.take(id, change);
+      case Event.StartedByForce _ -> administrator.onStartedByForce();
       case Event.HandOver(CallId id, long forMs) -> steward.handOver(id, forMs);
     }
   }
@@ -114,6 +124,7 @@ public final class Controller {
       rollouts.flush();
     } while (post.hasLocal());
     // Background work goes last, so that it is behind the commits on every stream.
+    restorer.flush();
     reconciler.flush();
     rollouts.flush();
     switches.flush();
@@ -126,6 +137,7 @@ public final class Controller {
     replica.restore(store);
     administrator.onRestored();
     switches.onRestored();
+    restorer.stop();
     onApplied(new Applied.Reassigned());
     // Repairs went with the rollouts, and the ledger has no trace of them.
     ledger().fabric().switches().forEach(each -> switches.surveyAgain(each.id()));
@@ -135,6 +147,8 @@ public final class Controller {
     switch (applied) {
       case Applied.Advanced advanced -> rollouts.onAdvanced(advanced);
       case Applied.Reassigned _ -> {
+        seenEpoch = ledger().ownership().epoch();
+        seenRestoring = ledger().quarantines().isRestoring();
         switches.surveyAll();
         rollouts.onOwnershipChanged();
         reception.onOwnershipChanged();
@@ -142,9 +156,18 @@ public final class Controller {
       case Applied.Administered _ -> {
         switches.surveyAll();
         rollouts.stirAll();
+        followRestore();
       }
       case Applied.Ticked _ -> rollouts.stirAll();
       case Applied.Stale _ -> {}
+    }
+  }
+
+  /** A restore begins with a new epoch, and ends with tenants that their owners must take up. */
+  private void followRestore() {
+    if (!seenEpoch.equals(ledger().ownership().epoch())
+        || seenRestoring != ledger().quarantines().isRestoring()) {
+      onApplied(new Applied.Reassigned());
     }
   }
 
@@ -190,6 +213,11 @@ public final class Controller {
 
   public Clocks clocks() {
     return replica.clocks();
+  }
+
+  /** The switches of the fabric that a restore would have to go on without. */
+  public List<SwitchId> unheardSwitches() {
+    return new Acceptance(ledger(), switches.hellos(), restoreMargin).unheard();
   }
 
   public Counters counters() {

@@ -32,6 +32,8 @@ public final class Counters {
     SHARDS_LOST("Shards that left this controller"),
     SWITCHES_SURVEYED("Times that a switch's digests were compared with the ledger"),
     SHARDS_LISTED("Shards of a switch whose digests were read tenant by tenant"),
+    TENANTS_RESTORED("Tenants that a restore took back to the ledger's policy"),
+    SLICES_WITHDRAWN("Slices that a restore had to remove before it could write the ledger's"),
     SLICES_SUSPECTED("Slices taken up for repair"),
     ENTRIES_SENT_WHOLE("Rules and attachments sent in whole slices, and not as differences");
 

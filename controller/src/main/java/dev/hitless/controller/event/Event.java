@@ -47,6 +47,9 @@ public sealed interface Event {
   /** A change to the fabric, an eviction or a setting. Answered exactly once. */
   record Administered(CallId id, AdminRecord change) implements Event {}
 
+  /** An operator lets this controller start without all voters, so commits may have been lost. */
+  record StartedByForce() implements Event {}
+
   /**
    * Give every shard away, and take none for this long. Answered once none is left, or can't go.
    */

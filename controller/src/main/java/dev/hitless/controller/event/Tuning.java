@@ -17,6 +17,8 @@ import dev.hitless.wire.ledger.Retention;
  * @param mostCalls under way at this controller, and {@code mostCallsPerTenant} queued for a tenant
  * @param fewEdges a tenant with no more than these flips them all before a commit is in force
  * @param writeWindow with this many orders unanswered, wide waves wait for their turn
+ * @param restoreMargin by how much a restore skips past the versions, tenant numbers and revisions
+ *     that it knows of, for those that only a silent switch or a client has seen
  */
 public record Tuning(
     int shardCount,
@@ -28,7 +30,19 @@ public record Tuning(
     int mostCallsPerTenant,
     int fewEdges,
     int writeWindow,
-    Retention retention) {
+    Retention retention,
+    int restoreMargin) {
   public static final Tuning DEFAULT =
-      new Tuning(60, 400, 500, 50_000, 500_000, 20_000, 1_000, 16, 600, Archive.USUAL_RETENTION);
+      new Tuning(
+          60,
+          400,
+          500,
+          50_000,
+          500_000,
+          20_000,
+          1_000,
+          16,
+          600,
+          Archive.USUAL_RETENTION,
+          1_000_000);
 }

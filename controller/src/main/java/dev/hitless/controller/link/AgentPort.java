@@ -58,7 +58,6 @@ public final class AgentPort implements AutoCloseable {
   // Confined to the deciding thread.
   private final Set<StreamId> knownToCore = new HashSet<>();
   private final Map<StreamId, Batch> batches = new LinkedHashMap<>();
-  private boolean held;
 
   private static final class Batch {
     final Orders.Builder orders = Orders.newBuilder();
@@ -121,18 +120,6 @@ public final class AgentPort implements AutoCloseable {
     }
   }
 
-  /**
-   * While agents are held the core doesn't hear of them, so it can write to no switch. On the
-   * deciding thread.
-   */
-  public void hold(boolean hold) {
-    if (hold != held) {
-      held = hold;
-      Status again = Status.UNAVAILABLE.withDescription("say hello again");
-      streams.values().forEach(link -> link.end(again));
-    }
-  }
-
   /** On the deciding thread. The order goes out at the next {@link #flush}, or before. */
   public void tell(Effect.TellAgent effect) {
     Batch batch = batches.computeIfAbsent(effect.stream(), _ -> new Batch());
@@ -175,7 +162,7 @@ public final class AgentPort implements AutoCloseable {
 
   /** On the deciding thread. The core hears a stream from its hello to its end, or not at all. */
   void deliver(Event.AgentSaid said) {
-    if (said.report().hasHello() && !held) {
+    if (said.report().hasHello()) {
       knownToCore.add(said.stream());
     }
     if (knownToCore.contains(said.stream())) {

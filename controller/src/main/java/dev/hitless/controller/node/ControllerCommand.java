@@ -72,7 +72,8 @@ public final class ControllerCommand implements Callable<Integer> {
       } else if (backup != null) {
         Restoration.seed(backup, settings.ledgerDirectory());
         out.println("Restored. Do the same for the other founders, and start them all.");
-        out.println("They write to no switch until the restore is confirmed.");
+        out.println("They write to no switch until the restore is confirmed: hitless restore");
+        out.println("WARNING: " + Restoration.REVOCATIONS_RETURN);
       } else {
         run(settings);
       }

@@ -181,7 +181,8 @@ final class ControllerOptions {
                 .setHistoryBytes(keepBytes)
                 .setCommitIdBytes(maxCommitIdBytes)
                 .setRefusalBytes(maxRefusalBytes)
-                .build()));
+                .build(),
+            usual.restoreMargin()));
   }
 
   Duration warmUp() {

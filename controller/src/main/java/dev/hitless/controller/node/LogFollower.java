@@ -4,10 +4,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.event.Event;
-import dev.hitless.controller.link.AgentPort;
 import dev.hitless.controller.reach.QuarantineText;
 import dev.hitless.controller.service.Health;
-import dev.hitless.controller.service.Restoration;
 import dev.hitless.ledger.log.ReplicatedState;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
@@ -21,16 +19,14 @@ import org.slf4j.Logger;
 final class LogFollower implements ReplicatedState {
   private final Decider decider;
   private final Tokens tokens;
-  private final AgentPort agents;
   private final Health health;
   private final Logger logger;
   private final CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
   private long adminRevision;
 
-  LogFollower(Decider decider, Tokens tokens, AgentPort agents, Health health, Logger logger) {
+  LogFollower(Decider decider, Tokens tokens, Health health, Logger logger) {
     this.decider = decider;
     this.tokens = tokens;
-    this.agents = agents;
     this.health = health;
     this.logger = logger;
   }
@@ -67,8 +63,6 @@ final class LogFollower implements ReplicatedState {
       tokens.follow(ledger.settings());
       announce(QuarantineText.alarms(ledger.quarantines()));
     }
-    agents.hold(Restoration.isHeld(ledger));
-    health.setRestoring(Restoration.isHeld(ledger));
   }
 
   private void announce(List<String> restrictions) {

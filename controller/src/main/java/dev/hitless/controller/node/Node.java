@@ -83,7 +83,7 @@ public final class Node implements AutoCloseable {
     audit = new AuditLog(settings.dataDirectory().resolve("audit"), name);
     var tokens = new Tokens(new AdminToken(settings.certificates()));
     var agents = new AgentPort(decider, scrapes.meters());
-    follower = new LogFollower(decider, tokens, agents, health, logger);
+    follower = new LogFollower(decider, tokens, health, logger);
     newcomerPorts =
         new NewcomerPorts(credentials, settings.listening().peers(), settings.listening().agents());
     var log =
@@ -123,7 +123,6 @@ public final class Node implements AutoCloseable {
     scrapes.flag("ready", "It should be sent requests", health::isReady);
     scrapes.flag("has.leader", "It knows a leader of the ledger", health::hasLeader);
     scrapes.flag("is.leader", "It leads", () -> parts.log().status().leader().equals(self));
-    scrapes.flag("restoring", "A restore waits to be confirmed", health::isRestoring);
     scrapes.gauge(
         "agents.connected", "Agents that have said hello", () -> parts.agents().all().size());
     scrapes.gauge("audit.lost", "Audit entries that were not written", audit::lostCount);

@@ -48,14 +48,17 @@ public final class QuarantineText {
     String choices =
         ". If the controllers have newer disks, start them from those. To go back to this ledger:"
             + " hitless restore. If it is a false alarm: hitless cluster resume";
-    return "the cluster is held, and writes to no switch, because "
+    return "the cluster is held, and takes no commits, because "
         + switch (hold.getCause()) {
           case RESTORED ->
               "the ledger was restored from a backup. To see and confirm what would change: hitless restore";
           case SWITCHES_AHEAD, UNRECOGNIZED ->
               "several switches have seen what the ledger has not (hitless switch list --quarantined), so it may have lost commits"
                   + choices;
-          case FORCED_START -> "it was started by force, and may have lost commits" + choices;
+          case FORCED_START ->
+              "it was started by force, and may have lost commits. To see and confirm what would change: hitless restore";
+          case RESTORING ->
+              "a restore is taking the tenants back to the ledger's policies. If that lasts, see which switch it waits for: hitless restore";
           case OPERATOR -> "an administrator asked for it. To end the hold: hitless cluster resume";
         };
   }

@@ -13,12 +13,16 @@ import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Release;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.ledger.Quarantine;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The streams from the agents. It puts the epoch on every order, and lets none out on a stream
@@ -51,6 +55,28 @@ public final class Switchboard {
   public boolean reaches(SwitchId switchId) {
     Line line = lines.get(switchId);
     return line != null && line.open && !quarantines.isHeld();
+  }
+
+  /** Whether it would be reachable but for the hold, through which only a restore may send. */
+  public boolean isOpen(SwitchId switchId) {
+    Line line = lines.get(switchId);
+    return line != null && line.open;
+  }
+
+  /**
+   * What each agent that is connected said last, in or out of the fabric, unless its switch is of
+   * another cluster.
+   */
+  public SortedMap<SwitchId, Hello> hellos() {
+    var hellos = new TreeMap<SwitchId, Hello>();
+    for (Line line : lines.values()) {
+      if (line.checksAwaited == 0
+          && Stream.concat(line.finding.stream(), quarantines.find(line.switchId).stream())
+              .noneMatch(found -> found.getReason() == Quarantine.Reason.OTHER_CLUSTER)) {
+        hellos.put(line.switchId, line.hello);
+      }
+    }
+    return hellos;
   }
 
   public int reachableCount() {
@@ -86,7 +112,7 @@ public final class Switchboard {
    */
   public void send(SwitchId switchId, Order.Builder order, Consumer<Optional<Report>> then) {
     Line line = Objects.requireNonNull(lines.get(switchId));
-    surveyIfStale(line);
+    surveys.sendIfStale(line);
     send(line, order, then);
   }
 

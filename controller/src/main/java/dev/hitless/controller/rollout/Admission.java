@@ -90,7 +90,8 @@ final class Admission {
     }
     try {
       Change difference = request.differenceTo(base, tenant, around.ledger());
-      return new Go(difference, base.after(difference, base.version().plus(1)));
+      return new Go(
+          difference, base.after(difference, around.ledger().versionAfter(base.version())));
     } catch (InvalidPolicyException invalid) {
       return new Stop(Obstacle.lasting(Refusal.Reason.INVALID, invalid.reason()));
     }
@@ -161,6 +162,7 @@ final class Admission {
     var preview =
         Preview.newBuilder()
             .setBaseVersion(tenant.version().value())
+            .setVersion(result.version().value())
             .setDifference(PackedChanges.pack(difference));
     difference
         .edits()

@@ -213,7 +213,8 @@ final class Backlog {
       }
       switch (admission.judge(request, tenant, policy)) {
         case Admission.Go go when mayOvertake(request, go, waiting) -> {
-          Step step = stepOf(request, go.difference(), tenant);
+          int skipped = go.result().version().value() - policy.version().value() - 1;
+          Step step = stepOf(request, go.difference(), tenant).setSkipped(skipped).build();
           begin.addSteps(step);
           bytes += step.getSerializedSize();
           policy = go.result();
@@ -285,7 +286,7 @@ final class Backlog {
         || timer.reached((request.arrivedMs() + request.deadlineMs()) / 2);
   }
 
-  private Step stepOf(Request request, Change difference, Tenant tenant) {
+  private Step.Builder stepOf(Request request, Change difference, Tenant tenant) {
     Call call = request.call();
     var provenance = call.getProvenance().toBuilder();
     if (call.hasRollbackTo()) {
@@ -302,7 +303,6 @@ final class Backlog {
         .setDeadlineMs(around.replica().clocks().toAgreedMs(request.deadlineMs()))
         .setDifference(PackedChanges.pack(difference))
         .setProvenance(provenance)
-        .setConfirmWithinMs(call.getConfirmWithinMs())
-        .build();
+        .setConfirmWithinMs(call.getConfirmWithinMs());
   }
 }

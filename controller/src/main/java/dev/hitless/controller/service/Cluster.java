@@ -2,6 +2,7 @@ package dev.hitless.controller.service;
 
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.event.Event;
 import dev.hitless.controller.link.ControllerAddresses;
 import dev.hitless.ledger.log.LogStatus;
 import dev.hitless.ledger.log.MemberStatus;
@@ -148,6 +149,7 @@ final class Cluster {
     if (waitingFor.isEmpty()) {
       message = parts.self() + " is not waiting to start. Nothing was done.";
     } else if (request.getAcceptRisk()) {
+      parts.desk().tell(new Event.StartedByForce());
       parts.log().overrideGate();
       message = parts.self() + " will start with a bare majority. " + ReplicatedLog.OVERRIDE_RISK;
     } else {

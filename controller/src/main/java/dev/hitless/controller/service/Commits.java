@@ -96,7 +96,7 @@ final class Commits {
             .setDifference(
                 PolicyWriter.difference(PackedChanges.unpack(preview.getDifference()))
                     .setFromVersion(preview.getBaseVersion())
-                    .setToVersion(preview.getBaseVersion() + 1));
+                    .setToVersion(preview.getVersion()));
     for (PeakUse use : preview.getPeaksList()) {
       plan.addSwitches(
           TableUse.newBuilder()

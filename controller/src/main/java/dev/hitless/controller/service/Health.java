@@ -31,7 +31,6 @@ public final class Health {
   private volatile long leaderChangedNanos = System.nanoTime();
   private volatile boolean leaving;
   private volatile boolean closed;
-  private volatile boolean restoring;
   private volatile List<String> restrictions = List.of();
   private final Deque<String> alarms = new ArrayDeque<>();
 
@@ -54,10 +53,6 @@ public final class Health {
   public void setHasLeader(boolean known) {
     leaderChangedNanos = System.nanoTime();
     hasLeader = known;
-  }
-
-  public void setRestoring(boolean held) {
-    restoring = held;
   }
 
   public void setRestrictions(List<String> current) {
@@ -88,19 +83,13 @@ public final class Health {
     return started;
   }
 
-  public boolean isRestoring() {
-    return restoring;
-  }
-
   public boolean hasLeader() {
     return hasLeader;
   }
 
   /** The restrictions, and the latest others since this controller started. */
   public synchronized List<String> alarms() {
-    return restoring
-        ? List.of(Restoration.NOTICE)
-        : Stream.concat(restrictions.stream(), alarms.stream()).toList();
+    return Stream.concat(restrictions.stream(), alarms.stream()).toList();
   }
 
   public Optional<String> whyNotServing() {

@@ -11,7 +11,6 @@ import com.google.protobuf.Message;
 import dev.hitless.controller.access.Permission;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.Endpoint;
-import dev.hitless.controller.api.ProblemException;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Pong;
 import io.grpc.MethodDescriptor;
@@ -42,15 +41,7 @@ public final class OperatorApi {
     var commits = new Commits(parts.desk(), parts.times());
     var policies = new Policies(parts.desk());
     var watches = new Watches(parts.desk(), parts.health()::isReady);
-    add(
-        OperatorGrpc.getCommitMethod(),
-        CHANGE_TENANT,
-        (caller, request) -> {
-          if (parts.health().isRestoring()) {
-            throw ProblemException.askLater(Restoration.NOTICE);
-          }
-          return commits.commit(caller, request);
-        });
+    add(OperatorGrpc.getCommitMethod(), CHANGE_TENANT, commits::commit);
     add(OperatorGrpc.getGetCommitMethod(), READ_TENANT, (_, request) -> commits.get(request));
     add(OperatorGrpc.getGetTenantMethod(), READ_TENANT, (_, request) -> policies.get(request));
     add(OperatorGrpc.getListTenantsMethod(), READ, policies::list);

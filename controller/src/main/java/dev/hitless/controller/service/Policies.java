@@ -147,7 +147,7 @@ final class Policies {
       version = Math.min(version, Paging.numbers(request.getPageToken(), 1)[0]);
     }
     var history = TenantHistory.newBuilder();
-    for (; version > 0; version--) {
+    for (; version > 0; version = view.before(version)) {
       Optional<VersionInfo> kept = view.describe(new Version(version));
       if (kept.isEmpty()) {
         break;
@@ -164,7 +164,7 @@ final class Policies {
     TenantView view = view(request.getTenant());
     int to = request.hasToVersion() ? request.getToVersion() : view.tenant().version().value();
     Policy after = view.policyAt(to);
-    int from = request.hasFromVersion() ? request.getFromVersion() : Math.max(0, to - 1);
+    int from = request.hasFromVersion() ? request.getFromVersion() : Math.max(0, view.before(to));
     return PolicyWriter.difference(view.policyAt(from).differenceTo(after))
         .setFromVersion(from)
         .setToVersion(to)

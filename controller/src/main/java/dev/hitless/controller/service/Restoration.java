@@ -1,28 +1,25 @@
 package dev.hitless.controller.service;
 
-import com.google.protobuf.ByteString;
 import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.AgentLink;
-import dev.hitless.controller.reach.Surveys;
 import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.Echoed;
-import dev.hitless.wire.agent.Order;
-import dev.hitless.wire.agent.Report;
-import dev.hitless.wire.agent.Survey;
-import dev.hitless.wire.agent.Write;
 import dev.hitless.wire.api.Backup;
 import dev.hitless.wire.api.FinishRestoreRequest;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.RestorePlan;
+import dev.hitless.wire.api.SwitchRewrite;
+import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
-import dev.hitless.wire.ledger.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,34 +28,23 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
 
 /**
- * Backups, and the way back from one. A restored ledger may be behind the fabric, so it carries a
- * hold: no controller writes to any switch until an operator has seen what would change.
+ * Backups, and the calls by which an operator sees what a held ledger would change and accepts it.
+ * The core decides all that follows.
  */
 public final class Restoration {
-  static final String NOTICE =
-      "the ledger was restored from a backup, and writes to no switch until the restore is"
-          + " confirmed: see hitless restore";
+  /** It is also shown when a folder is filled from a backup. */
+  public static final String REVOCATIONS_RETURN =
+      "Tokens and certificates that were revoked since this ledger's state are valid again, and"
+          + " tokens that were created since are gone. Revoke them again now, which works during the hold.";
 
-  private static final String HOLD = "restoring";
   private static final Duration BACKUP_PATIENCE = Duration.ofMinutes(10);
   private static final DateTimeFormatter BACKUP_NAME =
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
-  private static final Duration REMOVAL_PATIENCE = Duration.ofMinutes(1);
-
-  /** A packet that was stamped with a lost version must be gone before its tenant is back. */
-  private static final Duration PACKETS_IN_FLIGHT = Duration.ofSeconds(1);
-
-  /** Room for a switch that can't be asked now, and that has seen later epochs than the rest. */
-  private static final long EPOCH_MARGIN = 10_000;
 
   private final Parts parts;
 
@@ -76,13 +62,8 @@ public final class Restoration {
     var hold =
         AdminRecord.newBuilder()
             .setReadRevision(ledger.adminRevision())
-            .setSetting(
-                Setting.newBuilder().setKey(HOLD).setValue(ByteString.copyFromUtf8("held")));
+            .setHold(Hold.Cause.RESTORED);
     ledger.apply(LedgerRecord.newBuilder().setAdmin(hold).build());
-  }
-
-  public static boolean isHeld(Ledger ledger) {
-    return ledger.setting(HOLD).isPresent();
   }
 
   Backup backUp() {
@@ -100,92 +81,58 @@ public final class Restoration {
   }
 
   RestorePlan finish(FinishRestoreRequest request) {
-    if (!parts.desk().read(Restoration::isHeld)) {
-      throw new ProblemException(Problem.Reason.CONFLICT, "no restore is waiting to be confirmed");
+    if (!parts.desk().read(ledger -> ledger.quarantines().isHeld())) {
+      throw new ProblemException(
+          Problem.Reason.CONFLICT, "the cluster is not held, so there is no restore to confirm");
     }
+    RestorePlan.Builder plan = plan();
+    if (request.getConfirm()) {
+      var accept = AcceptLedger.newBuilder();
+      request
+          .getWithoutSwitchesList()
+          .forEach(name -> accept.addWithout(new SwitchId(name).value()));
+      if (request.getWithoutUnreachable()) {
+        accept.addAllWithout(plan.getUnreachableSwitchesList());
+      }
+      CoreAnswers.administer(parts.desk(), AdminRecord.newBuilder().setAcceptLedger(accept));
+    }
+    return plan.setLedgerEpoch((int) parts.desk().read(Ledger::ownership).epoch().value())
+        .setConfirmed(
+            request.getConfirm() || parts.desk().read(ledger -> ledger.quarantines().isRestoring()))
+        .build();
+  }
+
+  private RestorePlan.Builder plan() {
     Map<SwitchId, Echoed> echoes = Switches.echo(parts.agents().all());
-    long highest = echoes.values().stream().mapToLong(Echoed::getEpoch).max().orElse(0);
+    Set<SwitchId> unheard = Set.copyOf(parts.desk().peek(Controller::unheardSwitches));
+    Fabric fabric = parts.desk().read(Ledger::fabric);
     int shardCount = parts.desk().read(Ledger::ownership).shardCount();
     var comparison =
         new SliceComparison(Paging.tenantsAfter(parts.desk(), Optional.empty()), shardCount);
-    RestorePlan.Builder plan = plan(comparison, echoes).setHighestSwitchEpoch((int) highest);
-    if (request.getConfirm()) {
-      withdraw(comparison, echoes);
-      long target = Math.max(highest, epoch()) + EPOCH_MARGIN;
-      OwnershipEdits.amend(parts, map -> map.epoch().value() >= target, map -> map.again(target));
-      CoreAnswers.administer(
-          parts.desk(), AdminRecord.newBuilder().setSetting(Setting.newBuilder().setKey(HOLD)));
-    }
-    return plan.setLedgerEpoch((int) epoch()).setResumed(request.getConfirm()).build();
-  }
-
-  private RestorePlan.Builder plan(SliceComparison comparison, Map<SwitchId, Echoed> echoes) {
-    Fabric fabric = parts.desk().read(Ledger::fabric);
-    var plan = RestorePlan.newBuilder();
+    var plan = RestorePlan.newBuilder().addWarnings(REVOCATIONS_RETURN);
     for (Fabric.Switch each : fabric.switches()) {
-      Echoed echoed = echoes.get(each.id());
-      parts
-          .agents()
-          .find(each.id())
-          .flatMap(
-              link ->
-                  Optional.ofNullable(echoed)
-                      .flatMap(
-                          e ->
-                              comparison.of(
-                                  link,
-                                  e,
-                                  parts.desk().peek(core -> core.ledger().digestKey(each.id())))))
-          .ifPresentOrElse(
-              rewrite -> {
-                if (rewrite.getChangedTenantsCount() + rewrite.getUnknownSlices() > 0) {
-                  plan.addRewrites(rewrite);
-                }
-              },
-              () -> plan.addUnreachableSwitches(each.id().value()));
+      Echoed echoed = unheard.contains(each.id()) ? null : echoes.get(each.id());
+      Optional<SwitchRewrite> rewrite =
+          echoed == null ? Optional.empty() : compare(comparison, each.id(), echoed);
+      if (echoed == null || rewrite.isEmpty()) {
+        plan.addUnreachableSwitches(each.id().value());
+      } else {
+        plan.setHighestSwitchEpoch(Math.max(plan.getHighestSwitchEpoch(), (int) echoed.getEpoch()));
+        rewrite
+            .filter(found -> found.getChangedTenantsCount() + found.getUnknownSlices() > 0)
+            .ifPresent(plan::addRewrites);
+      }
     }
+    parts.agents().all().stream()
+        .map(AgentLink::switchId)
+        .filter(id -> fabric.find(id).isEmpty())
+        .sorted()
+        .forEach(id -> plan.addAgentsOutsideFabric(id.value()));
     return plan;
   }
 
-  /**
-   * Repair goes switch by switch, which is no versioned update. So a tenant that is to change first
-   * leaves every switch: until it is back its packets are dropped, and none sees both policies.
-   */
-  private void withdraw(SliceComparison comparison, Map<SwitchId, Echoed> echoes) {
-    List<CompletableFuture<Optional<Report>>> answers = new ArrayList<>();
-    comparison
-        .slicesOfDifferingTenants()
-        .forEach(
-            (id, tenants) -> {
-              AgentLink link = parts.agents().find(id).orElseThrow(Restoration::interrupted);
-              long epoch = Objects.requireNonNull(echoes.get(id)).getEpoch();
-              Survey.Builder survey =
-                  parts.desk().peek(core -> Surveys.orderFor(core.ledger(), id));
-              answers.add(
-                  link.ask(Order.newBuilder().setEpoch(epoch).setSurvey(survey), REMOVAL_PATIENCE));
-              for (TenantNumber tenant : tenants) {
-                var removal = Write.newBuilder().setTenant(tenant.value());
-                answers.add(
-                    link.ask(
-                        Order.newBuilder().setEpoch(epoch).setWrite(removal), REMOVAL_PATIENCE));
-              }
-            });
-    if (!answers.stream()
-        .map(CompletableFuture::join)
-        .allMatch(
-            answer -> answer.filter(done -> done.hasWritten() || done.hasSurveyed()).isPresent())) {
-      throw interrupted();
-    }
-    new CompletableFuture<>()
-        .completeOnTimeout(true, PACKETS_IN_FLIGHT.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
-  }
-
-  private static ProblemException interrupted() {
-    return ProblemException.askLater("a switch stopped answering, so the restore is still held");
-  }
-
-  private long epoch() {
-    return parts.desk().read(Ledger::ownership).epoch().value();
+  private Optional<SwitchRewrite> compare(SliceComparison comparison, SwitchId id, Echoed echoed) {
+    DigestKey key = parts.desk().peek(core -> core.ledger().digestKey(id));
+    return parts.agents().find(id).flatMap(link -> comparison.of(link, echoed, key));
   }
 }

@@ -15,11 +15,9 @@ import dev.hitless.wire.api.SwitchRewrite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,8 +28,6 @@ final class SliceComparison {
 
   private final Map<TenantNumber, Tenant> byNumber = new HashMap<>();
   private final Map<SwitchId, List<Tenant>> bySwitch = new HashMap<>();
-  private final Map<SwitchId, SliceList> lists = new HashMap<>();
-  private final Set<TenantNumber> differing = new HashSet<>();
   private final ListSlices everyShard;
 
   SliceComparison(Stream<Tenant> tenants, int shardCount) {
@@ -61,23 +57,7 @@ final class SliceComparison {
         .map(report -> compare(link.switchId(), report.getSliceList(), key));
   }
 
-  /** Of the switches compared so far: all that they hold of any tenant that differs anywhere. */
-  Map<SwitchId, List<TenantNumber>> slicesOfDifferingTenants() {
-    var slices = new HashMap<SwitchId, List<TenantNumber>>();
-    lists.forEach(
-        (id, listed) ->
-            slices.put(
-                id,
-                listed.getTenantsList().stream()
-                    .map(TenantNumber::new)
-                    .filter(differing::contains)
-                    .toList()));
-    slices.values().removeIf(List::isEmpty);
-    return slices;
-  }
-
   private SwitchRewrite compare(SwitchId id, SliceList listed, DigestKey key) {
-    lists.put(id, listed);
     var held = new HashMap<TenantNumber, Long>();
     bySwitch.getOrDefault(id, List.of()).forEach(tenant -> held.put(tenant.number(), 0L));
     for (int i = 0; i < Math.min(listed.getTenantsCount(), listed.getDigestsCount()); i++) {
@@ -89,10 +69,8 @@ final class SliceComparison {
       Tenant tenant = byNumber.get(slice.getKey());
       if (tenant == null) {
         unknown++;
-        differing.add(slice.getKey());
       } else if (tenant.sliceOn(id).digest(tenant.number(), key) != slice.getValue()) {
         changed.add(tenant.id().value());
-        differing.add(slice.getKey());
       }
     }
     return SwitchRewrite.newBuilder()

@@ -36,7 +36,12 @@ record TenantView(Tenant tenant, Archive archive) {
                             Integer.toUnsignedString(version),
                             Integer.compareUnsigned(version, tenant.version().value()) > 0
                                 ? "is yet to come"
-                                : "is no longer kept")));
+                                : "is no longer kept, or was skipped by a restore")));
+  }
+
+  /** The version that this one was made from. */
+  int before(int version) {
+    return archive.before(tenant, new Version(version)).value();
   }
 
   /** Empty once the version is no longer kept. */

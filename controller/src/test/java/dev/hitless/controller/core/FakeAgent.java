@@ -81,6 +81,7 @@ final class FakeAgent {
                 report
                     .getSliceListBuilder()
                     .addTenants(tenant)
+                    .addStamps(slice.stamp().value())
                     .addDigests(slice.digest(new TenantNumber(tenant), key));
               }
             });
@@ -95,8 +96,7 @@ final class FakeAgent {
 
   private void write(Write write, Report.Builder report) {
     writes.add(write);
-    SliceWrites.resolve(
-            write, slices.getOrDefault(write.getTenant(), LiveSlice.ABSENT).generations(), key)
+    SliceWrites.resolveAgainst(write, slices.getOrDefault(write.getTenant(), LiveSlice.ABSENT), key)
         .ifPresentOrElse(
             slice -> {
               slices.compute(write.getTenant(), (_, _) -> slice.isAbsent() ? null : slice);

@@ -112,7 +112,8 @@ class RetentionTest {
             usual.mostCallsPerTenant(),
             usual.fewEdges(),
             usual.writeWindow(),
-            retention.build());
+            retention.build(),
+            usual.restoreMargin());
     return new Bench(Bench.oneSwitch(), tuning);
   }
 }

@@ -58,6 +58,7 @@ class FailoverTest {
             usual.mostCallsPerTenant(),
             usual.fewEdges(),
             usual.writeWindow(),
-            usual.retention()));
+            usual.retention(),
+            Tuning.DEFAULT.restoreMargin()));
   }
 }

@@ -19,7 +19,8 @@ public final class ReplicatedLog implements AutoCloseable {
       The voters that are present will go on from the best log among them. If one of them has an \
       old or empty disk, commits that were acknowledged, and that only the missing voters still \
       hold, are lost for good. Make sure that the missing voters are not running, and empty their \
-      data folders before they start again.""";
+      data folders before they start again, but keep a copy. The cluster then takes no commits \
+      until you have seen what the switches hold, and confirmed it: hitless restore""";
 
   final Replication parts;
   private final AtomicBoolean closed = new AtomicBoolean();

@@ -2,11 +2,15 @@ package dev.hitless.ledger.state;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.api.FabricSpec;
+import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Quarantine;
@@ -15,6 +19,7 @@ import dev.hitless.wire.ledger.ReleaseSwitches;
 import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.ledger.StoredAdmin;
 import dev.hitless.wire.ledger.SwitchesReady;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -29,6 +34,8 @@ final class Administration {
   private long revision;
   private long fabricRevision;
   private long surveyRevision;
+  private Version skippedToVersion;
+  private TenantNumber skippedToNumber;
   private Fabric fabric;
   private final SortedSet<SwitchId> evicted;
   private final SortedSet<SwitchId> unready;
@@ -45,6 +52,8 @@ final class Administration {
     unready = Tenant.idsOf(stored.getUnreadyList());
     distrusted = Tenant.idsOf(stored.getDistrustedList());
     surveyRevision = stored.getSurveyRevision();
+    skippedToVersion = new Version(stored.getSkippedToVersion());
+    skippedToNumber = new TenantNumber(stored.getSkippedToTenantNumber());
     fabric = FabricSpecs.read(Keys.parse(FabricSpec.parser(), store.get(Keys.FABRIC)));
     store.scan(
         Keys.SETTINGS,
@@ -65,6 +74,14 @@ final class Administration {
 
   long surveyRevision() {
     return surveyRevision;
+  }
+
+  Version skippedToVersion() {
+    return skippedToVersion;
+  }
+
+  TenantNumber skippedToNumber() {
+    return skippedToNumber;
   }
 
   SortedSet<SwitchId> distrusted() {
@@ -108,7 +125,8 @@ final class Administration {
             quarantines.add(record.getQuarantine().getSwitchesList(), fabric, timeMs);
         case RELEASE -> obstacle = release(record.getRelease());
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
-        case RESUME -> obstacle = quarantines.resume();
+        case RESUME -> obstacle = resume();
+        case ACCEPT_LEDGER -> accept(record.getAcceptLedger(), timeMs);
         case KIND_NOT_SET -> {}
       }
     } catch (InvalidPolicyException invalid) {
@@ -117,17 +135,59 @@ final class Administration {
     if (!quarantines.isHeld()) {
       quarantines.current().values().forEach(this::cutOffIfUnknown);
     }
+    save();
+    return new Applied.Administered(obstacle.map(Obstacle::refusal));
+  }
+
+  private void save() {
     var stored = StoredAdmin.newBuilder().setRevision(revision).setFabricRevision(fabricRevision);
     evicted.forEach(each -> stored.addEvicted(each.value()));
     unready.forEach(each -> stored.addUnready(each.value()));
     distrusted.forEach(each -> stored.addDistrusted(each.value()));
     stored.setSurveyRevision(surveyRevision);
+    stored.setSkippedToVersion(skippedToVersion.value());
+    stored.setSkippedToTenantNumber(skippedToNumber.value());
     store.put(Keys.ADMIN, stored.build().toByteArray());
-    return new Applied.Administered(obstacle.map(Obstacle::refusal));
+  }
+
+  /** Repairs were dropped during the hold, so every switch is surveyed again. */
+  private Optional<Obstacle> resume() {
+    surveyRevision++;
+    return quarantines.resume();
+  }
+
+  private void accept(AcceptLedger accept, long timeMs) {
+    Set<SwitchId> without = Tenant.idsOf(accept.getWithoutList());
+    without.forEach(fabric::require);
+    distrust(without);
+    quarantines.accept(new Epoch(accept.getEpoch()), timeMs);
+    skippedToVersion = new Version(accept.getVersion());
+    skippedToNumber = new TenantNumber(accept.getTenantNumber());
+    fabricRevision = accept.getRevision();
+    surveyRevision = accept.getRevision();
+  }
+
+  void finishRestore() {
+    revision++;
+    surveyRevision++;
+    quarantines.finishRestore();
+    save();
+  }
+
+  /** Closes the links to these switches until they are reconciled. */
+  private void distrust(Collection<SwitchId> switches) {
+    distrusted.addAll(switches);
+    unready.addAll(switches);
+    surveyRevision++;
   }
 
   private Optional<Obstacle> put(PutFabric put, Tenants tenants) {
-    if (put.hasBaseRevision() && put.getBaseRevision() != fabricRevision) {
+    if (quarantines.isRestoring()) {
+      return Optional.of(
+          Obstacle.lasting(
+              Refusal.Reason.CONFLICT,
+              "a restore is under way. Change the fabric once it has finished: hitless cluster status"));
+    } else if (put.hasBaseRevision() && put.getBaseRevision() != fabricRevision) {
       return Optional.of(
           Obstacle.lasting(
               Refusal.Reason.CONFLICT,
@@ -149,9 +209,9 @@ final class Administration {
       unready.removeAll(removed);
       removed.forEach(quarantines::forget);
       distrusted.removeAll(removed);
-      if (!tenants.all().isEmpty()) {
+      if (!tenants.all().isEmpty() || skippedToNumber.value() > 0) {
         unready.addAll(change.rewired());
-        distrusted.addAll(change.entered());
+        distrust(change.entered());
       }
       fabric = change.after();
       fabricRevision++;
@@ -176,9 +236,8 @@ final class Administration {
    */
   private void cutOffIfUnknown(Quarantine quarantine) {
     var id = new SwitchId(quarantine.getSwitch());
-    if (Quarantines.holdsUnknownRules(quarantine) && distrusted.add(id)) {
-      unready.add(id);
-      surveyRevision++;
+    if (Quarantines.holdsUnknownRules(quarantine) && !distrusted.contains(id)) {
+      distrust(List.of(id));
     }
   }
 

@@ -41,8 +41,6 @@ public final class Archive {
   /** More than a record adds on average, and few enough not to hold up the next. */
   private static final int MAX_TRIMMED_AT_ONCE = 256;
 
-  private static final Version FIRST = new Version(1);
-
   private final Store store;
   private final HistoryBudget budget;
   // Only saves work: nothing is stored below it, but the store may be slow to skip deleted keys.
@@ -76,10 +74,10 @@ public final class Archive {
   /** The commit that made a version, unless it has been trimmed. */
   public Optional<Step> step(Tenant tenant, Version version) {
     Optional<Step> step = storedStep(tenant.number(), version);
-    if (step.isEmpty() || !version.equals(FIRST)) {
+    if (step.isEmpty() || !isFirst(version, step.get())) {
       return step;
     }
-    return policyAt(tenant, FIRST)
+    return policyAt(tenant, version)
         .map(
             first ->
                 step.get().toBuilder()
@@ -92,7 +90,20 @@ public final class Archive {
     return storedStep(tenant.number(), version).map(Step::getProvenance);
   }
 
-  /** Empty if the version is yet to come, or has been trimmed. */
+  /** The version that this one was made from. Numbers are skipped after a restore. */
+  public Version before(Tenant tenant, Version version) {
+    return before(version, storedStep(tenant.number(), version).orElse(Step.getDefaultInstance()));
+  }
+
+  private static Version before(Version version, Step step) {
+    return version.plus(-1 - step.getSkipped());
+  }
+
+  private static boolean isFirst(Version version, Step step) {
+    return before(version, step).equals(Version.NONE);
+  }
+
+  /** Empty if the version is yet to come, was skipped, or has been trimmed. */
   public Optional<Policy> policyAt(Tenant tenant, Version version) {
     return version.value() < 0 || tenant.version().isBefore(version)
         ? Optional.empty()
@@ -118,9 +129,9 @@ public final class Archive {
       policy =
           policy.after(
               PackedChanges.unpack(step.get().getDifference(), fabric).inverse(),
-              policy.version().plus(-1));
+              before(policy.version(), step.get()));
     }
-    return Optional.of(policy);
+    return Optional.of(policy).filter(found -> found.version().equals(to));
   }
 
   private Optional<Step> storedStep(TenantNumber tenant, Version version) {
@@ -130,7 +141,7 @@ public final class Archive {
 
   void add(TenantNumber tenant, Version version, Step step, long timeMs) {
     var kept = step.toBuilder().setTimeMs(timeMs).clearFingerprint();
-    if (version.equals(FIRST)) {
+    if (isFirst(version, step)) {
       // It would be a second copy of nearly every rule in the fabric, and can be worked out.
       kept.clearDifference();
     }

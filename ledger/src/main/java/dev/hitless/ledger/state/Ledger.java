@@ -10,10 +10,12 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.RestoreRecord;
 import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.StoredOwnership;
 import dev.hitless.wire.ledger.TenantRecord;
@@ -35,6 +37,9 @@ import java.util.function.Predicate;
  * otherwise.
  */
 public final class Ledger {
+  /** Its owner carries out a restore, for all shards. */
+  public static final int RESTORING_SHARD = 0;
+
   private final Store store;
   private final Age age;
   private final Archive archive;
@@ -74,7 +79,8 @@ public final class Ledger {
     return switch (record.getKindCase()) {
       case OWNERSHIP -> reassign(record.getOwnership());
       case TENANT -> advance(record);
-      case ADMIN -> administration.apply(record.getAdmin(), record.getTimeMs(), tenants);
+      case ADMIN -> administer(record);
+      case RESTORE -> restore(record);
       case TICK -> tick(record);
       case KIND_NOT_SET -> new Applied.Stale();
     };
@@ -110,6 +116,31 @@ public final class Ledger {
     return applied;
   }
 
+  private Applied administer(LedgerRecord record) {
+    Applied applied = administration.apply(record.getAdmin(), record.getTimeMs(), tenants);
+    if (ownership.epoch().isBefore(quarantines().acceptedEpoch())) {
+      ownership = ownership.skippedTo(quarantines().acceptedEpoch());
+      store.put(Keys.OWNERSHIP, ownership.stored().toByteArray());
+    }
+    return applied;
+  }
+
+  /** Fenced as rule 10 has it. Applying one twice does no harm, so it names no revision. */
+  private Applied restore(LedgerRecord envelope) {
+    RestoreRecord record = envelope.getRestore();
+    if (!quarantines().isRestoring()
+        || !ownership.gives(
+            RESTORING_SHARD, new ControllerId(envelope.getAuthor()), envelope.getIncarnation())
+        || record.getEpoch() < ownership.since(RESTORING_SHARD).value()) {
+      return new Applied.Stale();
+    }
+    new RestoreTransition(this, tenants, envelope.getTimeMs()).apply(record);
+    if (record.getFinished()) {
+      administration.finishRestore();
+    }
+    return new Applied.Administered(Optional.empty());
+  }
+
   private static Retention retentionOf(LedgerRecord record) {
     return record.hasRetention() ? record.getRetention() : Archive.USUAL_RETENTION;
   }
@@ -118,7 +149,7 @@ public final class Ledger {
     TenantRecord record = envelope.getTenant();
     var id = new TenantId(record.getTenant());
     int shard = ownership.shardOf(id);
-    Tenant tenant = tenants.find(id).orElseGet(() -> tenants.create(id, shard));
+    Tenant tenant = tenants.find(id).orElseGet(() -> tenants.create(id, shard, skippedToNumber()));
     // Rule 10: the author has owned the shard ever since it read the tenant, and read it as it is.
     if (!ownership.gives(shard, new ControllerId(envelope.getAuthor()), envelope.getIncarnation())
         || record.getEpoch() < ownership.since(shard).value()
@@ -274,6 +305,21 @@ public final class Ledger {
    */
   public boolean distrusts(SwitchId switchId) {
     return administration.distrusted().contains(switchId);
+  }
+
+  /** Where the last restore skipped to. No version that is made from then on is lower. */
+  public Version skippedToVersion() {
+    return administration.skippedToVersion();
+  }
+
+  /** Likewise, every tenant that is made from then on has a higher number. */
+  public TenantNumber skippedToNumber() {
+    return administration.skippedToNumber();
+  }
+
+  /** The version that a commit makes of that one. */
+  public Version versionAfter(Version version) {
+    return version.plus(1).max(skippedToVersion());
   }
 
   public long adminRevision() {

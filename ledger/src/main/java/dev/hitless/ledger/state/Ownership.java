@@ -54,6 +54,13 @@ public final class Ownership {
     return members.getOrDefault(controller, Member.getDefaultInstance()).getSupportedLevel();
   }
 
+  /** This map under a later epoch, in which every shard counts as having just moved. */
+  Ownership skippedTo(Epoch epoch) {
+    var next = stored.toBuilder().setMap(again(epoch.value())).clearSince();
+    owners.forEach(_ -> next.addSince(epoch.value()));
+    return new Ownership(next.build());
+  }
+
   /** A record that keeps this map, under a later epoch. */
   public OwnershipRecord.Builder again(long epoch) {
     return stored.getMap().toBuilder().setReadEpoch(epoch().value()).setEpoch(epoch);

@@ -54,6 +54,16 @@ public final class Quarantines {
     return state.hasHold();
   }
 
+  /** Whether the ledger has been accepted, and the tenants are on their way back to it. */
+  public boolean isRestoring() {
+    return isHeld() && state.getHold().getCause() == Hold.Cause.RESTORING;
+  }
+
+  /** That which the last restore skipped to. */
+  public Epoch acceptedEpoch() {
+    return new Epoch(state.getAcceptedEpoch());
+  }
+
   /** A live view. */
   public SortedMap<SwitchId, Quarantine> current() {
     return Collections.unmodifiableSortedMap(current);
@@ -106,7 +116,7 @@ public final class Quarantines {
 
   /** A hold that is on keeps its cause, unless this one is harder to end. */
   void hold(Hold.Cause cause, long timeMs) {
-    if (!isHeld() || cause == Hold.Cause.RESTORED) {
+    if (!isHeld() || cause == Hold.Cause.RESTORED || cause == Hold.Cause.FORCED_START) {
       save(state.toBuilder().setHold(Hold.newBuilder().setCause(cause).setTimeMs(timeMs)));
     }
   }
@@ -133,9 +143,10 @@ public final class Quarantines {
   Optional<Obstacle> resume() {
     if (!isHeld()) {
       return conflict("the cluster is not held");
-    } else if (state.getHold().getCause() == Hold.Cause.RESTORED) {
+    } else if (state.getHold().getCause() != Hold.Cause.SWITCHES_AHEAD
+        && state.getHold().getCause() != Hold.Cause.OPERATOR) {
       return conflict(
-          "the ledger was restored from a backup, so this hold is no false alarm. See: hitless restore");
+          "the ledger was restored or started by force, and must skip the numbers that it may have lost. See: hitless restore");
     }
     List.copyOf(current.values()).forEach(each -> save(each.toBuilder().setReviewed(true).build()));
     save(state.toBuilder().clearHold());
@@ -143,11 +154,12 @@ public final class Quarantines {
   }
 
   /**
-   * Ends the hold by giving up whatever the switches saw before that epoch, which the ledger has
-   * skipped to. That also goes for switches that are heard from only later.
+   * Begins a restore, by giving up whatever the switches saw before that epoch, which the ledger
+   * has skipped to. That also goes for switches that are heard from only later.
    */
-  void accept(Epoch epoch) {
-    save(state.toBuilder().clearHold().setAcceptedEpoch(epoch.value()));
+  void accept(Epoch epoch, long timeMs) {
+    var restoring = Hold.newBuilder().setCause(Hold.Cause.RESTORING).setTimeMs(timeMs);
+    save(state.toBuilder().setHold(restoring).setAcceptedEpoch(epoch.value()));
     for (Quarantine each : List.copyOf(current.values())) {
       if (isGivenUp(each)) {
         forget(new SwitchId(each.getSwitch()));
@@ -155,6 +167,10 @@ public final class Quarantines {
         save(each.toBuilder().setReviewed(true).build());
       }
     }
+  }
+
+  void finishRestore() {
+    save(state.toBuilder().clearHold());
   }
 
   void forget(SwitchId id) {

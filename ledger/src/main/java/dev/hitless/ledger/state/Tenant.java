@@ -216,18 +216,28 @@ public final class Tenant {
           next.leftovers = without(leftovers, prepared::contains);
           Version before = version();
           for (Step step : wave.steps()) {
+            Version made = before.plus(1 + step.getSkipped());
             next.rollback =
                 step.getConfirmWithinMs() == 0
                     ? null
-                    : new Rollback(
-                        before.plus(1), before, windows.apply(step.getConfirmWithinMs()));
-            before = before.plus(1);
+                    : new Rollback(made, before, windows.apply(step.getConfirmWithinMs()));
+            before = made;
           }
         });
   }
 
   Tenant aborting() {
     return changed(next -> next.open = null);
+  }
+
+  /**
+   * The committed policy as the only live version, under a number that no lost history has used. An
+   * open wave ends undecided. Every switch is untidy, and no answer may say more than is recorded.
+   */
+  Tenant renewedAs(Version version, Fabric fabric) {
+    var renewed = stored().toBuilder().clearOpen().setInForceExact(true);
+    committed().switches().forEach(each -> renewed.addUntidy(each.value()));
+    return restored(id, renewed.build(), List.of(committed().renewedAs(version)), fabric).revised();
   }
 
   Tenant withoutRollback() {

@@ -95,13 +95,11 @@ final class Tenants {
         switchId, _ -> new Holdings(byShard.size(), key.forSwitch(switchId)));
   }
 
-  /** A new tenant with the shard's next number. */
-  Tenant create(TenantId id, int shard) {
+  /** A new tenant with the shard's next number, which is above what a restore has skipped to. */
+  Tenant create(TenantId id, int shard, TenantNumber skippedTo) {
+    int place = skippedTo.value() / byShard.size() + byShard.get(shard).size() + 1;
     return new Tenant(
-        id,
-        new TenantNumber(
-            Math.addExact(
-                Math.multiplyExact(byShard.get(shard).size() + 1, byShard.size()), shard)));
+        id, new TenantNumber(Math.addExact(Math.multiplyExact(place, byShard.size()), shard)));
   }
 
   /** Moves the switches' sums from one state of a tenant to the next, which differ only there. */
@@ -115,10 +113,10 @@ final class Tenants {
     index(tenant);
   }
 
-  /** Stores the slices that a committed wave has changed. */
-  void saveSlices(TenantId tenant, Wave wave) {
-    for (SwitchId each : wave.touched()) {
-      Slice slice = wave.result().sliceOn(each);
+  /** Stores the slices that a newly committed policy has changed. */
+  void saveSlices(TenantId tenant, Policy policy, List<SwitchId> changed) {
+    for (SwitchId each : changed) {
+      Slice slice = policy.sliceOn(each);
       if (slice.isEmpty()) {
         store.delete(Keys.slice(tenant, each));
       } else {
@@ -126,7 +124,7 @@ final class Tenants {
         store.put(
             Keys.slice(tenant, each),
             ByteBuffer.allocate(Integer.BYTES + entries.length)
-                .putInt(wave.result().changedAt(each).value())
+                .putInt(policy.changedAt(each).value())
                 .put(entries)
                 .array());
       }

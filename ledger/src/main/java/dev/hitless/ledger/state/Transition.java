@@ -101,7 +101,7 @@ final class Transition {
   private Tenant commit(Tenant tenant, Wave wave) {
     Version version = tenant.version();
     for (Step step : wave.steps()) {
-      version = version.plus(1);
+      version = version.plus(1 + step.getSkipped());
       ledger.archive().add(tenant.number(), version, step, envelope.getTimeMs());
       ledger.recentCommits().add(tenant.id(), version);
       decide(
@@ -113,7 +113,7 @@ final class Transition {
               .build(),
           tenant.id().value());
     }
-    tenants.saveSlices(tenant.id(), wave);
+    tenants.saveSlices(tenant.id(), wave.result(), wave.touched());
     Tenant committed = tenant.committing(wave, ledger.fabric(), this::windowOf);
     var touched = new HashSet<>(wave.touched());
     for (SwitchId edge : wave.result().edges()) {

@@ -19,7 +19,7 @@ import java.util.Optional;
  */
 public record Wave(long attempt, Begin begin, Policy result, List<SwitchId> touched) {
   static Wave of(long attempt, Begin begin, Policy committed, Fabric fabric) {
-    Version last = committed.version().plus(begin.getStepsCount());
+    Version last = committed.version().plus(begin.getStepsCount() + begin.getSteps(0).getSkipped());
     Policy result = committed;
     for (Step step : begin.getStepsList()) {
       result = result.after(PackedChanges.unpack(step.getDifference(), fabric), last);

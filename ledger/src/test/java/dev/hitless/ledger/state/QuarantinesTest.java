@@ -70,7 +70,7 @@ class QuarantinesTest {
     add(0, Quarantine.Reason.UNKNOWN_MARK, 20, fabric);
     add(1, Quarantine.Reason.EPOCH_AHEAD, Long.MIN_VALUE, fabric);
     add(2, Quarantine.Reason.OTHER_CLUSTER, 20, fabric);
-    quarantines.accept(new Epoch(10_020));
+    quarantines.accept(new Epoch(10_020), 0);
 
     assertThat(new Quarantines(store).current()).containsOnlyKeys(id(1), id(2));
   }

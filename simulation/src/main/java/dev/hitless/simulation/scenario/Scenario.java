@@ -85,7 +85,9 @@ public record Scenario(
         // A history this small loses steps that live versions were rebuilt from.
         repairRate == 500
             ? Tuning.DEFAULT.retention().toBuilder().setHistoryBytes(2_000).build()
-            : Tuning.DEFAULT.retention());
+            : Tuning.DEFAULT.retention(),
+        // The checks keep a place for every version.
+        200);
   }
 
   public boolean isCalm() {

@@ -1,0 +1,164 @@
+package dev.hitless.controller.restore;
+
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Highest;
+import dev.hitless.wire.ledger.AcceptLedger;
+import dev.hitless.wire.ledger.Quarantine;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether a held ledger can be accepted as it is, and how far it must then skip so that no
+ * epoch, version, tenant number or revision of a lost history is used again.
+ */
+public final class Acceptance {
+  private static final long EPOCH_MARGIN = 10_000;
+
+  /** An agent that is more margins ahead than this is not believed, or it could use up a range. */
+  private static final long MAX_MARGINS_AHEAD = 200;
+
+  /** Versions and tenant numbers must have this far to go afterwards. */
+  private static final long MAX_SKIPPED_TO = Integer.MAX_VALUE - 100_000_000L;
+
+  private static final int MAX_NAMED = 20;
+
+  /** What to do with an operator's confirmation. */
+  public sealed interface Decision {}
+
+  /** Record this. */
+  public record Skip(AcceptLedger record) implements Decision {}
+
+  /** It repeats a confirmation that has been recorded. */
+  public record UnderWay() implements Decision {}
+
+  /** Nothing is recorded. */
+  public record Refuse(String why) implements Decision {}
+
+  /** The highest numbers that the ledger, or some switches, have seen. */
+  private record Seen(long epoch, long version, long tenant, long revision) {
+    Seen max(Seen other) {
+      return new Seen(
+          Math.max(epoch, other.epoch),
+          Math.max(version, other.version),
+          Math.max(tenant, other.tenant),
+          Math.max(revision, other.revision));
+    }
+
+    Seen plus(long margins, int margin) {
+      long more = margins * margin;
+      return new Seen(
+          epoch + margins * EPOCH_MARGIN, version + more, tenant + more, revision + more);
+    }
+  }
+
+  private final Ledger ledger;
+  private final int margin;
+  private final Seen recorded;
+  private final SortedMap<SwitchId, Seen> heard = new TreeMap<>();
+
+  public Acceptance(Ledger ledger, Map<SwitchId, Hello> hellos, int margin) {
+    this.ledger = ledger;
+    this.margin = margin;
+    recorded = seenBy(ledger);
+    Seen limit = recorded.plus(MAX_MARGINS_AHEAD, margin);
+    hellos.forEach((id, hello) -> heard.put(id, seenBy(id, hello)));
+    heard.values().removeIf(seen -> !limit.max(seen).equals(limit));
+  }
+
+  private static Seen seenBy(Ledger ledger) {
+    int version = ledger.skippedToVersion().value();
+    int number = ledger.skippedToNumber().value();
+    for (Tenant tenant : ledger.tenants()) {
+      version = Math.max(version, tenant.version().value());
+      number = Math.max(number, tenant.number().value());
+    }
+    return new Seen(ledger.ownership().epoch().value(), version, number, ledger.surveyRevision());
+  }
+
+  private Seen seenBy(SwitchId id, Hello hello) {
+    Quarantine earlier =
+        ledger.quarantines().current().getOrDefault(id, Quarantine.getDefaultInstance());
+    long epoch =
+        LongStream.of(
+                hello.getEpoch(),
+                hello.getMark().getEpoch(),
+                earlier.getEpoch(),
+                earlier.getMark().getEpoch())
+            .map(Acceptance::unsigned)
+            .max()
+            .orElseThrow();
+    Highest highest = hello.getHighest();
+    return new Seen(
+        epoch,
+        unsigned(highest.getVersion()),
+        unsigned(highest.getTenant()),
+        unsigned(highest.getRevision()));
+  }
+
+  private static long unsigned(long value) {
+    return value < 0 ? Long.MAX_VALUE : value;
+  }
+
+  /** The switches of the fabric whose agents are not connected, or are not believed. */
+  public List<SwitchId> unheard() {
+    return ledger.fabric().switches().stream()
+        .map(Fabric.Switch::id)
+        .filter(id -> !heard.containsKey(id))
+        .toList();
+  }
+
+  /** Takes the names of the switches that the operator agrees to go on without. */
+  public Decision decide(List<String> names) {
+    if (!ledger.quarantines().isHeld()) {
+      return new Refuse("the cluster is not held, so there is no restore to confirm");
+    }
+    Set<SwitchId> without = names.stream().map(SwitchId::new).collect(Collectors.toSet());
+    boolean restoring = ledger.quarantines().isRestoring();
+    List<SwitchId> missing =
+        unheard().stream()
+            .filter(id -> !without.contains(id) && !(restoring && ledger.distrusts(id)))
+            .toList();
+    if (!missing.isEmpty()) {
+      return new Refuse(
+          "%d switches were not heard from, such as %s. Bring their agents back, or go on with their links closed: hitless restore --confirm --without-unreachable"
+              .formatted(missing.size(), missing.subList(0, Math.min(missing.size(), MAX_NAMED))));
+    }
+    boolean repeated =
+        restoring
+            && Stream.concat(without.stream(), ledger.quarantines().current().keySet().stream())
+                .allMatch(ledger::distrusts);
+    return repeated ? new UnderWay() : skip(names);
+  }
+
+  /**
+   * A margin covers what only silent switches and clients saw of one lost history. There are more
+   * if this backup has been restored before, which the switches' epoch shows.
+   */
+  private Decision skip(List<String> without) {
+    Seen highest = heard.values().stream().reduce(recorded, Seen::max);
+    long lostRestores = (highest.epoch() - recorded.epoch() + EPOCH_MARGIN / 2) / EPOCH_MARGIN;
+    Seen target = highest.plus(1, margin).max(recorded.plus(1 + lostRestores, margin));
+    if (Math.max(target.revision(), Math.max(target.version(), target.tenant())) > MAX_SKIPPED_TO) {
+      return new Refuse(
+          "this cluster has too few versions or tenant numbers left to skip. Found a new one, and commit the policies to it");
+    }
+    return new Skip(
+        AcceptLedger.newBuilder()
+            .addAllWithout(without)
+            .setEpoch(target.epoch())
+            .setVersion((int) target.version())
+            .setTenantNumber((int) target.tenant())
+            .setRevision(target.revision())
+            .build());
+  }
+}

@@ -1,0 +1,40 @@
+package dev.hitless.controller.restore;
+
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Epoch;
+import org.jspecify.annotations.Nullable;
+
+/** Has a {@link Restore} running while the ledger is restoring and this controller is to do it. */
+public final class Restorer {
+  private final Surroundings around;
+  private @Nullable Restore restore;
+  private Epoch ownedSince = Epoch.NONE;
+
+  public Restorer(Surroundings around) {
+    this.around = around;
+  }
+
+  /** Accepting the ledger again counts as a move of the shard, so that also begins afresh. */
+  public void flush() {
+    if (!around.ledger().quarantines().isRestoring()
+        || !around.replica().owns(Ledger.RESTORING_SHARD)) {
+      stop();
+      return;
+    }
+    Epoch since = around.ledger().ownership().since(Ledger.RESTORING_SHARD);
+    if (restore == null || !since.equals(ownedSince)) {
+      stop();
+      ownedSince = since;
+      restore = new Restore(around);
+    }
+    restore.flush();
+  }
+
+  public void stop() {
+    if (restore != null) {
+      restore.abandon();
+      restore = null;
+    }
+  }
+}

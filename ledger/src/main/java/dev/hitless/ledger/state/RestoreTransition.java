@@ -1,0 +1,68 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.Progress;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.ledger.RestoreRecord;
+import dev.hitless.wire.ledger.Step;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Carries out what a restore's record says of tenants. */
+record RestoreTransition(Ledger ledger, Tenants tenants, long timeMs) {
+  void apply(RestoreRecord record) {
+    named(record.getRenewedList()).forEach(this::renew);
+    named(record.getReturnedList()).forEach(this::confirm);
+  }
+
+  private List<Tenant> named(List<Integer> numbers) {
+    return numbers.stream().flatMap(each -> tenants.find(new TenantNumber(each)).stream()).toList();
+  }
+
+  /** A tenant that never had a version gets none, and only loses its open wave. */
+  private void renew(Tenant tenant) {
+    Version version = ledger.skippedToVersion();
+    if (tenant.version().equals(Version.NONE)) {
+      tenants.save(tenants.recount(tenant, tenant.aborting().revised(), tenant.untidy()));
+    } else if (tenant.version().isBefore(version)) {
+      Tenant renewed = tenant.renewedAs(version, ledger.fabric());
+      ledger.archive().add(tenant.number(), version, step(tenant.version(), version), timeMs);
+      ledger.recentCommits().add(tenant.id(), version);
+      tenants.saveSlices(tenant.id(), renewed.committed(), renewed.committed().switches());
+      tenants.save(tenants.recount(tenant, renewed, renewed.untidy()));
+    }
+  }
+
+  private static Step step(Version from, Version to) {
+    return Step.newBuilder()
+        .setSkipped(to.value() - from.value() - 1)
+        .setProvenance(
+            Provenance.newBuilder()
+                .setAuthor("hitless")
+                .setComment("the ledger was restored; back to version " + from))
+        .build();
+  }
+
+  /** What concerns a distrusted switch is left for the tenant's owner, as after any silence. */
+  private void confirm(Tenant tenant) {
+    var progress = Progress.newBuilder();
+    trusted(tenant.untidy()).forEach(progress::addConfirmed);
+    trusted(tenant.pins().keySet()).forEach(progress::addUnpin);
+    if (Stream.concat(tenant.committed().edges().stream(), tenant.pins().keySet().stream())
+        .noneMatch(ledger::distrusts)) {
+      progress.setInForce(tenant.version().value());
+    }
+    if (Stream.concat(tenant.untidy().stream(), tenant.pins().keySet().stream())
+        .noneMatch(ledger::distrusts)) {
+      progress.setCollected(tenant.version().value());
+    }
+    tenants.save(tenant.revised().with(progress.build()));
+  }
+
+  private Stream<String> trusted(Set<SwitchId> switches) {
+    return switches.stream().filter(id -> !ledger.distrusts(id)).map(SwitchId::value);
+  }
+}
