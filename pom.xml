@@ -14,6 +14,7 @@
     <module>trust</module>
     <module>protocol</module>
     <module>openflow</module>
+    <module>testdisk</module>
     <module>ledger</module>
     <module>controller</module>
     <module>softswitch</module>
@@ -138,6 +139,11 @@
       <dependency>
         <groupId>dev.hitless</groupId>
         <artifactId>hitless-lab</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.hitless</groupId>
+        <artifactId>hitless-testdisk</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

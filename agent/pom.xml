@@ -49,5 +49,10 @@
       <artifactId>jazzer-junit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-testdisk</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -34,6 +34,10 @@
       <groupId>me.tongfei</groupId>
       <artifactId>progressbar</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-testdisk</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,5 +1,11 @@
 package dev.hitless.controller.node;
 
+import dev.hitless.trust.Identity;
+import io.grpc.StatusException;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.PeerMessage;
+import dev.hitless.wire.peer.PeerMessages;
+import dev.hitless.wire.peer.PeerStreamGrpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -104,6 +110,43 @@ class MembershipApiTest {
     String body =
         "{'name': '%s', 'ledgerAddress': '%s', 'peerAddress': '%s', 'agentAddress': '%s'}";
     return api.send("POST", "/v1/cluster/controllers", body.formatted(name, ledger, peer, agents));
+  }
+
+  @Test
+  void aControllerThatWasRemovedIsNotHeardThoughItKeepsItsCertificate() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1")) {
+      Rest api = cluster.api(0);
+      add(api, cluster.startJoiner(folder, "c2")).ok();
+      await().atMost(TestCluster.PATIENCE).until(() -> shardsOfSecond(api.get("/v1/cluster")) > 0);
+      api.send("POST", "/v1/cluster/controllers/c2/handover", "{}").ok();
+      assertThat(isSecondHeard(cluster, "while-a-member")).isTrue();
+
+      api.send("DELETE", "/v1/cluster/controllers/c2", "").ok();
+      await().atMost(TestCluster.PATIENCE).until(() -> cluster.node(0).parts.peers().others().isEmpty());
+
+      assertThat(isSecondHeard(cluster, "once-removed")).as("the removed one was heard").isFalse();
+    }
+  }
+
+  /** Passes on a commit as c2 would. If c1 takes it, a commit sent afterwards makes version 2. */
+  private static boolean isSecondHeard(TestCluster cluster, String tenant) throws Exception {
+    var call =
+        Call.newBuilder().setTenant(tenant).setRequestId("by-c2").setTimeoutMs((int) TestCluster.PATIENCE.toMillis());
+    var stream =
+        PeerStreamGrpc.newBlockingV2Stub(
+                cluster.dial(cluster.listening(0).peers(), Identity.controller("c2")))
+            .send();
+    stream.write(
+        PeerMessages.newBuilder().addMessages(PeerMessage.newBuilder().setCall(call)).build());
+    stream.halfClose();
+    try {
+      while (stream.hasNext()) {
+        stream.read();
+      }
+    } catch (StatusException _) {
+      // It hangs up once it has read everything.
+    }
+    return cluster.api(0).commit(tenant, "{}").ok().get("version").asInt() == 2;
   }
 
   private static int shardsOfSecond(Rest.Reply status) {

@@ -153,6 +153,9 @@ final class RunCommand extends LabStep {
             "this lab can't stay up: its faults need relays, which end with this command");
       }
       Lab lab = Lab.at(site, network);
+      if (Injector.needsTestDisks(schedule)) {
+        lab.controllers().useTestDisks();
+      }
       LabFile file = lab.start();
       file.write(dir.labFile());
       var faults = new Injector(lab, network, schedule, builds, new FaultLog());

@@ -1,5 +1,9 @@
 package dev.hitless.lab.deploy;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.hitless.testdisk.TestDisk;
+import dev.hitless.lab.LabException;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Layout.ControllerSite;
@@ -20,6 +24,8 @@ public final class Controllers {
   private final Site site;
   private final Routes routes;
   private final Health health;
+ private final Map<String, Object> diskLocks = new ConcurrentHashMap<>();
+ private volatile boolean onTestDisks;
 
   Controllers(Site site, Routes routes) {
     this.site = site;
@@ -29,6 +35,11 @@ public final class Controllers {
 
   public List<String> names() {
     return site.layout().controllers().stream().map(ControllerSite::name).toList();
+  }
+
+  /** Before they first start. It costs a copy of all that they sync. */
+  public void useTestDisks() {
+    onTestDisks = true;
   }
 
   public void start(String name, Jvm jvm) {
@@ -54,7 +65,8 @@ public final class Controllers {
     }
     arguments.addAll(jvm.controllerOptions());
     Jvm.Load load = site.load(site.layout().switchIds());
-    site.supervisor().start(name, jvm.command(Role.CONTROLLER, load, arguments));
+    List<String> command = jvm.command(Role.CONTROLLER, load, arguments);
+    site.supervisor().start(name, onTestDisks ? testDisk(name).command(command) : command);
   }
 
   public boolean isReady(String name) {
@@ -92,13 +104,37 @@ public final class Controllers {
     }
   }
 
+  /** Fails unless a loss of power would really drop what they have not synced. */
+  public void requireTestDisks() {
+    for (String name : names()) {
+      if (!testDisk(name).isRecording()) {
+        throw new LabException(name + " can't lose power: see " + site.supervisor().log(name));
+      }
+    }
+  }
+
+  /** The controller must be dead. */
+  public void losePower(String name) {
+    synchronized (diskLock(name)) { testDisk(name).losePower(); }
+  }
+
   public void emptyDisk(String name) {
-    Folders.delete(site.dir().controllerDisk(name));
+    synchronized (diskLock(name)) { testDisk(name).forget();
+ Folders.delete(site.dir().controllerDisk(name)); }
   }
 
   public void restoreOldDisk(String name) {
-    emptyDisk(name);
-    Folders.copy(site.dir().oldControllerDisk(name), site.dir().controllerDisk(name));
+    synchronized (diskLock(name)) { emptyDisk(name);
+ Folders.copy(site.dir().oldControllerDisk(name), site.dir().controllerDisk(name)); }
+  }
+
+  /** Faults that overlap may change one disk at the same time. */
+  private Object diskLock(String name) {
+    return diskLocks.computeIfAbsent(name, _ -> new Object());
+  }
+
+  private TestDisk testDisk(String name) {
+    return site.dir().controllerTestDisk(name);
   }
 
   private ControllerSite siteOf(String name) {

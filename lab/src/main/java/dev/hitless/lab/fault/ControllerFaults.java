@@ -1,5 +1,6 @@
 package dev.hitless.lab.fault;
 
+import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.deploy.Controllers;
@@ -59,10 +60,7 @@ final class ControllerFaults {
             names -> {
               lost.addAll(takeDown(names, fault.disk()));
               Waiting.pause(fault.length());
-              long started = WallClock.nanos();
-              bringUp(names);
-              names.forEach(controllers::awaitVoting);
-              restart.set(Span.since(started));
+ restart.set(restart(names));
               synchronized (this) {
                 diskLost.release(lost);
               }
@@ -73,6 +71,30 @@ final class ControllerFaults {
         done.hit(),
         done.span(),
         Optional.ofNullable(restart.get()));
+  }
+
+  Occurrence cutPower(Fault.PowerLoss fault) {
+    var restart = new AtomicReference<Span>();
+    Occurrence done =
+        absence(
+            fault,
+            choose(fault.target()),
+            names -> {
+              takeDown(names, Fault.Disk.KEPT);
+              long dueNanos = System.nanoTime() + fault.length().toNanos();
+              Parallel.forEach(names, names.size(), controllers::losePower);
+              Waiting.untilNanos(dueNanos);
+              restart.set(restart(names));
+            });
+    return new Occurrence(fault, done.hit(), done.span(), Optional.ofNullable(restart.get()));
+  }
+
+  /** Returns the time from starting them until they vote. */
+  private Span restart(List<String> names) {
+    long started = WallClock.nanos();
+    bringUp(names);
+    names.forEach(controllers::awaitVoting);
+    return Span.since(started);
   }
 
   Occurrence pause(Fault.PauseController fault) {

@@ -24,8 +24,15 @@ public record Injector(
     Lab lab, Network network, List<Scheduled> schedule, List<Build> upgrades, FaultLog log)
     implements Faults {
 
+  public static boolean needsTestDisks(List<Scheduled> schedule) {
+    return schedule.stream().anyMatch(one -> one.fault() instanceof Fault.PowerLoss);
+  }
+
   @Override
   public void beforeClockStarts() {
+    if (needsTestDisks(schedule)) {
+      lab.controllers().requireTestDisks();
+    }
     if (schedule.stream().anyMatch(Injector::needsOldDisk)) {
       lab.controllers().keepOldDisks();
     }
@@ -49,7 +56,8 @@ public record Injector(
   private Occurrence inflict(Scheduled one, ControllerFaults controllers, SwitchFaults switches) {
     return switch (one.fault()) {
       case Fault.KillController fault -> controllers.kill(fault);
-      case Fault.PauseController fault -> controllers.pause(fault);
+      case Fault.PowerLoss fault -> controllers.cutPower(fault);
+ case Fault.PauseController fault -> controllers.pause(fault);
       case Fault.IsolateController fault -> controllers.isolate(fault);
       case Fault.UpgradeControllers fault -> controllers.upgrade(fault, nextBuild(one));
       case Fault.KillAgents fault -> switches.killAgents(fault);

@@ -1,5 +1,6 @@
 package dev.hitless.lab.layout;
 
+import dev.hitless.testdisk.TestDisk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hitless.lab.LabException;
@@ -56,6 +57,11 @@ public record LabDir(Path root) {
 
   public Path controllerDisk(String name) {
     return root.resolve("state/controllers").resolve(name);
+  }
+
+  /** The same folder, as a disk that can lose power. */
+  public TestDisk controllerTestDisk(String name) {
+    return new TestDisk(controllerDisk(name), root.resolve("state/syncs").resolve(name));
   }
 
   public Path oldControllerDisk(String name) {

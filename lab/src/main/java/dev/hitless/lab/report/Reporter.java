@@ -139,7 +139,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
     long from = restart.fromNanos();
     double fromMs = run.ms(from);
     Map<String, Double> times = new TreeMap<>();
-    if (fault instanceof Fault.KillController kill) {
+    if (fault instanceof Fault.Kill kill) {
       times.put("voting", run.ms(restart.untilNanos()));
       if (kill.target() == Fault.Target.ALL) {
         DoubleStream later =

@@ -26,7 +26,14 @@ public sealed interface Fault {
     List<String> switches();
   }
 
-  record KillController(Target target, Duration length, Disk disk) implements Fault {}
+  /** A fault that kills controllers, and starts them again. */
+  sealed interface Kill extends Fault {
+    Target target();
+  }
+
+  record KillController(Target target, Duration length, Disk disk) implements Kill {}
+
+  record PowerLoss(Target target, Duration length) implements Kill {}
 
   record PauseController(Target target, Duration length) implements Fault {}
 
@@ -63,7 +70,8 @@ public sealed interface Fault {
       case "killController" ->
           new KillController(
               target(line), length(line), choice(Disk.class, line.path("disk").asText("kept")));
-      case "pauseController" -> new PauseController(target(line), length(line));
+      case "powerLoss" -> new PowerLoss(target(line), length(line));
+ case "pauseController" -> new PauseController(target(line), length(line));
       case "isolateController" -> new IsolateController(target(line), length(line));
       case "upgradeControllers" -> new UpgradeControllers();
       case "killAgents" -> new KillAgents(switches(line), length(line));

@@ -83,7 +83,7 @@ final class Doorkeeper {
         .build();
   }
 
-  private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+  RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
     StartGate gate = gateFor(request.getServerRequest());
     if (!Ballots.allowed(gate, request)) {
       return Ballots.refusal(gate, request);

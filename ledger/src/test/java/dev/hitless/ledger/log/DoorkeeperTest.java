@@ -1,5 +1,8 @@
 package dev.hitless.ledger.log;
 
+import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import static dev.hitless.ledger.log.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,17 +16,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DoorkeeperTest {
+  static final long VOTED_TERM = 7;
+
   @Test
   void newLeadersCommitDoesNotCommitTheFirstEntryOfADeposedOne(@TempDir Path disks)
       throws Exception {
     try (var cluster = new Cluster(disks, "a", "b", "c")) {
-      // Alone, it stays behind its own gate, and hears only what this test lets in.
       Node follower = cluster.start("a");
       LocalRaft raft = follower.log.parts.raft;
-      eventually("Ratis runs", () -> raft.division().getInfo().isFollower());
-      var open = new Standing("a", LogTuning.DEFAULT.heartbeat(), () -> true);
-      open.updateGate(StartGate::onCaughtUp);
-      var door = new Doorkeeper(raft, open, follower.log.parts.alarm);
+      Doorkeeper door = openDoorTo(follower);
 
       var first =
           LogEntryProto.newBuilder()
@@ -35,6 +36,25 @@ class DoorkeeperTest {
 
       assertThat(raft.commitIndex()).isEqualTo(-1);
     }
+  }
+
+  /** Has a member that is alone grant b a vote. */
+  static void voteAlone(Node member) throws IOException {
+    var request =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(from("b", VOTED_TERM).getServerRequest())
+            .setCandidateTerm(VOTED_TERM)
+            .setCandidateLastEntry(TermIndex.valueOf(VOTED_TERM - 1, 100).toProto());
+    assertThat(openDoorTo(member).vote(request.build()).getServerReply().getSuccess()).isTrue();
+  }
+
+  /** Alone, a member stays behind its own gate, and hears only what a test lets in. */
+  private static Doorkeeper openDoorTo(Node member) {
+    LocalRaft raft = member.log.parts.raft;
+    eventually("Ratis runs", () -> raft.division().getInfo().isFollower());
+    var open = new Standing("a", LogTuning.DEFAULT.heartbeat(), () -> true);
+    open.updateGate(StartGate::onCaughtUp);
+    return new Doorkeeper(raft, open, member.log.parts.alarm);
   }
 
   private static AppendEntriesRequestProto.Builder from(String leader, long term) {

@@ -1,0 +1,132 @@
+package dev.hitless.testdisk;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A folder that keeps, when its power is cut, only what POSIX promises: of a file, what it held
+ * when it was last synced, and of a directory, the names that it held when it was last synced.
+ *
+ * <p>It needs a C compiler and no privilege. One process at a time may use it.
+ *
+ * @param root what the process takes for its disk
+ * @param work a folder outside that, for the record of the syncs, which grows with what is synced
+ */
+public record TestDisk(Path root, Path work) {
+  private static final String LIBRARY = "librecord-syncs.so";
+
+  public TestDisk {
+    root = root.toAbsolutePath();
+    work = work.toAbsolutePath();
+  }
+
+  /** The command, changed so that it runs on this disk. */
+  public List<String> command(List<String> plain) {
+    try {
+      Files.createDirectories(root);
+      Files.createDirectories(syncs().folder());
+      if (Files.notExists(work.resolve(LIBRARY))) {
+        compile();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("can't prepare the test disk " + root, e);
+    }
+    List<String> command = new ArrayList<>();
+    command.add("env");
+    // LD_PRELOAD can't hold a path with a space in it.
+    command.addAll(List.of("LD_LIBRARY_PATH=" + work, "LD_PRELOAD=" + LIBRARY));
+    command.addAll(List.of("TEST_DISK_ROOT=" + root, "TEST_DISK_RECORD=" + syncs().folder()));
+    command.addAll(plain);
+    return command;
+  }
+
+  /** The command that runs a class of this process's class path on this disk. */
+  public List<String> java(Class<?> main, String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+    command.addAll(List.of(arguments));
+    return command(command);
+  }
+
+  /** Whether a process has started on it. One that couldn't load the library only says so. */
+  public boolean isRecording() {
+    return syncs().exists();
+  }
+
+  /** From now on, each sync begins that much later. Those that wait already go by the new delay. */
+  public void delaySyncs(Duration delay) {
+    try {
+      Path draft = Files.writeString(work.resolve("delay"), Long.toString(delay.toMillis()));
+      Files.move(draft, syncs().folder().resolve("delay"), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("can't slow the test disk " + root, e);
+    }
+  }
+
+  /** Drops all that was not synced, and ends any delay. The process must be dead. */
+  public void losePower() {
+    try {
+      if (isRecording()) {
+        delete(root);
+        syncs().rebuild(root);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("can't cut the power of the test disk " + root, e);
+    }
+    forget();
+  }
+
+  /** Whatever the next process finds in the folder is durable. For a disk that is swapped. */
+  public void forget() {
+    try {
+      delete(syncs().folder());
+    } catch (IOException e) {
+      throw new UncheckedIOException("can't reset the test disk " + root, e);
+    }
+  }
+
+  private SyncRecord syncs() {
+    return new SyncRecord(work.resolve("synced"));
+  }
+
+  private void compile() throws IOException {
+    String library = work.resolve(LIBRARY).toString();
+    Process compiler =
+        new ProcessBuilder("cc", "-O2", "-shared", "-fPIC", "-o", library, "-xc", "-", "-ldl")
+            .redirectErrorStream(true)
+            .start();
+    try (InputStream source = requireNonNull(TestDisk.class.getResourceAsStream("record-syncs.c"));
+        OutputStream input = compiler.getOutputStream()) {
+      source.transferTo(input);
+    }
+    String complaints = new String(compiler.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    if (compiler.onExit().join().exitValue() != 0) {
+      throw new IOException("cc failed. Are gcc and libc6-dev installed?\n" + complaints);
+    }
+  }
+
+  private static void delete(Path tree) throws IOException {
+    if (Files.exists(tree)) {
+      try (Stream<Path> paths = Files.walk(tree)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+}
