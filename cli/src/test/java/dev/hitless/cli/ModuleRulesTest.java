@@ -30,8 +30,10 @@ class ModuleRulesTest {
           Map.entry("agent", List.of("policy", "trust", "protocol", "openflow")),
           Map.entry("softswitch", List.of("openflow")),
           Map.entry("client", List.of("protocol")),
-          Map.entry("checker", List.of()), Map.entry("testdisk", List.of()),
-          Map.entry("lab", List.of("trust", "protocol", "openflow", "client", "checker", "testdisk")),
+          Map.entry("checker", List.of()),
+          Map.entry("testdisk", List.of()),
+          Map.entry(
+              "lab", List.of("trust", "protocol", "openflow", "client", "checker", "testdisk")),
           Map.entry(
               "simulation",
               List.of(

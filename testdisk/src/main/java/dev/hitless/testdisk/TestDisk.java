@@ -114,7 +114,8 @@ public record TestDisk(Path root, Path work) {
         OutputStream input = compiler.getOutputStream()) {
       source.transferTo(input);
     }
-    String complaints = new String(compiler.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    String complaints =
+        new String(compiler.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (compiler.onExit().join().exitValue() != 0) {
       throw new IOException("cc failed. Are gcc and libc6-dev installed?\n" + complaints);
     }

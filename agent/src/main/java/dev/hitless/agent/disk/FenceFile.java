@@ -58,8 +58,12 @@ public final class FenceFile {
   public Event.Reply storeGeneration(long generation) throws IOException {
     Path folder = Files.createDirectories(Objects.requireNonNull(file.getParent()));
     append("generation " + generation);
-    force(folder);
-    force(folder.resolve(".."));
+    // Any folder above that this user can write to may have been made just now.
+    for (Path each = folder.toRealPath();
+        each != null && Files.isWritable(each) && Files.isReadable(each);
+        each = each.getParent()) {
+      force(each);
+    }
     long claims =
         Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
             .filter(line -> line.startsWith("generation " + generation + " "))

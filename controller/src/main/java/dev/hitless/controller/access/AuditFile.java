@@ -30,6 +30,9 @@ final class AuditFile {
   private final Path file;
   private final long fullBytes;
 
+  /** Whether the file has been in its folder durably since this process last made or moved it. */
+  private boolean named;
+
   AuditFile(Path file, long fullBytes) {
     this.file = file;
     this.fullBytes = fullBytes;
@@ -51,6 +54,19 @@ final class AuditFile {
       }
       channel.force(false);
     }
+    if (!named) {
+      syncNames();
+    }
+  }
+
+  /** The file's, and its folder's. */
+  private void syncNames() throws IOException {
+    for (String folder : List.of(".", "..")) {
+      try (var channel = FileChannel.open(file.toAbsolutePath().resolveSibling(folder))) {
+        channel.force(true);
+      }
+    }
+    named = true;
   }
 
   private boolean endsMidLine() throws IOException {
@@ -65,6 +81,7 @@ final class AuditFile {
   }
 
   private void setAside() throws IOException {
+    named = false;
     for (int age = KEPT_FILES - 1; age > 0; age--) {
       if (Files.exists(aged(age - 1))) {
         Files.move(aged(age - 1), aged(age), StandardCopyOption.REPLACE_EXISTING);

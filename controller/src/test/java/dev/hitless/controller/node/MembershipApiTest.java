@@ -1,11 +1,5 @@
 package dev.hitless.controller.node;
 
-import dev.hitless.trust.Identity;
-import io.grpc.StatusException;
-import dev.hitless.wire.peer.Call;
-import dev.hitless.wire.peer.PeerMessage;
-import dev.hitless.wire.peer.PeerMessages;
-import dev.hitless.wire.peer.PeerStreamGrpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,10 +9,16 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.trust.Identity;
 import dev.hitless.wire.ledger.Founding;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Member;
 import dev.hitless.wire.ledger.OwnershipRecord;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.PeerMessage;
+import dev.hitless.wire.peer.PeerMessages;
+import dev.hitless.wire.peer.PeerStreamGrpc;
+import io.grpc.StatusException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -122,7 +122,9 @@ class MembershipApiTest {
       assertThat(isSecondHeard(cluster, "while-a-member")).isTrue();
 
       api.send("DELETE", "/v1/cluster/controllers/c2", "").ok();
-      await().atMost(TestCluster.PATIENCE).until(() -> cluster.node(0).parts.peers().others().isEmpty());
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> cluster.node(0).parts.peers().others().isEmpty());
 
       assertThat(isSecondHeard(cluster, "once-removed")).as("the removed one was heard").isFalse();
     }
@@ -131,7 +133,10 @@ class MembershipApiTest {
   /** Passes on a commit as c2 would. If c1 takes it, a commit sent afterwards makes version 2. */
   private static boolean isSecondHeard(TestCluster cluster, String tenant) throws Exception {
     var call =
-        Call.newBuilder().setTenant(tenant).setRequestId("by-c2").setTimeoutMs((int) TestCluster.PATIENCE.toMillis());
+        Call.newBuilder()
+            .setTenant(tenant)
+            .setRequestId("by-c2")
+            .setTimeoutMs((int) TestCluster.PATIENCE.toMillis());
     var stream =
         PeerStreamGrpc.newBlockingV2Stub(
                 cluster.dial(cluster.listening(0).peers(), Identity.controller("c2")))

@@ -1,8 +1,5 @@
 package dev.hitless.lab.deploy;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.hitless.testdisk.TestDisk;
 import dev.hitless.lab.LabException;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.layout.Layout;
@@ -12,9 +9,12 @@ import dev.hitless.lab.process.Folders;
 import dev.hitless.lab.process.Jvm;
 import dev.hitless.lab.process.Pid;
 import dev.hitless.lab.process.Role;
+import dev.hitless.testdisk.TestDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /** The lab's controllers and their disks. */
@@ -24,8 +24,8 @@ public final class Controllers {
   private final Site site;
   private final Routes routes;
   private final Health health;
- private final Map<String, Object> diskLocks = new ConcurrentHashMap<>();
- private volatile boolean onTestDisks;
+  private final Map<String, Object> diskLocks = new ConcurrentHashMap<>();
+  private volatile boolean onTestDisks;
 
   Controllers(Site site, Routes routes) {
     this.site = site;
@@ -115,17 +115,23 @@ public final class Controllers {
 
   /** The controller must be dead. */
   public void losePower(String name) {
-    synchronized (diskLock(name)) { testDisk(name).losePower(); }
+    synchronized (diskLock(name)) {
+      testDisk(name).losePower();
+    }
   }
 
   public void emptyDisk(String name) {
-    synchronized (diskLock(name)) { testDisk(name).forget();
- Folders.delete(site.dir().controllerDisk(name)); }
+    synchronized (diskLock(name)) {
+      testDisk(name).forget();
+      Folders.delete(site.dir().controllerDisk(name));
+    }
   }
 
   public void restoreOldDisk(String name) {
-    synchronized (diskLock(name)) { emptyDisk(name);
- Folders.copy(site.dir().oldControllerDisk(name), site.dir().controllerDisk(name)); }
+    synchronized (diskLock(name)) {
+      emptyDisk(name);
+      Folders.copy(site.dir().oldControllerDisk(name), site.dir().controllerDisk(name));
+    }
   }
 
   /** Faults that overlap may change one disk at the same time. */

@@ -60,7 +60,7 @@ final class ControllerFaults {
             names -> {
               lost.addAll(takeDown(names, fault.disk()));
               Waiting.pause(fault.length());
- restart.set(restart(names));
+              restart.set(restart(names));
               synchronized (this) {
                 diskLost.release(lost);
               }

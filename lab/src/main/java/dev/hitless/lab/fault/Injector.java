@@ -57,7 +57,7 @@ public record Injector(
     return switch (one.fault()) {
       case Fault.KillController fault -> controllers.kill(fault);
       case Fault.PowerLoss fault -> controllers.cutPower(fault);
- case Fault.PauseController fault -> controllers.pause(fault);
+      case Fault.PauseController fault -> controllers.pause(fault);
       case Fault.IsolateController fault -> controllers.isolate(fault);
       case Fault.UpgradeControllers fault -> controllers.upgrade(fault, nextBuild(one));
       case Fault.KillAgents fault -> switches.killAgents(fault);

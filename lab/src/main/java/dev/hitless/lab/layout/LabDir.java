@@ -1,11 +1,11 @@
 package dev.hitless.lab.layout;
 
-import dev.hitless.testdisk.TestDisk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hitless.lab.LabException;
 import dev.hitless.lab.process.Folders;
 import dev.hitless.lab.process.Scratch;
+import dev.hitless.testdisk.TestDisk;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

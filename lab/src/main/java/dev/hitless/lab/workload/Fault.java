@@ -71,7 +71,7 @@ public sealed interface Fault {
           new KillController(
               target(line), length(line), choice(Disk.class, line.path("disk").asText("kept")));
       case "powerLoss" -> new PowerLoss(target(line), length(line));
- case "pauseController" -> new PauseController(target(line), length(line));
+      case "pauseController" -> new PauseController(target(line), length(line));
       case "isolateController" -> new IsolateController(target(line), length(line));
       case "upgradeControllers" -> new UpgradeControllers();
       case "killAgents" -> new KillAgents(switches(line), length(line));

@@ -34,6 +34,7 @@ final class Applier extends BaseStateMachine {
   private static final int POLL_MILLIS = 10;
 
   private final Shelf shelf;
+  private final LogFolder folder;
   private final StateDriver driver;
   private final Packer packer;
   private final Standing standing;
@@ -49,12 +50,14 @@ final class Applier extends BaseStateMachine {
 
   Applier(
       Shelf shelf,
+      LogFolder folder,
       StateDriver driver,
       Packer packer,
       Standing standing,
       Snapshotter snapshotter,
       Alarm alarm) {
     this.shelf = shelf;
+    this.folder = folder;
     this.driver = driver;
     this.packer = packer;
     this.standing = standing;
@@ -111,6 +114,7 @@ final class Applier extends BaseStateMachine {
     var content = entry.getStateMachineLogEntry().getLogData();
     Parcel parcel = Parcel.parseFrom(content.asReadOnlyByteBuffer());
     int cost = content.size() + ENTRY_OVERHEAD_BYTES;
+    folder.syncThrough(entry.getIndex()).join();
     if (awaitRoom(cost)) {
       driver.apply(
           new LogPosition(entry.getTerm(), entry.getIndex()),

@@ -8,6 +8,7 @@ import dev.hitless.ledger.log.transport.Transport;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.util.List;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -24,6 +25,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 /** The way in for the other members' Raft traffic. Ratis sees only what the start gate admits. */
 final class Doorkeeper {
   private final LocalRaft raft;
+  private final LogFolder folder;
   private final Standing standing;
   private final Alarm alarm;
 
@@ -33,8 +35,12 @@ final class Doorkeeper {
    */
   private final Object writing = new Object();
 
-  Doorkeeper(LocalRaft raft, Standing standing, Alarm alarm) {
+  /** The term, and that of the last entry, when the folder was last synced. Under that lock. */
+  private List<Long> syncedTerms = List.of();
+
+  Doorkeeper(LocalRaft raft, LogFolder folder, Standing standing, Alarm alarm) {
     this.raft = raft;
+    this.folder = folder;
     this.standing = standing;
     this.alarm = alarm;
   }
@@ -61,12 +67,27 @@ final class Doorkeeper {
     } else {
       synchronized (writing) {
         reply = onDisk(() -> raft.server().appendEntries(withSafeCommit(request)));
+        syncNames();
       }
     }
     if (reply.getResult() == AppendResult.INCONSISTENCY && request.hasPreviousLog()) {
       stopIfDiverged(TermIndex.valueOf(request.getPreviousLog()));
     }
     return reply;
+  }
+
+  /**
+   * Entries that replace others always end in another term, and may be in a segment of the same
+   * name.
+   */
+  private void syncNames() throws IOException {
+    List<Long> terms = List.of(raft.term(), raft.lastPosition().term());
+    if (terms.equals(syncedTerms)) {
+      folder.syncIfChanged();
+    } else {
+      folder.sync();
+      syncedTerms = terms;
+    }
   }
 
   /**
@@ -89,7 +110,11 @@ final class Doorkeeper {
       return Ballots.refusal(gate, request);
     }
     synchronized (writing) {
-      return onDisk(() -> raft.server().requestVote(request));
+      RequestVoteReplyProto reply = onDisk(() -> raft.server().requestVote(request));
+      if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+        folder.sync();
+      }
+      return reply;
     }
   }
 
@@ -99,7 +124,12 @@ final class Doorkeeper {
       throw new IOException(raft.name() + " knows of a later term");
     }
     synchronized (writing) {
-      return raft.server().installSnapshot(request);
+      InstallSnapshotReplyProto reply = raft.server().installSnapshot(request);
+      if (request.getSnapshotChunk().getDone()) {
+        // The entries that follow are of no use without the snapshot.
+        folder.syncWithParents();
+      }
+      return reply;
     }
   }
 

@@ -8,7 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.apache.ratis.util.FileUtils;
 
-/** What snapshots and backups need of the file system. */
+/** What the log, snapshots and backups need of the file system. */
 final class Folders {
   private Folders() {}
 
@@ -45,6 +45,7 @@ final class Folders {
       Files.copy(file, target.resolve(file.getFileName()));
     }
     syncAll(target);
+    syncWithParents(target);
   }
 
   static void syncAll(Path path) throws IOException {
@@ -54,6 +55,15 @@ final class Folders {
       }
     }
     sync(path);
+  }
+
+  /** Also makes its name durable, and those of the folders above that this user may have made. */
+  static void syncWithParents(Path path) throws IOException {
+    for (Path each = path.toRealPath();
+        each != null && Files.isWritable(each) && Files.isReadable(each);
+        each = each.getParent()) {
+      sync(each);
+    }
   }
 
   static void sync(Path path) throws IOException {

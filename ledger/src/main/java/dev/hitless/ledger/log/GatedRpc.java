@@ -28,9 +28,11 @@ final class GatedRpc implements RaftServerRpc {
   private final LogSettings settings;
   private final Transport transport;
   private final Standing standing;
+  private final LogFolder folder;
   private final VotingWindow window;
 
-  GatedRpc(LogSettings settings, Transport transport, Standing standing) {
+  GatedRpc(LogSettings settings, Transport transport, Standing standing, LogFolder folder) {
+    this.folder = folder;
     this.settings = settings;
     this.transport = transport;
     this.standing = standing;
@@ -50,6 +52,7 @@ final class GatedRpc implements RaftServerRpc {
             : settings.tuning().longestElectionTimeout();
     long term = request.getCandidateTerm();
     if (!request.getPreVote()) {
+      folder.sync();
       window.asking(term, System.nanoTime());
     }
     var reply = call(request.getServerRequest(), Calls.VOTE, request, deadline);

@@ -20,6 +20,7 @@ public final class RatisPlugin implements RpcType {
       Transport transport,
       Standing standing,
       Snapshotter snapshotter,
+      LogFolder folder,
       Alarm alarm)
       implements ServerFactory {
 
@@ -31,7 +32,7 @@ public final class RatisPlugin implements RpcType {
 
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
-      return new GatedRpc(settings, transport, standing);
+      return new GatedRpc(settings, transport, standing, folder);
     }
 
     @Override

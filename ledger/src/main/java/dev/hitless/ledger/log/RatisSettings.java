@@ -1,5 +1,6 @@
 package dev.hitless.ledger.log;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -42,11 +43,19 @@ final class RatisSettings {
     return RaftGroup.valueOf(GROUP, peers);
   }
 
+  /** Where Ratis keeps the segments, the term and the vote. */
+  static Path logFolder(LogSettings settings) {
+    return storage(settings).resolve(GROUP.getUuid().toString()).resolve("current");
+  }
+
+  private static Path storage(LogSettings settings) {
+    return settings.directory().resolve("log");
+  }
+
   static RaftProperties properties(LogSettings settings) {
     var properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new RatisPlugin());
-    RaftServerConfigKeys.setStorageDir(
-        properties, List.of(settings.directory().resolve("log").toFile()));
+    RaftServerConfigKeys.setStorageDir(properties, List.of(storage(settings).toFile()));
     setTimeouts(properties, settings.tuning());
     setLog(properties, settings.tuning());
     // Roster has the stricter rule: it counts only voters that are well.

@@ -24,6 +24,7 @@ final class Replication {
 
   final Alarm alarm;
   final Packer packer;
+  final LogFolder folder;
   final Standing standing;
   final Snapshotter snapshotter;
   final StateDriver driver;
@@ -52,15 +53,16 @@ final class Replication {
     alarm = new Alarm(settings.directory(), onFatal);
     packer = new Packer(name, ThreadLocalRandom.current().nextLong());
     standing = new Standing(name, settings.tuning().heartbeat(), state::canLead);
+    folder = new LogFolder(RatisSettings.logFolder(settings), this::commitIndex, alarm);
     shelf = new Shelf(settings.directory());
     snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
     driver = new StateDriver(decidingThread, state, packer, standing, snapshotter, alarm);
-    applier = new Applier(shelf, driver, packer, standing, snapshotter, alarm);
+    applier = new Applier(shelf, folder, driver, packer, standing, snapshotter, alarm);
     transport = new Transport(name, tls(settings));
     settings
         .members()
         .forEach(each -> transport.learn(each.name(), each.address(), each.addedAt()));
-    var plugin = new RatisPlugin.Factory(settings, transport, standing, snapshotter, alarm);
+    var plugin = new RatisPlugin.Factory(settings, transport, standing, snapshotter, folder, alarm);
     raft =
         new LocalRaft(
             RaftServer.newBuilder()
@@ -92,7 +94,7 @@ final class Replication {
     }
     refuseOutgrownDisk();
     var proposer = new Proposer(packer, standing, raft, transport);
-    new Doorkeeper(raft, standing, alarm).serveOn(transport);
+    new Doorkeeper(raft, folder, standing, alarm).serveOn(transport);
     try {
       port = transport.listen(settings.listen());
     } catch (IOException e) {
@@ -105,10 +107,16 @@ final class Replication {
     spawn("handover", handover::yieldWhileUnfit);
   }
 
+  private long commitIndex() {
+    return raft.commitIndex();
+  }
+
   private void openDisk() throws IOException {
     Files.createDirectories(settings.directory());
     Watchdog.requireRoom(settings);
+    folder.syncLeftovers();
     raft.server().start();
+    folder.syncWithParents();
     long firstEntry = raft.division().getRaftLog().getStartIndex();
     if (firstEntry > shelf.latestIndex() + 1) {
       throw new IOException("no snapshot reaches entry " + firstEntry + ", where the log begins");

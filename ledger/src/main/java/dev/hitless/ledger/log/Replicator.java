@@ -2,6 +2,7 @@ package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.log.transport.Call;
 import dev.hitless.ledger.log.transport.Transport;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,6 +49,7 @@ final class Replicator extends LogAppenderBase {
 
   private final Transport transport;
   private final Snapshotter snapshotter;
+  private final LogFolder folder;
   private final Alarm alarm;
   private final Duration heartbeat;
   private final Semaphore wakeUps = new Semaphore(0);
@@ -66,6 +68,7 @@ final class Replicator extends LogAppenderBase {
     super(division, leader, follower);
     transport = parts.transport();
     snapshotter = parts.snapshotter();
+    folder = parts.folder();
     alarm = parts.alarm();
     heartbeat = parts.settings().tuning().heartbeat();
     sentNanos = System.nanoTime() - heartbeat.toNanos();
@@ -79,7 +82,7 @@ final class Replicator extends LogAppenderBase {
     while (isRunning() && !alarm.isStopped()) {
       try {
         step();
-      } catch (RaftLogIOException e) {
+      } catch (IOException e) {
         if (isRunning()) {
           alarm.diskFailed(e);
         }
@@ -92,7 +95,7 @@ final class Replicator extends LogAppenderBase {
     }
   }
 
-  private void step() throws InterruptedException, ExecutionException, RaftLogIOException {
+  private void step() throws InterruptedException, ExecutionException, IOException {
     wakeUps.drainPermits();
     long next = getFollower().getNextIndex();
     TermIndex previous = getPrevious(next);
@@ -110,7 +113,9 @@ final class Replicator extends LogAppenderBase {
       return;
     }
     commitIndexTold = getRaftLog().getLastCommittedIndex();
-    onReply(next, entries.size(), ask(Calls.APPEND, request(entries, previous), APPEND_DEADLINE));
+    AppendEntriesRequestProto request = request(entries, previous);
+    awaitWithHeartbeats(folder.syncThrough(request.getLeaderCommit()));
+    onReply(next, entries.size(), ask(Calls.APPEND, request, APPEND_DEADLINE));
   }
 
   private List<LogEntryProto> read(long from) throws RaftLogIOException {

@@ -54,6 +54,7 @@ final class Shelf implements StateMachineStorage {
         Folders.delete(entry);
       }
     }
+    Folders.syncAll(snapshots);
     findLatest();
   }
 

@@ -172,6 +172,8 @@ final class Snapshotter {
         upTo = Math.max(upTo, segment.getKey());
       }
     }
+    // Once the entry that named the members has gone, only a file that Ratis renamed has them.
+    Folders.sync(folder);
     division.getRaftLog().purge(Math.min(upTo, shelf.latestIndex()));
   }
 

@@ -1,17 +1,17 @@
 package dev.hitless.ledger.log;
 
-import java.io.IOException;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.server.protocol.TermIndex;
 import static dev.hitless.ledger.log.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.ledger.gate.StartGate;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.MetadataProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,7 +54,7 @@ class DoorkeeperTest {
     eventually("Ratis runs", () -> raft.division().getInfo().isFollower());
     var open = new Standing("a", LogTuning.DEFAULT.heartbeat(), () -> true);
     open.updateGate(StartGate::onCaughtUp);
-    return new Doorkeeper(raft, open, member.log.parts.alarm);
+    return new Doorkeeper(raft, member.log.parts.folder, open, member.log.parts.alarm);
   }
 
   private static AppendEntriesRequestProto.Builder from(String leader, long term) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.testdisk.TestDisk;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -93,7 +92,9 @@ class PowerLossTest {
   private void assertKept(Node node) throws IOException {
     List<String> committed = Files.readAllLines(scratch.resolve("committed"));
     assertThat(committed).isNotEmpty();
-    assertThat(node.read()).as("the records after the power loss").startsWith(committed.toArray(String[]::new));
+    assertThat(node.read())
+        .as("the records after the power loss")
+        .startsWith(committed.toArray(String[]::new));
   }
 
   private static TestDisk diskIn(Path scratch) {
