@@ -71,7 +71,9 @@ class PowerLossTest {
     TestDisk disk = play(Story.ONE_VOTES);
 
     try (var cluster = new Cluster(disk.root(), "a", "b", "c")) {
-      assertThat(cluster.start("a").log.parts.raft.term()).isEqualTo(DoorkeeperTest.VOTED_TERM);
+      assertThat(cluster.start("a").log.parts.raft.term())
+          .as("the term after the power loss")
+          .isEqualTo(DoorkeeperTest.VOTED_TERM);
     }
   }
 

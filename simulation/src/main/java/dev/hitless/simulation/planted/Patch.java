@@ -23,18 +23,17 @@ import java.util.stream.Collectors;
  * + the new text
  * </pre>
  *
- * @param seeds within which the simulation must catch it
+ * @param text the whole file, whose lines such as {@code seeds} say what must catch the bug
  */
-record Patch(String name, int seeds, List<Replacement> replacements) {
+public record Patch(String name, String text, List<Replacement> replacements) {
   static final String SUFFIX = ".bug";
 
-  private static final Pattern SEEDS = Pattern.compile("^seeds (\\d+)$", Pattern.MULTILINE);
   private static final Pattern REPLACEMENT =
       Pattern.compile("^file (.+)\n((?:-.*\n)+)((?:\\+.*\n)*)", Pattern.MULTILINE);
 
-  record Replacement(String file, String before, String after) {}
+  public record Replacement(String file, String before, String after) {}
 
-  static Patch read(Path file) throws IOException {
+  public static Patch read(Path file) throws IOException {
     return parse(file.getFileName().toString().replace(SUFFIX, ""), Files.readString(file));
   }
 
@@ -44,11 +43,24 @@ record Patch(String name, int seeds, List<Replacement> replacements) {
       replacements.add(
           new Replacement(each.group(1), unmarked(each.group(2)), unmarked(each.group(3))));
     }
-    var seeds = SEEDS.matcher(text);
-    if (replacements.isEmpty() || !seeds.find()) {
-      throw new IllegalArgumentException(name + " needs a line of seeds, and a replacement");
+    if (replacements.isEmpty()) {
+      throw new IllegalArgumentException(name + " needs a replacement");
     }
-    return new Patch(name, Integer.parseInt(seeds.group(1)), replacements);
+    return new Patch(name, text, replacements);
+  }
+
+  /** The rest of the line that begins with this word. */
+  public String setting(String word) {
+    return text.lines()
+        .filter(line -> line.startsWith(word + " "))
+        .map(line -> line.substring(word.length() + 1))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException(name + " needs a line of " + word));
+  }
+
+  /** Within how many the simulation must catch it. */
+  int seeds() {
+    return Integer.parseInt(setting("seeds"));
   }
 
   private static String unmarked(String lines) {
@@ -56,7 +68,7 @@ record Patch(String name, int seeds, List<Replacement> replacements) {
   }
 
   /** The patched text of each file that it touches. */
-  Map<Path, String> applyIn(Path root) throws IOException {
+  public Map<Path, String> applyIn(Path root) throws IOException {
     var patched = new LinkedHashMap<Path, String>();
     for (Replacement replacement : replacements) {
       Path file = root.resolve(replacement.file());

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.StringWriter;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -19,10 +20,10 @@ import javax.tools.SimpleJavaFileObject;
 import javax.tools.ToolProvider;
 
 /** A second copy of the project's classes, some of them compiled in memory from patched sources. */
-final class PatchedCode extends ClassLoader {
+public final class PatchedCode extends ClassLoader {
   private final Map<String, ByteArrayOutputStream> compiled = new HashMap<>();
 
-  PatchedCode(Map<Path, String> sources) throws IOException {
+  public PatchedCode(Map<Path, String> sources) throws IOException {
     super(PatchedCode.class.getClassLoader());
     JavaCompiler compiler = ToolProvider.getSystemJavaCompiler();
     List<JavaFileObject> units =
@@ -34,6 +35,15 @@ final class PatchedCode extends ClassLoader {
       if (!compiler.getTask(errors, files, null, List.of("-proc:none"), null, units).call()) {
         throw new IllegalArgumentException("the patched code does not compile:\n" + errors);
       }
+    }
+  }
+
+  /** Writes the patched classes, to go first on the class path of another process. */
+  public void writeTo(Path folder) throws IOException {
+    for (var each : compiled.entrySet()) {
+      Path file = folder.resolve(each.getKey().replace('.', '/') + ".class");
+      Files.createDirectories(file.getParent());
+      Files.write(file, each.getValue().toByteArray());
     }
   }
 
