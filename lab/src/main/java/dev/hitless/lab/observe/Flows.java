@@ -38,7 +38,16 @@ public final class Flows {
     if (flow.match().has(Field.ETH_DST)) {
       return (int) flow.match().value(Field.ETH_DST);
     }
-    return (int) written(flow, Field.ETH_DST).orElse(flow.cookie()).longValue();
+    return isMark(flow)
+        ? (int) flow.cookie()
+        : (int) written(flow, Field.ETH_DST).orElse(flow.cookie()).longValue();
+  }
+
+  /** The ledger's mark is kept in the actions of an entry for packets to port 0, which none is. */
+  private static boolean isMark(Flow flow) {
+    return flow.table() == EGRESS
+        && flow.match().has(Field.METADATA)
+        && flow.match().value(Field.METADATA) == 0;
   }
 
   /** The rule that it is, or the attachment that it admits packets at. */
