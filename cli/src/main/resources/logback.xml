@@ -12,6 +12,11 @@
   <logger name="org.apache.ratis" level="ERROR"/>
   <!-- It prints a stack trace whenever a peer goes away in the middle of a message. -->
   <logger name="io.grpc.netty.NettyServerHandler" level="ERROR"/>
+  <!-- Anybody who can connect can make these warn, as often as they like. -->
+  <logger name="com.linecorp.armeria.server.HttpServerPipelineConfigurator" level="ERROR"/>
+  <logger name="com.linecorp.armeria.server.HttpServerHandler" level="ERROR"/>
+  <logger name="com.linecorp.armeria.internal.common.AbstractHttp2ConnectionHandler" level="ERROR"/>
+  <logger name="com.linecorp.armeria.internal.common.Http2GoAwayHandler" level="ERROR"/>
   <!-- It warns at every start that the older reflection service is offered too. -->
   <logger name="com.linecorp.armeria.server.grpc.GrpcServiceBuilder" level="ERROR"/>
   <root level="WARN">

@@ -23,7 +23,14 @@ public final class CommandFailure extends RuntimeException {
       case UNKNOWN, UNRECOGNIZED -> new CommandFailure(Exit.UNKNOWN, "unknown: " + message);
       case NOT_FOUND -> new CommandFailure(Exit.REFUSED, "not found: " + message);
       case UNAUTHENTICATED, FORBIDDEN -> new CommandFailure(Exit.REFUSED, "denied: " + message);
-      case INVALID, CONFLICT, TABLE_FULL, SWITCH_UNREACHABLE, TIMED_OUT, QUOTA, REQUEST_ID_REUSED ->
+      case INVALID,
+          CONFLICT,
+          TABLE_FULL,
+          SWITCH_UNREACHABLE,
+          TIMED_OUT,
+          QUOTA,
+          CANCELLED,
+          REQUEST_ID_REUSED ->
           new CommandFailure(Exit.REFUSED, "refused (" + problem.getReason() + "): " + message);
     };
   }

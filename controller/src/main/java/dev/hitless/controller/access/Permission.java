@@ -19,6 +19,10 @@ public enum Permission {
     return description;
   }
 
+  public boolean isForAdmins() {
+    return this == INSPECT || this == ADMINISTER;
+  }
+
   /** Whether such a call goes into the audit trail even when it is allowed. */
   public boolean changes() {
     return this == CHANGE_TENANT || this == ADMINISTER;

@@ -8,12 +8,22 @@ import java.util.Locale;
  * The holder of a token.
  *
  * @param tenants of an operator: names, or prefixes that end in a star
+ * @param tokenKey the ledger's setting that holds the token; empty if it is not in the ledger
  */
-public record Principal(String name, Role role, List<String> tenants) {
-  public static final Principal NOBODY = new Principal("", Role.ROLE_UNSPECIFIED, List.of());
+public record Principal(String name, Role role, List<String> tenants, String tokenKey) {
+  public static final Principal NOBODY = new Principal("", Role.ROLE_UNSPECIFIED, List.of(), "");
 
   /** The holder of the token that was made with the certificates. */
-  public static final Principal FIRST_ADMIN = new Principal("admin", Role.ADMIN, List.of());
+  public static final Principal FIRST_ADMIN = new Principal("admin", Role.ADMIN, List.of(), "");
+
+  public boolean isInLedger() {
+    return !tokenKey.isEmpty();
+  }
+
+  /** Whether there is any tenant for which it may. */
+  public boolean mayEver(Permission permission) {
+    return may(permission, "") || (role == Role.OPERATOR && !permission.isForAdmins());
+  }
 
   public boolean may(Permission permission, String tenant) {
     return switch (permission) {

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.hitless.trust.AdminToken;
 import dev.hitless.trust.Secrets;
 import dev.hitless.wire.api.TokenInfo;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,12 @@ import java.util.SortedMap;
  * hash of its secret; the secret itself is stored nowhere. Any thread may look one up.
  */
 public final class Tokens {
+  /**
+   * No controller accepts a token on the word of a copy of the ledger that may be older than this.
+   * So a revocation holds everywhere once this long has passed, whoever lags or is cut off.
+   */
+  public static final Duration MAX_AGE = Duration.ofSeconds(1);
+
   private static final String PREFIX = "token/";
 
   private final AdminToken firstAdmin;
@@ -45,12 +52,12 @@ public final class Tokens {
     byKey = in(settings);
   }
 
-  public Optional<Principal> find(String secret) {
-    String hash = Secrets.hash(secret);
-    if (firstAdmin.hasHash(hash)) {
+  public Optional<Principal> find(String secretHash) {
+    if (firstAdmin.hasHash(secretHash)) {
       return Optional.of(Principal.FIRST_ADMIN);
     }
-    return Optional.ofNullable(byKey.get(PREFIX + hash))
-        .map(token -> new Principal(token.getName(), token.getRole(), token.getTenantsList()));
+    String key = PREFIX + secretHash;
+    return Optional.ofNullable(byKey.get(key))
+        .map(token -> new Principal(token.getName(), token.getRole(), token.getTenantsList(), key));
   }
 }

@@ -1,5 +1,7 @@
 package dev.hitless.controller.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpResponse;
@@ -10,18 +12,18 @@ import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceBindingBuilder;
 import com.linecorp.armeria.server.file.FileService;
-import com.linecorp.armeria.server.grpc.GrpcService;
-import dev.hitless.controller.access.Tokens;
 import dev.hitless.trust.Credentials;
+import dev.hitless.trust.limit.ConnectionBudgets;
 import dev.hitless.wire.api.OperatorGrpc;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -29,7 +31,13 @@ import java.util.function.Supplier;
 /** The operators' port: the API both ways, its descriptions, health, metrics and the web page. */
 public final class ApiServer implements AutoCloseable {
   private static final int THREADS = 4;
-  private static final int MOST_CONNECTIONS = 10_000;
+  private static final int MAX_ANONYMOUS_CONNECTIONS = 6_000;
+  private static final int MAX_CONNECTIONS_WITH_TOKEN = 12_000;
+  private static final int MAX_CONNECTIONS_PER_TOKEN = 10_000;
+
+  /** More than a token may have calls, so that its pings never wait for a stream. */
+  private static final int MAX_STREAMS_PER_CONNECTION = 32_768;
+
   private static final int PAGE_REQUEST_BYTES = 64 << 10;
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
   private static final String WEB_PAGE = "/dev/hitless/controller/web";
@@ -37,14 +45,11 @@ public final class ApiServer implements AutoCloseable {
   /**
    * What the port serves.
    *
-   * @param catchUp blocks until the tokens are up to date
    * @param whyNotReady must not block; {@code metrics} may
    */
   public record Content(
       List<Endpoint<?, ?>> endpoints,
       Gateway gateway,
-      Tokens tokens,
-      Runnable catchUp,
       Supplier<Optional<String>> whyNotReady,
       Supplier<List<String>> restrictions,
       Supplier<String> metrics) {}
@@ -53,12 +58,22 @@ public final class ApiServer implements AutoCloseable {
   private final Server server;
 
   public ApiServer(InetSocketAddress address, Credentials credentials, Content content) {
+    MeterRegistry meters = content.gateway().meters();
+    var connections =
+        ConnectionBudgets.of(
+            MAX_ANONYMOUS_CONNECTIONS, MAX_CONNECTIONS_WITH_TOKEN, MAX_CONNECTIONS_PER_TOKEN);
+    CallBudgets.measure(meters, "anonymous_connections", connections.anonymous());
+    CallBudgets.measure(meters, "connections", connections.identified());
+    var calls = new OpenCalls(new CallBudgets(meters));
+    var entrance = new Entrance(content.gateway().tokens(), calls, content.gateway());
     ServerBuilder builder =
         Server.builder()
             .port(address, SessionProtocol.HTTPS)
             .tls(credentials.keyFactory())
             .workerGroup(loops, false)
-            .maxNumConnections(MOST_CONNECTIONS)
+            .childChannelPipelineCustomizer(
+                pipeline -> ApiConnection.install(pipeline.channel(), connections))
+            .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
             .maxRequestLength(PAGE_REQUEST_BYTES)
             .idleTimeout(Duration.ofMinutes(2))
             // Hedging clients cancel many calls, which would otherwise count as an attack.
@@ -69,51 +84,46 @@ public final class ApiServer implements AutoCloseable {
             .disableServerHeader()
             .addHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'")
             .addHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff");
-    addEndpoints(builder, content);
-    addPages(builder, content);
+    addEndpoints(builder, content, entrance);
+    addPages(builder, content, entrance);
     server = builder.build();
     server.start().join();
+    long periodMs = OpenCalls.CHECK_PERIOD.toMillis();
+    loops.scheduleWithFixedDelay(
+        () -> calls.check(System.nanoTime()), periodMs, periodMs, TimeUnit.MILLISECONDS);
   }
 
-  private static void addEndpoints(ServerBuilder builder, Content content) {
-    var entrance = new Entrance(content.tokens(), content.catchUp(), content.gateway());
-    GrpcService grpc = GrpcFront.service(content.endpoints(), content.gateway());
+  private static void addEndpoints(ServerBuilder builder, Content content, Entrance entrance) {
     for (Endpoint<?, ?> endpoint : content.endpoints()) {
-      var json = new HttpFront(endpoint, content.gateway());
-      route(
-          builder,
-          endpoint.httpMethod(),
-          endpoint.httpPath(),
-          entrance.guard(endpoint, json, HttpFront::respond));
-      route(
-          builder,
-          HttpMethod.POST,
-          "/" + endpoint.method().getFullMethodName(),
-          entrance.guard(endpoint, grpc, GrpcFront::refuse));
+      route(builder, endpoint.httpMethod(), endpoint.httpPath())
+          .maxRequestLength(Limits.MOST_BYTES)
+          .build(entrance.guard(endpoint, new HttpFront()));
+      // The server's own refusal of a large body is not in gRPC's form.
+      route(builder, HttpMethod.POST, "/" + endpoint.method().getFullMethodName())
+          .maxRequestLength(0)
+          .build(entrance.guard(endpoint, new GrpcFront()));
     }
-    builder.serviceUnder(
-        "/" + OperatorGrpc.SERVICE_NAME + "/",
-        (context, _) -> GrpcFront.noSuchCall(context.path()));
-    GrpcFront.reflection().forEach(builder::service);
+    String service = "/" + OperatorGrpc.SERVICE_NAME;
+    builder.serviceUnder(service + "/", (context, _) -> GrpcFront.noSuchCall(context.path()));
+    builder.service(service, entrance.guardPage(GrpcFront.description()));
+    GrpcFront.reflection().forEach(each -> builder.service(each, entrance::guardPage));
   }
 
-  private static void route(ServerBuilder builder, HttpMethod method, String path, HttpService to) {
-    builder
-        .route()
-        .methods(method)
-        .path(path)
-        .maxRequestLength(Limits.MOST_BYTES)
-        // Every call has a deadline of its own, and a commit's is the operator's to choose.
-        .requestTimeoutMillis(0)
-        .build(to);
+  /** {@link OpenCalls} times the calls. */
+  private static ServiceBindingBuilder route(
+      ServerBuilder builder, HttpMethod method, String path) {
+    return builder.route().methods(method).path(path).requestTimeoutMillis(0);
   }
 
-  private static void addPages(ServerBuilder builder, Content content) {
+  private static void addPages(ServerBuilder builder, Content content, Entrance entrance) {
+    var scrape = new SharedRun<>(() -> content.metrics().get().getBytes(UTF_8));
     HttpService metrics =
         (_, _) ->
             HttpResponse.of(
-                CompletableFuture.supplyAsync(
-                    () -> text(HttpStatus.OK, content.metrics().get()), Gateway.CALL_THREADS));
+                scrape
+                    .next()
+                    .thenApply(
+                        text -> HttpResponse.of(HttpStatus.OK, MediaType.PLAIN_TEXT_UTF_8, text)));
     HttpService readiness =
         (_, _) ->
             content
@@ -129,14 +139,16 @@ public final class ApiServer implements AutoCloseable {
                             .formatted(context.method(), context.path()))
                     .problem());
     byte[] description = OpenApi.describe(content.endpoints());
+    HttpService openApi = (_, _) -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, description);
+    // The two health checks are answered at once, so they need no room and are never refused.
     builder
         .service("/livez", (_, _) -> text(HttpStatus.OK, "alive\n"))
         .service("/readyz", readiness)
-        .service("/metrics", metrics)
-        .service(
-            "/openapi.json", (_, _) -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, description))
+        .service("/metrics", entrance.guardPage(metrics))
+        .service("/openapi.json", entrance.guardPage(openApi))
         .serviceUnder("/v1/", noSuchCall)
-        .serviceUnder("/", FileService.of(ApiServer.class.getClassLoader(), WEB_PAGE));
+        .serviceUnder(
+            "/", entrance.guardPage(FileService.of(ApiServer.class.getClassLoader(), WEB_PAGE)));
   }
 
   /** Anybody may ask, so it names nothing. Operators need the API most when this has news. */

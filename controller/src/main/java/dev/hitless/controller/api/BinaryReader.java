@@ -1,11 +1,13 @@
 package dev.hitless.controller.api;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import java.util.function.LongConsumer;
 
 /**
  * Reads a request in protobuf's binary form. Protobuf would pass over a field that it doesn't know,
@@ -14,10 +16,12 @@ import java.io.IOException;
 final class BinaryReader {
   private BinaryReader() {}
 
-  static Message read(byte[] bytes, Message prototype) {
+  static Message read(ByteString bytes, Message prototype, LongConsumer charge) {
     Descriptor type = prototype.getDescriptorForType();
     try {
-      Limits.requireListItems(inspect(type, CodedInputStream.newInstance(bytes)));
+      int items = inspect(type, bytes.newCodedInput());
+      Limits.requireListItems(items);
+      charge.accept((long) items * Limits.BYTES_PER_ITEM);
       return prototype.getParserForType().parseFrom(bytes);
     } catch (IOException e) {
       throw ProblemException.invalid(

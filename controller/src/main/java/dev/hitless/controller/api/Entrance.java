@@ -10,61 +10,75 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import dev.hitless.controller.access.Permission;
 import dev.hitless.controller.access.Principal;
-import dev.hitless.controller.access.Tokens;
+import dev.hitless.controller.api.CallBudgets.Kind;
+import dev.hitless.trust.Secrets;
+import dev.hitless.trust.limit.Connection;
+import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Problem;
-import io.netty.util.AttributeKey;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 
-/** Checks a call's token before any of its body is read, and bounds the bodies held at once. */
+/** Checks a call's token and finds it room, before any of its body is read. */
 final class Entrance {
-  private static final AttributeKey<Gateway.Caller> CALLER = AttributeKey.valueOf("caller");
   private static final String BEARER = "Bearer ";
-  private static final int ANONYMOUS_BYTES = 1024;
-  private static final int MOST_STRANGERS = 256;
 
-  /** The start of each body is not counted, so that huge changes can't shut out small ones. */
-  private static final int FREE_BYTES = 64 << 10;
-
-  private final Semaphore bodyBytes = new Semaphore(2 * Limits.MOST_BYTES);
-  private final Semaphore strangers = new Semaphore(MOST_STRANGERS);
-  private final Tokens tokens;
-  private final Runnable catchUp;
+  private final TokenCheck tokens;
+  private final OpenCalls calls;
   private final Gateway gateway;
 
-  /** {@code catchUp} blocks until the tokens are up to date, or throws a ProblemException. */
-  Entrance(Tokens tokens, Runnable catchUp, Gateway gateway) {
+  Entrance(TokenCheck tokens, OpenCalls calls, Gateway gateway) {
     this.tokens = tokens;
-    this.catchUp = catchUp;
+    this.calls = calls;
     this.gateway = gateway;
   }
 
-  static Gateway.Caller callerOf(ServiceRequestContext context) {
-    return Objects.requireNonNull(context.attr(CALLER));
+  HttpService guard(Endpoint<?, ?> endpoint, Front front) {
+    return new Guard(endpoint, front);
   }
 
-  HttpService guard(
-      Endpoint<?, ?> endpoint, HttpService service, Function<Problem, HttpResponse> refusal) {
-    return new Guard(endpoint, service, refusal);
+  /** For what is not a call of the API. It needs no token, and counts for its address. */
+  HttpService guardPage(HttpService page) {
+    return new SimpleDecoratingHttpService(page) {
+      /** Otherwise the server gathers the whole body before it asks us. */
+      @Override
+      public ExchangeType exchangeType(RoutingContext routing) {
+        return ExchangeType.BIDI_STREAMING;
+      }
+
+      @Override
+      public HttpResponse serve(ServiceRequestContext context, HttpRequest request)
+          throws Exception {
+        OpenCall call = openAnonymous(context, Kind.PAGE, new HttpFront());
+        try {
+          call.takeRoom();
+          call.memory().resize(CallBudgets.MAX_SMALL_BYTES);
+          call.answer(page.serve(context, request), 0);
+        } catch (ProblemException e) {
+          call.end(e);
+        }
+        return call.response();
+      }
+    };
   }
 
-  private final class Guard extends SimpleDecoratingHttpService {
+  private OpenCall openAnonymous(ServiceRequestContext context, Kind kind, Front front) {
+    return calls.open(
+        context,
+        kind,
+        Connection.holderOf(context.clientAddress()),
+        () -> true,
+        problem -> front.encode(problem).toHttpResponse());
+  }
+
+  private final class Guard implements HttpService {
     private final Endpoint<?, ?> endpoint;
-    private final HttpService service;
-    private final Function<Problem, HttpResponse> refusal;
+    private final Front front;
 
-    Guard(Endpoint<?, ?> endpoint, HttpService service, Function<Problem, HttpResponse> refusal) {
-      super(service);
+    Guard(Endpoint<?, ?> endpoint, Front front) {
       this.endpoint = endpoint;
-      this.service = service;
-      this.refusal = refusal;
+      this.front = front;
     }
 
-    /** Otherwise the server gathers the whole body before it asks us. */
     @Override
     public ExchangeType exchangeType(RoutingContext routing) {
       return ExchangeType.REQUEST_STREAMING;
@@ -73,81 +87,129 @@ final class Entrance {
     @Override
     public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
       if (endpoint.permission() == Permission.NONE) {
-        context.setMaxRequestLength(ANONYMOUS_BYTES);
-        return admit(context, request, Principal.NOBODY);
+        return ping(context, request);
       }
       String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
       if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
         return turnAway(context, unauthenticated("send a token, as Authorization: Bearer TOKEN"));
       }
-      String secret = header.substring(BEARER.length()).strip();
-      Optional<Principal> known = tokens.find(secret);
-      return known.isPresent()
-          ? admit(context, request, known.get())
-          : lookAgain(context, request, secret);
+      String hash = Secrets.hash(header.substring(BEARER.length()).strip());
+      return tokens
+          .find(hash)
+          .map(who -> admit(context, request, who, hash))
+          .orElseGet(() -> lookAgain(context, request, hash));
+    }
+
+    /** Answered on the network's thread, however busy the others are. */
+    private HttpResponse ping(ServiceRequestContext context, HttpRequest request) {
+      OpenCall call = openAnonymous(context, Kind.PING, front);
+      try {
+        call.takeRoom();
+        RequestBody.read(
+            request,
+            call,
+            Limits.maxBytes(endpoint),
+            _ -> {
+              var pong = endpoint.handle(Principal.NOBODY, endpoint.emptyRequest());
+              call.answer(front.encode(pong).toHttpResponse(), 0);
+            });
+      } catch (ProblemException e) {
+        call.end(e);
+      }
+      return call.response();
     }
 
     /** The token may have been made through another controller a moment ago. */
     private HttpResponse lookAgain(
-        ServiceRequestContext context, HttpRequest request, String secret) {
-      if (!strangers.tryAcquire()) {
-        return turnAway(context, ProblemException.askLater("too many unknown tokens"));
+        ServiceRequestContext context, HttpRequest request, String hash) {
+      OpenCall waiting = openAnonymous(context, Kind.UNKNOWN_TOKEN, front);
+      try {
+        waiting.takeRoom();
+        waiting.work(
+            OpenCall.Work.READ,
+            () -> {
+              boolean current = tokens.tryCatchUp();
+              waiting.handOver(() -> decide(context, request, hash, current));
+            });
+      } catch (ProblemException e) {
+        waiting.end(e);
       }
-      return HttpResponse.of(
-          CompletableFuture.runAsync(catchUp, Gateway.CALL_THREADS)
-              .handleAsync(
-                  (_, failure) -> {
-                    strangers.release();
-                    Optional<Principal> found = tokens.find(secret);
-                    if (found.isPresent()) {
-                      return admit(context, request, found.get());
-                    }
-                    return turnAway(
-                        context,
-                        failure == null
-                            ? unauthenticated("the token is unknown, or has been revoked")
-                            : ProblemException.askElsewhere("the token can't be checked here now"));
-                  },
-                  context.eventLoop()));
+      return waiting.response();
     }
 
-    private HttpResponse admit(ServiceRequestContext context, HttpRequest request, Principal who) {
-      context.setAttr(CALLER, new Gateway.Caller(who, address(context)));
-      try {
-        return service.serve(context, metered(context, request));
-      } catch (Exception e) {
-        return HttpResponse.ofFailure(e);
+    private HttpResponse decide(
+        ServiceRequestContext context, HttpRequest request, String hash, boolean current) {
+      Optional<Principal> found = tokens.find(hash);
+      if (found.isPresent()) {
+        return admit(context, request, found.get(), hash);
       }
+      return turnAway(
+          context,
+          current
+              ? unauthenticated("the token is unknown, or has been revoked")
+              : ProblemException.askElsewhere("the token can't be checked here now"));
+    }
+
+    private HttpResponse admit(
+        ServiceRequestContext context, HttpRequest request, Principal who, String hash) {
+      var caller = new Gateway.Caller(who, hash, address(context));
+      if (!who.mayEver(endpoint.permission())) {
+        return turnAway(context, caller, Gateway.forbidden(endpoint, who, tenantIn(context)));
+      }
+      Kind kind = kind();
+      OpenCall call =
+          calls.open(
+              context,
+              kind,
+              hash,
+              () -> tokens.find(hash).isPresent(),
+              problem -> turnAway(context, caller, new ProblemException(problem)));
+      try {
+        if (!call.connection().identify(hash) && kind != Kind.ADMINISTRATION) {
+          throw ProblemException.askLater("too many connections are busy for this token");
+        }
+        call.takeRoom();
+        RequestBody.read(
+            request,
+            call,
+            Limits.maxBytes(endpoint),
+            body ->
+                gateway.call(
+                    endpoint,
+                    caller,
+                    call,
+                    () -> front.parse(endpoint, context, body, call.memory()::add),
+                    front));
+      } catch (ProblemException e) {
+        call.end(e);
+      }
+      return call.response();
+    }
+
+    private Kind kind() {
+      if (endpoint.method().equals(OperatorGrpc.getWatchMethod())) {
+        return Kind.WATCH;
+      }
+      return endpoint.permission().isForAdmins() ? Kind.ADMINISTRATION : Kind.ORDINARY;
     }
 
     private HttpResponse turnAway(ServiceRequestContext context, ProblemException why) {
-      gateway.turnedAway(endpoint, address(context), why.problem());
-      return refusal.apply(why.problem());
+      return turnAway(context, new Gateway.Caller(Principal.NOBODY, "", address(context)), why);
     }
-  }
 
-  private HttpRequest metered(ServiceRequestContext context, HttpRequest request) {
-    var seen = new AtomicLong();
-    HttpRequest metered =
-        request.peekData(
-            data -> {
-              if (seen.addAndGet(data.length()) > FREE_BYTES) {
-                take(context, data.length());
-              }
-            });
-    context.updateRequest(metered);
-    return metered;
-  }
-
-  private void take(ServiceRequestContext context, int bytes) {
-    if (!bodyBytes.tryAcquire(bytes)) {
-      throw ProblemException.askLater("too many large requests are under way");
+    private HttpResponse turnAway(
+        ServiceRequestContext context, Gateway.Caller caller, ProblemException why) {
+      gateway.turnedAway(endpoint, caller, tenantIn(context), why.problem());
+      return front.encode(why.problem()).toHttpResponse();
     }
-    context.log().whenComplete().thenRun(() -> bodyBytes.release(bytes));
   }
 
   private static ProblemException unauthenticated(String message) {
     return new ProblemException(Problem.Reason.UNAUTHENTICATED, message);
+  }
+
+  private static String tenantIn(ServiceRequestContext context) {
+    return Objects.requireNonNullElse(context.pathParam("tenant"), "");
   }
 
   private static String address(ServiceRequestContext context) {

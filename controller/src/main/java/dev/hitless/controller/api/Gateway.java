@@ -3,9 +3,10 @@ package dev.hitless.controller.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.Message;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
 import dev.hitless.controller.access.AuditLog;
-import dev.hitless.controller.access.Permission;
 import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.access.Tokens;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.wire.api.AuditEntry;
 import dev.hitless.wire.api.CommitRequest;
@@ -18,79 +19,103 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs every call, whichever way it came: bounds it, authorises it, and accounts for it. */
+/** Runs every call, whichever way it came: authorises it, and accounts for it. */
 public final class Gateway {
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
-  private static final int MOST_CALLS = 25_000;
   private static final List<String> SUBJECT_FIELDS = List.of("tenant", "requestId", "id", "name");
   private static final int LONGEST_AUDIT_TEXT = 1000;
+  private static final int MAX_RETRY_AFTER_MS = 1000;
 
-  /** Gives each task a thread of its own, on which it may block. */
-  static final Executor CALL_THREADS = task -> Thread.ofVirtual().name("call").start(task);
+  /** Who is calling, with which token, and from which address. */
+  record Caller(Principal principal, String secretHash, String address) {}
 
-  /** Who is calling, and from which address. */
-  record Caller(Principal principal, String address) {}
-
-  private final Semaphore places = new Semaphore(MOST_CALLS);
+  private final AtomicInteger working = new AtomicInteger();
+  private final LargeAnswers largeAnswers = new LargeAnswers();
   private final Supplier<Optional<String>> whyNotServing;
+  private final TokenCheck tokens;
   private final AuditLog audit;
   private final MeterRegistry meters;
 
-  public Gateway(Supplier<Optional<String>> whyNotServing, AuditLog audit, MeterRegistry meters) {
+  /** {@code catchUp} blocks until the tokens are up to date, or throws a ProblemException. */
+  public Gateway(
+      Supplier<Optional<String>> whyNotServing,
+      Tokens tokens,
+      Runnable catchUp,
+      AuditLog audit,
+      MeterRegistry meters) {
     this.whyNotServing = whyNotServing;
+    this.tokens = new TokenCheck(tokens, catchUp);
     this.audit = audit;
     this.meters = meters;
+  }
+
+  TokenCheck tokens() {
+    return tokens;
+  }
+
+  MeterRegistry meters() {
+    return meters;
   }
 
   /** Waits for the calls under way. New ones must already be being turned away. */
   public void drain(Duration patience) throws InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
-    while (places.availablePermits() < MOST_CALLS && System.nanoTime() < deadline) {
+    while (working.get() > 0 && System.nanoTime() < deadline) {
       TimeUnit.MILLISECONDS.sleep(5);
     }
   }
 
-  /** Parses and handles the request off the network's threads. Replies with it or a Problem. */
+  /** Parses and handles the request off the network's threads, and answers the call. */
   void call(
-      Endpoint<?, ?> endpoint, Caller caller, Supplier<Message> request, Consumer<Message> reply) {
-    if (endpoint.permission() == Permission.NONE) {
-      reply.accept(endpoint.handle(caller.principal(), endpoint.emptyRequest()));
-      return;
-    }
+      Endpoint<?, ?> endpoint,
+      Caller caller,
+      OpenCall call,
+      Supplier<Message> request,
+      Front front) {
     Optional<String> closed = endpoint.needsCluster() ? whyNotServing.get() : Optional.empty();
     if (closed.isPresent()) {
-      reply.accept(counted(endpoint, ProblemException.askElsewhere(closed.get()).problem()));
-    } else if (!places.tryAcquire()) {
-      reply.accept(counted(endpoint, ProblemException.askLater("too many calls").problem()));
-    } else {
-      CALL_THREADS.execute(
-          () -> {
-            try {
-              reply.accept(counted(endpoint, run(endpoint, caller, request)));
-            } finally {
-              places.release();
-            }
-          });
+      call.end(ProblemException.askElsewhere(closed.get()));
+      return;
     }
+    Runnable serve = () -> reply(endpoint, call, front, run(endpoint, caller, call, request));
+    working.incrementAndGet();
+    call.work(workOf(endpoint), () -> largeAnswers.within(caller.secretHash(), serve))
+        .thenRun(working::decrementAndGet);
   }
 
-  private Message run(Endpoint<?, ?> endpoint, Caller caller, Supplier<Message> parser) {
+  private static OpenCall.Work workOf(Endpoint<?, ?> endpoint) {
+    if (endpoint.permission().isForAdmins()) {
+      return OpenCall.Work.ADMINISTRATION;
+    }
+    return endpoint.permission().changes() ? OpenCall.Work.COMMIT : OpenCall.Work.READ;
+  }
+
+  private Message run(
+      Endpoint<?, ?> endpoint, Caller caller, OpenCall call, Supplier<Message> parser) {
     Message request = endpoint.emptyRequest();
+    boolean authorised = false;
     Message answer;
     try {
       request = parser.get();
+      if (endpoint.needsCluster()) {
+        tokens.requireValid(caller);
+      } else {
+        tokens.requireNotRevoked(caller);
+      }
       authorise(endpoint, caller.principal(), request);
+      authorised = true;
       answer = endpoint.handle(caller.principal(), request);
+      if (!endpoint.permission().changes()) {
+        tokens.requireNotRevoked(caller);
+      }
     } catch (ProblemException e) {
-      answer = e.problem();
+      answer = call.ending().getNow(withShortWait(e.problem()));
     } catch (InvalidPolicyException e) {
       answer = ProblemException.invalid(String.valueOf(e.getMessage())).problem();
     } catch (RuntimeException e) {
@@ -100,43 +125,74 @@ public final class Gateway {
     boolean change =
         endpoint.permission().changes()
             && !(request instanceof CommitRequest commit && commit.getValidateOnly());
-    if (answer instanceof Problem problem && problem.getReason() == Reason.FORBIDDEN) {
-      audit.denied(entry(endpoint, caller, request, answer));
-    } else if (change) {
+    if (change && authorised) {
       audit.changed(entry(endpoint, caller, request, answer));
+    } else if (answer instanceof Problem problem
+        && !call.ending().isDone()
+        && (isDenial(problem) || (change && problem.getReason() == Reason.INVALID))) {
+      audit.denied(entry(endpoint, caller, request, answer));
     }
     return answer;
   }
 
-  /** Accounts for a call that was turned away before its body was read. */
-  void turnedAway(Endpoint<?, ?> endpoint, String address, Problem problem) {
-    counted(endpoint, problem);
-    if (problem.getReason() == Reason.UNAUTHENTICATED) {
-      var nobody = new Caller(Principal.NOBODY, address);
-      audit.denied(entry(endpoint, nobody, endpoint.emptyRequest(), problem));
+  /** A client that comes back before its turn is told to wait for the rest of it. */
+  private static Problem withShortWait(Problem problem) {
+    return problem.getRetryAfterMs() > MAX_RETRY_AFTER_MS
+        ? problem.toBuilder().setRetryAfterMs(MAX_RETRY_AFTER_MS).build()
+        : problem;
+  }
+
+  private void reply(Endpoint<?, ?> endpoint, OpenCall call, Front front, Message answer) {
+    if (call.ending().isDone()) {
+      return;
     }
+    AggregatedHttpResponse encoded = front.encode(answer);
+    try {
+      call.memory().resize(encoded.content().length());
+    } catch (ProblemException noRoom) {
+      answer = noRoom.problem();
+      encoded = front.encode(answer);
+    }
+    counted(endpoint, answer);
+    call.answer(encoded.toHttpResponse(), encoded.content().length());
+  }
+
+  /** Accounts for a call that was ended before it had an answer. */
+  void turnedAway(Endpoint<?, ?> endpoint, Caller caller, String tenant, Problem problem) {
+    counted(endpoint, problem);
+    if (isDenial(problem)) {
+      audit.denied(
+          entry(endpoint, caller, endpoint.emptyRequest(), problem).setSubject(shortened(tenant)));
+    }
+  }
+
+  private static boolean isDenial(Problem problem) {
+    return problem.getReason() == Reason.UNAUTHENTICATED || problem.getReason() == Reason.FORBIDDEN;
   }
 
   private static void authorise(Endpoint<?, ?> endpoint, Principal principal, Message request) {
     String tenant = text(request, "tenant");
     if (!principal.may(endpoint.permission(), tenant)) {
-      throw new ProblemException(
-          Reason.FORBIDDEN,
-          "%s may not call %s%s. An admin can make a token that may"
-              .formatted(
-                  principal,
-                  endpoint.name(),
-                  tenant.isEmpty() ? "" : " for tenant %.80s".formatted(tenant)));
+      throw forbidden(endpoint, principal, tenant);
     }
   }
 
-  private Message counted(Endpoint<?, ?> endpoint, Message answer) {
+  static ProblemException forbidden(Endpoint<?, ?> endpoint, Principal principal, String tenant) {
+    return new ProblemException(
+        Reason.FORBIDDEN,
+        "%s may not call %s%s. An admin can make a token that may"
+            .formatted(
+                principal,
+                endpoint.name(),
+                tenant.isEmpty() ? "" : " for tenant %.80s".formatted(tenant)));
+  }
+
+  private void counted(Endpoint<?, ?> endpoint, Message answer) {
     Counter.builder("hitless.api.calls")
         .description("Calls that were answered")
         .tags("call", endpoint.name(), "outcome", outcome(answer))
         .register(meters)
         .increment();
-    return answer;
   }
 
   private static AuditEntry.Builder entry(

@@ -1,62 +1,32 @@
 package dev.hitless.controller.api;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import com.linecorp.armeria.common.AggregatedHttpRequest;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.ResponseHeaders;
-import com.linecorp.armeria.common.util.Exceptions;
-import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.PutFabricRequest;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
-/** One endpoint as HTTP/JSON. The body is read as JSON whatever type the client says that it is. */
-final class HttpFront implements HttpService {
-  private static final int BODY_SECONDS = 120;
-
-  private final Endpoint<?, ?> endpoint;
-  private final Gateway gateway;
-
-  HttpFront(Endpoint<?, ?> endpoint, Gateway gateway) {
-    this.endpoint = endpoint;
-    this.gateway = gateway;
-  }
-
+/** The endpoints as HTTP/JSON. A body is read as JSON whatever type the client says that it is. */
+final class HttpFront implements Front {
   @Override
-  public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
-    var response = new CompletableFuture<HttpResponse>();
-    request
-        .aggregate()
-        .copy()
-        .orTimeout(BODY_SECONDS, TimeUnit.SECONDS)
-        .whenComplete(
-            (whole, failure) -> {
-              if (failure != null) {
-                response.completeExceptionally(Exceptions.peel(failure));
-                return;
-              }
-              gateway.call(
-                  endpoint,
-                  Entrance.callerOf(context),
-                  () -> parse(context, whole),
-                  answer -> response.complete(respond(answer)));
-            });
-    return HttpResponse.of(response);
-  }
-
-  private Message parse(ServiceRequestContext context, AggregatedHttpRequest whole) {
+  public Message parse(
+      Endpoint<?, ?> endpoint,
+      ServiceRequestContext context,
+      ByteString body,
+      LongConsumer charge) {
     Message.Builder request = endpoint.emptyRequest().newBuilderForType();
-    if (!whole.content().isEmpty()) {
-      JsonReader.read(whole.content().toInputStream(), request);
+    if (!body.isEmpty()) {
+      JsonReader.read(body.newInput(), request, charge);
     } else if (request instanceof CommitRequest.Builder
         || request instanceof PutFabricRequest.Builder) {
       // Most likely a mistyped file name, which must not make a version or empty the fabric.
@@ -85,6 +55,11 @@ final class HttpFront implements HttpService {
   }
 
   static HttpResponse respond(Message answer) {
+    return new HttpFront().encode(answer).toHttpResponse();
+  }
+
+  @Override
+  public AggregatedHttpResponse encode(Message answer) {
     var headers = ResponseHeaders.builder(HttpStatus.OK).contentType(MediaType.JSON);
     if (answer instanceof Problem problem) {
       headers.status(status(problem.getReason()));
@@ -95,7 +70,7 @@ final class HttpFront implements HttpService {
         headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       }
     }
-    return HttpResponse.of(headers.build(), HttpData.wrap(JsonWriter.write(answer)));
+    return AggregatedHttpResponse.of(headers.build(), HttpData.wrap(JsonWriter.write(answer)));
   }
 
   private static HttpStatus status(Problem.Reason reason) {
@@ -103,7 +78,8 @@ final class HttpFront implements HttpService {
       case UNKNOWN, UNRECOGNIZED -> HttpStatus.SERVICE_UNAVAILABLE;
       case INVALID -> HttpStatus.BAD_REQUEST;
       case CONFLICT, REQUEST_ID_REUSED -> HttpStatus.CONFLICT;
-      case TABLE_FULL, SWITCH_UNREACHABLE, TIMED_OUT, QUOTA -> HttpStatus.UNPROCESSABLE_ENTITY;
+      case TABLE_FULL, SWITCH_UNREACHABLE, TIMED_OUT, QUOTA, CANCELLED ->
+          HttpStatus.UNPROCESSABLE_ENTITY;
       case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
       case FORBIDDEN -> HttpStatus.FORBIDDEN;
       case NOT_FOUND -> HttpStatus.NOT_FOUND;

@@ -12,6 +12,7 @@ import dev.hitless.wire.api.CommitRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,16 +27,18 @@ final class JsonReader {
   private static final Set<String> WORKLOAD_FIELDS = Set.of("atMs", "class", "expect");
 
   private final JsonParser parser;
+  private final LongConsumer charge;
   private int listItems;
 
-  private JsonReader(JsonParser parser) {
+  private JsonReader(JsonParser parser, LongConsumer charge) {
+    this.charge = charge;
     this.parser = parser;
   }
 
-  static void read(InputStream body, Message.Builder into) {
+  static void read(InputStream body, Message.Builder into, LongConsumer charge) {
     try (JsonParser parser = JSON.createParser(body)) {
       parser.nextToken();
-      new JsonReader(parser).readObject(into);
+      new JsonReader(parser, charge).readObject(into);
       if (parser.nextToken() != null) {
         throw ProblemException.invalid("there is more after the body's JSON object");
       }
@@ -58,7 +61,7 @@ final class JsonReader {
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       JsonToken value = parser.nextToken();
       if (into instanceof CommitRequest.Builder && WORKLOAD_FIELDS.contains(name)) {
-        parser.skipChildren();
+        require(value != null && value.isScalarValue(), "must be a string or a number");
         continue;
       }
       FieldDescriptor field =
@@ -80,6 +83,7 @@ final class JsonReader {
     require(parser.hasToken(JsonToken.START_ARRAY), "must be a list");
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       Limits.requireListItems(++listItems);
+      charge.accept(Limits.BYTES_PER_ITEM);
       into.addRepeatedField(field, readValue(into, field));
     }
   }

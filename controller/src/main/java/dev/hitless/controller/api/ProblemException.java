@@ -26,6 +26,10 @@ public final class ProblemException extends RuntimeException {
     return new ProblemException(Reason.NOT_FOUND, message);
   }
 
+  static ProblemException revoked() {
+    return new ProblemException(Reason.UNAUTHENTICATED, "the token has been revoked");
+  }
+
   /** This controller can't say. It carries no time to retry, so clients go to another at once. */
   public static ProblemException askElsewhere(String why) {
     return new ProblemException(Reason.UNKNOWN, why + ". Ask another controller, or again later");

@@ -5,6 +5,7 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.ServerErrorHandler;
 import com.linecorp.armeria.server.ServiceConfig;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class ProblemPages implements ServerErrorHandler {
   @Override
   public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable cause) {
+    if (Exceptions.isStreamCancelling(cause)) {
+      // Writing an error to a stream that the client has reset would close the whole connection.
+      return HttpResponse.ofFailure(cause);
+    }
     return cause instanceof ProblemException known ? HttpFront.respond(known.problem()) : null;
   }
 

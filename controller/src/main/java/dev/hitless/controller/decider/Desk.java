@@ -87,6 +87,15 @@ public final class Desk {
     waiting.values().forEach(answer -> answer.completeExceptionally(stopping));
   }
 
+  /** Waits, unless the call is ended first. */
+  public static void pause(Duration time) {
+    try {
+      Thread.sleep(time);
+    } catch (InterruptedException _) {
+      throw ProblemException.askElsewhere("the call was ended");
+    }
+  }
+
   /** Throws what the future failed with, or that the outcome is unknown if it takes too long. */
   public static <T> T await(CompletableFuture<T> future, Duration patience) {
     try {

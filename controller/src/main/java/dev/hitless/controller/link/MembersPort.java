@@ -3,6 +3,7 @@ package dev.hitless.controller.link;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.limit.CertifiedConnection;
 import io.grpc.BindableService;
 import io.grpc.Context;
 import io.grpc.Contexts;
@@ -33,7 +34,6 @@ final class MembersPort implements AutoCloseable {
   private static final Context.Key<Identity> CALLER = Context.key("caller");
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int HANDSHAKE_THREADS = 2;
-  private static final int MOST_CALLS_PER_CONNECTION = 64;
 
   private final EventLoopGroup loops;
   private final ExecutorService handshakes;
@@ -50,9 +50,12 @@ final class MembersPort implements AutoCloseable {
     handshakes =
         Executors.newFixedThreadPool(
             HANDSHAKE_THREADS, Thread.ofPlatform().name(kind + "-tls-", 1).daemon().factory());
+    PortLimits limits = PortLimits.of(kind);
     var builder =
         NettyServerBuilder.forAddress(address)
-            .channelType(EventLoopGroups.serverChannelType(loops))
+            .channelFactory(
+                CertifiedConnection.listeners(
+                    EventLoopGroups.serverChannelType(loops), limits.connections()))
             .bossEventLoopGroup(loops)
             .workerEventLoopGroup(loops)
             .sslContext(credentials.forAccepting(kind))
@@ -61,8 +64,9 @@ final class MembersPort implements AutoCloseable {
             .intercept(new NameCaller())
             // A fixed window: tuning it would add a ping and its answer to most messages.
             .flowControlWindow(WINDOW_BYTES)
-            .maxInboundMessageSize(MOST_MESSAGE_BYTES)
-            .maxConcurrentCallsPerConnection(MOST_CALLS_PER_CONNECTION)
+            .maxInboundMessageSize(limits.maxMessageBytes())
+            .maxConcurrentCallsPerConnection(limits.maxCallsPerConnection())
+            .maxRstFramesPerWindow(limits.maxResetsPerMinute(), 60)
             .permitKeepAliveTime(1, TimeUnit.NANOSECONDS)
             .permitKeepAliveWithoutCalls(true)
             // These free the connections, and what is queued on them, of streams that were ended.

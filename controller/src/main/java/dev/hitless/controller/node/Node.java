@@ -103,14 +103,12 @@ public final class Node implements AutoCloseable {
             times,
             settings.dataDirectory().resolve("backups"));
     health.startingUp(this::waitingFor);
-    gateway = new Gateway(health::whyNotServing, audit, scrapes.meters());
+    gateway = new Gateway(health::whyNotServing, tokens, this::catchUp, audit, scrapes.meters());
     addGauges(scrapes, parts, credentials, audit);
     var content =
         new ApiServer.Content(
             OperatorApi.endpoints(parts),
             gateway,
-            tokens,
-            this::catchUp,
             health::whyNotReady,
             health::restrictions,
             scrapes::text);

@@ -1,5 +1,6 @@
 package dev.hitless.controller.service;
 
+import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.policy.Fabric;
@@ -28,6 +29,7 @@ final class Fabrics {
 
   FabricDescription get() {
     Snapshot now = snapshot();
+    LargeAnswers.expect(now.fabric.switches().size());
     FabricSpec spec = FabricSpecs.write(now.fabric);
     return FabricDescription.newBuilder()
         .addAllSwitches(spec.getSwitchesList())

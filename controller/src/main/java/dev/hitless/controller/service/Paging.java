@@ -1,5 +1,6 @@
 package dev.hitless.controller.service;
 
+import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.ledger.state.Tenant;
@@ -29,6 +30,7 @@ final class Paging {
 
   /** In the order of their names, fetched a few at a time so that commits can go on between. */
   static Stream<Tenant> tenantsAfter(Desk desk, Optional<TenantId> after) {
+    LargeAnswers.expect(LargeAnswers.UNKNOWN_SIZE);
     return Stream.iterate(
             fetch(desk, after),
             part -> !part.isEmpty(),

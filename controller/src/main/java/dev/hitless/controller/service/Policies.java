@@ -2,6 +2,7 @@ package dev.hitless.controller.service;
 
 import com.google.protobuf.util.Timestamps;
 import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.ledger.state.Tenant;
@@ -52,6 +53,7 @@ final class Policies {
       version = token[0];
       first = token[1];
     }
+    LargeAnswers.expect(view.costOfReading(version));
     Policy policy = view.policyAt(version);
     var answer =
         page(policy, first, Paging.size(request.getPageSize(), 10_000, 100_000))
@@ -146,6 +148,7 @@ final class Policies {
     if (!request.getPageToken().isEmpty()) {
       version = Math.min(version, Paging.numbers(request.getPageToken(), 1)[0]);
     }
+    LargeAnswers.expect(LargeAnswers.UNKNOWN_SIZE);
     var history = TenantHistory.newBuilder();
     for (; version > 0; version = view.before(version)) {
       Optional<VersionInfo> kept = view.describe(new Version(version));
@@ -163,8 +166,9 @@ final class Policies {
   Difference diff(GetDiffRequest request) {
     TenantView view = view(request.getTenant());
     int to = request.hasToVersion() ? request.getToVersion() : view.tenant().version().value();
-    Policy after = view.policyAt(to);
     int from = request.hasFromVersion() ? request.getFromVersion() : Math.max(0, view.before(to));
+    LargeAnswers.expect(view.costOfReading(to) + view.costOfReading(from));
+    Policy after = view.policyAt(to);
     return PolicyWriter.difference(view.policyAt(from).differenceTo(after))
         .setFromVersion(from)
         .setToVersion(to)

@@ -1,6 +1,7 @@
 package dev.hitless.controller.service;
 
 import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.AgentLink;
@@ -41,6 +42,7 @@ final class Switches {
   }
 
   SwitchList list() {
+    LargeAnswers.expect(agents.all().size());
     List<SwitchStatus.Builder> all =
         desk.read(ledger -> recorded(ledger, ledger.fabric().switches()));
     Map<SwitchId, Echoed> echoes = echo(agents.all());

@@ -14,6 +14,7 @@ import dev.hitless.wire.api.TokenInfo;
 import dev.hitless.wire.api.TokenList;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Setting;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -24,6 +25,9 @@ final class TokenIssuer {
   private static final Pattern TENANTS = Pattern.compile("\\*|[a-z0-9][a-z0-9-]{0,62}\\*?");
   private static final int MOST_TOKENS = 10_000;
   private static final int MOST_TENANTS = 1_000;
+
+  /** For controllers whose clocks run at different rates. */
+  private static final Duration CLOCK_ALLOWANCE = Duration.ofMillis(100);
 
   private final Desk desk;
 
@@ -79,7 +83,10 @@ final class TokenIssuer {
         .build();
   }
 
-  /** Two admins who race can make two tokens of one name, so this ends all that have it. */
+  /**
+   * Returns once no controller accepts the token. Two admins who race can make two tokens of one
+   * name, so this ends all that have it.
+   */
   TokenInfo revoke(String name) {
     require(
         !name.equals(Principal.FIRST_ADMIN.name()),
@@ -87,9 +94,13 @@ final class TokenIssuer {
     Map<String, TokenInfo> named = tokens();
     named.values().removeIf(token -> !token.getName().equals(name));
     named.keySet().forEach(key -> store(Setting.newBuilder().setKey(key)));
-    return named.values().stream()
-        .findFirst()
-        .orElseThrow(() -> ProblemException.notFound("there is no token %.80s".formatted(name)));
+    TokenInfo revoked =
+        named.values().stream()
+            .findFirst()
+            .orElseThrow(
+                () -> ProblemException.notFound("there is no token %.80s".formatted(name)));
+    Desk.pause(Tokens.MAX_AGE.plus(CLOCK_ALLOWANCE));
+    return revoked;
   }
 
   private Map<String, TokenInfo> tokens() {

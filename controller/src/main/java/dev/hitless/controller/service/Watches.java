@@ -1,6 +1,7 @@
 package dev.hitless.controller.service;
 
 import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.ledger.state.Ledger;
@@ -10,7 +11,7 @@ import dev.hitless.wire.api.WatchBatch;
 import dev.hitless.wire.api.WatchRequest;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** Long polls for commits. The cursor counts the cluster's commits, so any controller takes it. */
@@ -18,13 +19,26 @@ final class Watches {
   private static final int FIRST_BATCH = 20;
   private static final int LARGEST_BATCH = 1_000;
   private static final Duration POLL_PERIOD = Duration.ofMillis(100);
+  private static final Duration SHARED_LOOK_AGE = Duration.ofMillis(50);
 
   private record Sighting(TenantView view, Version version) {}
 
-  private record Look(List<Sighting> sightings, long through, boolean missedSome) {}
+  private record Look(List<Sighting> sightings, long through, boolean missedSome) {
+    /** Empty if this look doesn't go back that far. */
+    Optional<Look> after(long cursor) {
+      long unseen = Math.max(0, through - cursor);
+      if (unseen > sightings.size()) {
+        return Optional.empty();
+      }
+      List<Sighting> rest = sightings.subList(sightings.size() - (int) unseen, sightings.size());
+      return Optional.of(new Look(rest, cursor + unseen, false));
+    }
+  }
 
   private final Desk desk;
   private final BooleanSupplier ready;
+  private Look shared = new Look(List.of(), 0, false);
+  private long sharedAtNanos = System.nanoTime() - SHARED_LOOK_AGE.toNanos();
 
   Watches(Desk desk, BooleanSupplier ready) {
     this.desk = desk;
@@ -39,26 +53,50 @@ final class Watches {
         request.hasTimeoutMs() ? Integer.toUnsignedLong(request.getTimeoutMs()) : 10_000;
     long deadline = System.nanoTime() + Duration.ofMillis(Math.min(patienceMs, 60_000)).toNanos();
     var batch = WatchBatch.newBuilder();
+    Look look = cursor == latest ? new Look(List.of(), latest, false) : lookAfter(cursor);
     while (true) {
-      long after = cursor;
-      Look look = desk.peek(core -> look(core.ledger(), after));
-      for (Sighting each : look.sightings) {
-        String tenant = each.view.tenant().id().value();
-        if (caller.sees(tenant) && List.of("", tenant).contains(request.getTenant())) {
-          each.view.describe(each.version).ifPresent(batch::addCommits);
-        }
-      }
-      cursor = look.through;
-      batch.setMissedSome(look.missedSome && !fresh);
+      List<Sighting> visible =
+          look.sightings.stream().filter(each -> isFor(caller, request, each)).toList();
       if (fresh
           || look.missedSome
-          || batch.getCommitsCount() > 0
+          || !visible.isEmpty()
           || System.nanoTime() - deadline >= 0
           || !ready.getAsBoolean()) {
-        return batch.setCursor(Long.toString(cursor)).build();
+        LargeAnswers.expect(visible.size());
+        visible.forEach(each -> each.view.describe(each.version).ifPresent(batch::addCommits));
+        return batch
+            .setMissedSome(look.missedSome && !fresh)
+            .setCursor(Long.toString(look.through))
+            .build();
       }
-      LockSupport.parkNanos(POLL_PERIOD.toNanos());
+      Desk.pause(POLL_PERIOD);
+      long after = look.through;
+      look = sharedLook().after(after).orElseGet(() -> lookAfter(after));
     }
+  }
+
+  private static boolean isFor(Principal caller, WatchRequest request, Sighting sighting) {
+    String tenant = sighting.view.tenant().id().value();
+    return (request.getTenant().isEmpty() || request.getTenant().equals(tenant))
+        && caller.sees(tenant);
+  }
+
+  private Look lookAfter(long cursor) {
+    return desk.peek(core -> look(core.ledger(), cursor));
+  }
+
+  /** All who wait share one look, so that their number costs the deciding thread nothing. */
+  private synchronized Look sharedLook() {
+    if (System.nanoTime() - sharedAtNanos >= SHARED_LOOK_AGE.toNanos()) {
+      sharedAtNanos = System.nanoTime();
+      shared =
+          desk.peek(
+              core ->
+                  look(
+                      core.ledger(),
+                      Math.max(0, core.ledger().recentCommits().count() - LARGEST_BATCH)));
+    }
+    return shared;
   }
 
   private static long cursor(String text, long latest) {

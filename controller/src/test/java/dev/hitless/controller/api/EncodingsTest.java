@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.util.JsonFormat;
@@ -34,7 +35,7 @@ class EncodingsTest {
 
   private static CommitRequest read(byte[] json) {
     var request = CommitRequest.newBuilder();
-    JsonReader.read(new ByteArrayInputStream(json), request);
+    JsonReader.read(new ByteArrayInputStream(json), request, _ -> {});
     return request.build();
   }
 
@@ -108,7 +109,10 @@ class EncodingsTest {
     var rules =
         Items.newBuilder().addAllRules(Collections.nCopies(tooMany, RuleSpec.getDefaultInstance()));
     byte[] binary = CommitRequest.newBuilder().setPut(rules).build().toByteArray();
-    assertThatThrownBy(() -> BinaryReader.read(binary, CommitRequest.getDefaultInstance()))
+    assertThatThrownBy(
+            () ->
+                BinaryReader.read(
+                    ByteString.copyFrom(binary), CommitRequest.getDefaultInstance(), _ -> {}))
         .hasMessageContaining("Split the change");
   }
 
@@ -120,7 +124,10 @@ class EncodingsTest {
             .setUnknownFields(UnknownFieldSet.newBuilder().addField(99, later).build());
     var put = Items.newBuilder().addRules(RuleSpec.newBuilder().setMatch(match));
     byte[] binary = CommitRequest.newBuilder().setPut(put).build().toByteArray();
-    assertThatThrownBy(() -> BinaryReader.read(binary, CommitRequest.getDefaultInstance()))
+    assertThatThrownBy(
+            () ->
+                BinaryReader.read(
+                    ByteString.copyFrom(binary), CommitRequest.getDefaultInstance(), _ -> {}))
         .hasMessageContaining("field 99 of MatchSpec");
   }
 
@@ -129,7 +136,9 @@ class EncodingsTest {
     byte[] binary = read(SAMPLE.getBytes(UTF_8)).toByteArray();
     damage.forEach(each -> binary[Math.floorMod(each, binary.length)] = (byte) (each >> 8));
     try {
-      Message request = BinaryReader.read(binary, CommitRequest.getDefaultInstance());
+      Message request =
+          BinaryReader.read(
+              ByteString.copyFrom(binary), CommitRequest.getDefaultInstance(), _ -> {});
       assertThat(request.getUnknownFields().asMap()).isEmpty();
     } catch (ProblemException refused) {
       assertThat(refused.problem().getReason()).isEqualTo(Problem.Reason.INVALID);

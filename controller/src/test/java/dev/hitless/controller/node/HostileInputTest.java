@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hitless.controller.rehearsal.StandIn;
-import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Hello;
@@ -25,10 +24,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import javax.net.SocketFactory;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
-import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -116,11 +111,12 @@ class HostileInputTest {
     byte[] preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
     for (InetSocketAddress port :
         List.of(ports.api(), ports.agents(), ports.peers(), ports.ledger())) {
-      for (SocketFactory sockets : List.of(SocketFactory.getDefault(), tls(SPARE), tls(C1))) {
+      for (SocketFactory sockets :
+          List.of(SocketFactory.getDefault(), cluster.tls(SPARE), cluster.tls(C1))) {
         for (int i = 0; i < 4; i++) {
           byte[] garbage = new byte[random.nextInt(1, 100_000)];
           random.nextBytes(garbage);
-          try (Socket socket = connect(sockets, port)) {
+          try (Socket socket = RawSockets.connect(sockets, port)) {
             socket.getOutputStream().write(i % 2 == 0 ? preface : new byte[0]);
             socket.getOutputStream().write(garbage);
           } catch (IOException _) {
@@ -135,8 +131,8 @@ class HostileInputTest {
   void endlessEmptyContinuationsEndTheConnectionOnEveryPort() throws Exception {
     for (InetSocketAddress port :
         List.of(ports.api(), ports.agents(), ports.peers(), ports.ledger())) {
-      SocketFactory sockets = tls(port.equals(ports.agents()) ? SPARE : C1);
-      try (var client = new RawHttp2(connect(sockets, port))) {
+      SocketFactory sockets = cluster.tls(port.equals(ports.agents()) ? SPARE : C1);
+      try (var client = new RawHttp2(RawSockets.connect(sockets, port))) {
         client.beginHeaders();
         assertThatThrownBy(() -> client.continueHeaders(5_000_000), "%s", port)
             .isInstanceOf(IOException.class);
@@ -146,7 +142,7 @@ class HostileInputTest {
 
   @Test
   void bodyBeyondTheLimitIsRefusedInTheUsualForm() throws Exception {
-    try (Socket socket = connect(tls(SPARE), ports.api(), "http/1.1")) {
+    try (Socket socket = RawSockets.connect(cluster.tls(SPARE), ports.api(), "http/1.1")) {
       String head =
           "POST /v1/tenants/huge/commits HTTP/1.1\r\nHost: c1\r\nAuthorization: Bearer %s\r\n"
               + "Content-Length: 999999999\r\n\r\n";
@@ -170,30 +166,5 @@ class HostileInputTest {
       assertThat(reply.text()).as("%s", request).doesNotContain("this controller failed");
       assertThat(reply.status() == 200 || reply.json().has("reason")).as("%s", reply).isTrue();
     }
-  }
-
-  private static Socket connect(SocketFactory sockets, InetSocketAddress port) throws IOException {
-    return connect(sockets, port, "h2");
-  }
-
-  private static Socket connect(SocketFactory sockets, InetSocketAddress port, String protocol)
-      throws IOException {
-    Socket socket = sockets.createSocket(port.getAddress(), port.getPort());
-    if (socket instanceof SSLSocket secure) {
-      var parameters = secure.getSSLParameters();
-      parameters.setApplicationProtocols(new String[] {protocol});
-      secure.setSSLParameters(parameters);
-    }
-    return socket;
-  }
-
-  private SocketFactory tls(Identity identity) throws Exception {
-    Credentials credentials = Credentials.load(cluster.certificates(), identity);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(
-        new KeyManager[] {credentials.keys()},
-        new TrustManager[] {credentials.trusting(Identity.Kind.CONTROLLER)},
-        null);
-    return context.getSocketFactory();
   }
 }

@@ -1,6 +1,7 @@
 package dev.hitless.controller.node;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
@@ -57,10 +58,6 @@ final class RawHttp2 implements AutoCloseable {
     return open("POST", path, token, headers, 0);
   }
 
-  int openPost(String path, String token) throws IOException {
-    return open("POST", path, token, List.of(), 0);
-  }
-
   int get(String path, String token) throws IOException {
     return open("GET", path, token, List.of(), END_STREAM);
   }
@@ -115,8 +112,18 @@ final class RawHttp2 implements AutoCloseable {
     return Optional.ofNullable(answerHeaders.get(stream + name));
   }
 
-  boolean hasEnded(int stream) {
-    return closed || ended.contains(stream);
+  /** Such as "200" for ":status". */
+  String awaitHeader(int stream, String name) {
+    return await()
+        .atMost(TestCluster.PATIENCE)
+        .until(() -> header(stream, name), Optional::isPresent)
+        .orElseThrow();
+  }
+
+  long count(String name, String value) {
+    return answerHeaders.entrySet().stream()
+        .filter(each -> each.getKey().endsWith(name) && each.getValue().equals(value))
+        .count();
   }
 
   int openStreams() {

@@ -20,6 +20,7 @@ import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import javax.net.SocketFactory;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 
 /**
  * Real controllers in this JVM. The fabric has leaf-1 and leaf-2, linked by their ports 49, whose
@@ -168,6 +173,27 @@ final class TestCluster implements AutoCloseable {
     return ClientInterceptors.intercept(
         dial(listening(index).api(), Identity.agent("spare")),
         MetadataUtils.newAttachHeadersInterceptor(headers));
+  }
+
+  /** Returns the secret. */
+  String issueToken(String name, String role, String... tenants) {
+    String listed = tenants.length == 0 ? "" : "'" + String.join("', '", tenants) + "'";
+    String request = "{'name': '%s', 'role': '%s', 'tenants': [%s]}".formatted(name, role, listed);
+    return api(0).send("POST", "/v1/tokens", request).ok().get("secret").asText();
+  }
+
+  RawHttp2 rawApi(int index) throws IOException, GeneralSecurityException {
+    return new RawHttp2(RawSockets.connect(tls(Identity.agent("spare")), listening(index).api()));
+  }
+
+  SocketFactory tls(Identity identity) throws GeneralSecurityException {
+    Credentials credentials = Credentials.load(certificates(), identity);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(
+        new KeyManager[] {credentials.keys()},
+        new TrustManager[] {credentials.trusting(Identity.Kind.CONTROLLER)},
+        null);
+    return context.getSocketFactory();
   }
 
   List<Throwable> failures() {

@@ -114,7 +114,7 @@ record FinalAnswers(Cluster cluster, Recorder recorder, List<Submission> submiss
       return Event.Outcome.UNKNOWN;
     }
     return switch (failed.problem().getReason()) {
-      case INVALID, CONFLICT, TABLE_FULL, SWITCH_UNREACHABLE, TIMED_OUT, QUOTA ->
+      case INVALID, CONFLICT, TABLE_FULL, SWITCH_UNREACHABLE, TIMED_OUT, QUOTA, CANCELLED ->
           Event.Outcome.REFUSED;
       case NOT_FOUND -> Event.Outcome.NOT_FOUND;
       default -> Event.Outcome.UNKNOWN;

@@ -2,6 +2,8 @@ package dev.hitless.ledger.log.transport;
 
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.limit.CertifiedConnection;
+import dev.hitless.trust.limit.ConnectionBudgets;
 import io.grpc.Server;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
@@ -40,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 public final class Transport implements AutoCloseable {
   private static final int LARGEST_MESSAGE_BYTES = 16 << 20;
   private static final int MOST_CALLS_PER_CONNECTION = 256;
+  private static final int MAX_CONNECTIONS = 1_000;
+  private static final int MAX_CONNECTIONS_PER_MEMBER = 64;
   private static final int NETWORK_THREADS = 3;
 
   /** Held here because java.util.logging forgets the level of a logger that nobody holds. */
@@ -120,7 +124,11 @@ public final class Transport implements AutoCloseable {
   public synchronized int listen(InetSocketAddress address) throws IOException {
     var builder =
         NettyServerBuilder.forAddress(address)
-            .channelType(NioServerSocketChannel.class)
+            .channelFactory(
+                CertifiedConnection.listeners(
+                    NioServerSocketChannel.class,
+                    ConnectionBudgets.of(
+                        MAX_CONNECTIONS, MAX_CONNECTIONS, MAX_CONNECTIONS_PER_MEMBER)))
             .bossEventLoopGroup(network)
             .workerEventLoopGroup(network)
             .executor(handlers)

@@ -1,0 +1,17 @@
+package dev.hitless.controller.api;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import java.util.function.LongConsumer;
+
+/** One way in which requests and answers travel. */
+interface Front {
+  /** Tells {@code charge} of the memory that it needs beyond the body, before it takes it. */
+  Message parse(
+      Endpoint<?, ?> endpoint, ServiceRequestContext context, ByteString body, LongConsumer charge);
+
+  /** Takes an answer or a Problem. */
+  AggregatedHttpResponse encode(Message answer);
+}

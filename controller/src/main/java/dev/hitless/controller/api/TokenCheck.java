@@ -1,0 +1,75 @@
+package dev.hitless.controller.api;
+
+import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.access.Tokens;
+import dev.hitless.controller.decider.Desk;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Checks a token against a copy of the ledger that was current {@link Tokens#MAX_AGE} ago at most.
+ * While calls keep coming the copy is confirmed in the background, so none waits for the ledger.
+ */
+final class TokenCheck {
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Tokens tokens;
+  private final SharedRun<Boolean> catchingUp;
+  private volatile long currentAtNanos = System.nanoTime() - Tokens.MAX_AGE.toNanos();
+  private volatile long askedAtNanos = currentAtNanos;
+
+  /** {@code catchUp} blocks until the tokens are up to date, or throws a ProblemException. */
+  TokenCheck(Tokens tokens, Runnable catchUp) {
+    this.tokens = tokens;
+    catchingUp =
+        new SharedRun<>(
+            () -> {
+              long beganNanos = System.nanoTime();
+              catchUp.run();
+              currentAtNanos = beganNanos;
+              return true;
+            });
+  }
+
+  /** As far as this controller knows, however old that is. */
+  Optional<Principal> find(String secretHash) {
+    return tokens.find(secretHash);
+  }
+
+  /** Blocks. False if the ledger can't be asked from here now. */
+  boolean tryCatchUp() {
+    try {
+      return Desk.await(catchUp(), CATCH_UP_TIMEOUT);
+    } catch (ProblemException _) {
+      return false;
+    }
+  }
+
+  private CompletableFuture<Boolean> catchUp() {
+    askedAtNanos = System.nanoTime();
+    return catchingUp.next();
+  }
+
+  /** May block. Throws unless the token can't have been answered as revoked by now. */
+  void requireValid(Gateway.Caller caller) {
+    if (caller.principal().isInLedger()) {
+      if (isOlder(currentAtNanos, Tokens.MAX_AGE)) {
+        Desk.await(catchUp(), CATCH_UP_TIMEOUT);
+      } else if (isOlder(askedAtNanos, Tokens.MAX_AGE.dividedBy(4))) {
+        catchUp();
+      }
+    }
+    requireNotRevoked(caller);
+  }
+
+  void requireNotRevoked(Gateway.Caller caller) {
+    if (find(caller.secretHash()).isEmpty()) {
+      throw ProblemException.revoked();
+    }
+  }
+
+  private static boolean isOlder(long nanos, Duration age) {
+    return System.nanoTime() - nanos >= age.toNanos();
+  }
+}
