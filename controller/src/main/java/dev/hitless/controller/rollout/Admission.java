@@ -67,10 +67,21 @@ final class Admission {
         : new Stop(unreachableObstacle(unreachable, around.switches().quarantines()), unreachable);
   }
 
+  /** The token has been revoked, or is newer than this copy of the ledger. */
+  boolean lacksToken(Call call) {
+    return !call.getTokenKey().isEmpty() && around.ledger().setting(call.getTokenKey()).isEmpty();
+  }
+
   private Judgement validate(Request request, Tenant tenant, Policy base) {
     Call call = request.call();
     if (!call.getMalformed().isEmpty()) {
       return new Stop(Obstacle.lasting(Refusal.Reason.INVALID, call.getMalformed()));
+    }
+    if (lacksToken(call)) {
+      return new Stop(
+          Obstacle.lasting(
+              Refusal.Reason.CANCELLED,
+              "its token was revoked while it waited. Send it with another token and request id"));
     }
     if (call.hasBaseVersion() && call.getBaseVersion() != base.version().value()) {
       return new Stop(

@@ -113,6 +113,12 @@ final class Backlog {
     return requests.keySet().stream().anyMatch(id -> !wave.includes(id));
   }
 
+  boolean hasRevokedIn(Wave wave) {
+    return wave.steps().stream()
+        .map(step -> requests.get(step.getRequestId()))
+        .anyMatch(request -> request != null && admission.lacksToken(request.call()));
+  }
+
   /** Refuses the requests whose time is up, other than those that the open wave decides. */
   void expire(Tenant tenant, TenantRecord.Builder record) {
     for (Request request : requests.values()) {

@@ -40,6 +40,7 @@ final class CommitCalls {
         about(request.getTenant(), requestId)
             .setKind(request.getValidateOnly() ? Call.Kind.VALIDATE : Call.Kind.COMMIT)
             .setTimeoutMs(timeoutMs(request))
+            .setTokenKey(caller.tokenKey())
             .setWait(Stage.IN_FORCE);
     try {
       Change change =

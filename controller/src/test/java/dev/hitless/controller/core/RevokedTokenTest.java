@@ -1,0 +1,63 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.hitless.controller.event.CallId;
+import dev.hitless.policy.Change;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Setting;
+import dev.hitless.wire.peer.Stage;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A commit may wait for an hour, and must not outlast its token. */
+class RevokedTokenTest extends ThreeSwitches {
+  private static final String KEY = "token/ana";
+
+  @BeforeEach
+  void issueToken() {
+    set(Setting.newBuilder().setKey(KEY).setValue(ByteString.copyFromUtf8("operator")));
+    assertThat(bench.await(submitWithToken(2)).getCommitted().getVersion()).isEqualTo(2);
+    assertSettles();
+  }
+
+  @Test
+  void commitThatWaitsInTheQueueIsCancelled() {
+    bench.disconnect(CORE);
+    CallId waiting = submitWithToken(3);
+    bench.run(100);
+    set(Setting.newBuilder().setKey(KEY));
+    bench.connect(CORE);
+    assertCancelled(waiting);
+  }
+
+  @Test
+  void commitThatWaitsForASwitchToPrepareIsCancelled() {
+    bench.agent(CORE).connected = false;
+    CallId waiting = submitWithToken(3);
+    bench.runUntil(() -> acme().open().isPresent());
+    bench.disconnect(CORE);
+    set(Setting.newBuilder().setKey(KEY));
+    bench.connect(CORE);
+    assertCancelled(waiting);
+  }
+
+  private CallId submitWithToken(int priority) {
+    return submit(
+        call(new Change.Builder().put(CORE, rule(priority)), Stage.IN_FORCE).setTokenKey(KEY));
+  }
+
+  private void set(Setting.Builder setting) {
+    assertThat(
+            bench.await(bench.administer(AdminRecord.newBuilder().setSetting(setting))).hasDone())
+        .isTrue();
+  }
+
+  private void assertCancelled(CallId call) {
+    assertThat(bench.await(call).getRefused().getReason()).isEqualTo(Refusal.Reason.CANCELLED);
+    assertSettles();
+    assertThat(acme().version().value()).isEqualTo(2);
+  }
+}
