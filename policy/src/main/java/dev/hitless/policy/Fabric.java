@@ -2,6 +2,7 @@ package dev.hitless.policy;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -15,10 +16,15 @@ public final class Fabric {
   /**
    * One switch.
    *
+   * @param datapath {@link DatapathId#NONE} if the first one that claims the id is to have it
    * @param links by port; a port that is in no link is an edge port
    */
   public record Switch(
-      SwitchId id, int capacity, boolean draining, SortedMap<Integer, LinkEnd> links) {}
+      SwitchId id,
+      int capacity,
+      boolean draining,
+      DatapathId datapath,
+      SortedMap<Integer, LinkEnd> links) {}
 
   /** A link as seen from one of its ports. */
   public record LinkEnd(Port peer, boolean draining) {}
@@ -51,12 +57,22 @@ public final class Fabric {
   /** Collects switches, then links. */
   public static final class Builder {
     private final SortedMap<SwitchId, Switch> switches = new TreeMap<>();
+    private final Map<DatapathId, SwitchId> byDatapath = new HashMap<>();
 
     public Builder add(SwitchId id, int capacity, boolean draining) {
+      return add(id, capacity, draining, DatapathId.NONE);
+    }
+
+    public Builder add(SwitchId id, int capacity, boolean draining, DatapathId datapath) {
       InvalidPolicyException.requireRange(
           "the capacity of " + id, Integer.toUnsignedLong(capacity), 1, Integer.MAX_VALUE);
-      if (switches.put(id, new Switch(id, capacity, draining, new TreeMap<>())) != null) {
+      if (switches.put(id, new Switch(id, capacity, draining, datapath, new TreeMap<>())) != null) {
         throw new InvalidPolicyException("switch " + id + " is listed twice");
+      }
+      SwitchId other = datapath.equals(DatapathId.NONE) ? null : byDatapath.put(datapath, id);
+      if (other != null) {
+        throw new InvalidPolicyException(
+            "switches %s and %s are both given datapath id %s".formatted(other, id, datapath));
       }
       return this;
     }
@@ -89,6 +105,7 @@ public final class Fabric {
                       id,
                       each.capacity(),
                       each.draining(),
+                      each.datapath(),
                       Collections.unmodifiableSortedMap(new TreeMap<>(each.links())))));
       return new Fabric(Collections.unmodifiableMap(frozen));
     }

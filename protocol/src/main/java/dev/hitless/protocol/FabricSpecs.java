@@ -1,5 +1,6 @@
 package dev.hitless.protocol;
 
+import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
@@ -20,7 +21,10 @@ public final class FabricSpecs {
     var ids = new HashMap<String, SwitchId>();
     for (SwitchSpec each : spec.getSwitchesList()) {
       fabric.add(
-          ids.computeIfAbsent(each.getId(), SwitchId::new), each.getCapacity(), each.getDraining());
+          ids.computeIfAbsent(each.getId(), SwitchId::new),
+          each.getCapacity(),
+          each.getDraining(),
+          each.hasDatapathId() ? DatapathId.parse(each.getDatapathId()) : DatapathId.NONE);
     }
     for (LinkSpec link : spec.getLinksList()) {
       fabric.link(read(link.getA(), ids), read(link.getB(), ids), link.getDraining());
@@ -35,11 +39,7 @@ public final class FabricSpecs {
   public static FabricSpec write(Fabric fabric) {
     var spec = FabricSpec.newBuilder();
     for (Fabric.Switch each : fabric.switches()) {
-      spec.addSwitches(
-          SwitchSpec.newBuilder()
-              .setId(each.id().value())
-              .setCapacity(each.capacity())
-              .setDraining(each.draining()));
+      spec.addSwitches(write(each));
       each.links()
           .forEach(
               (port, end) -> {
@@ -54,6 +54,17 @@ public final class FabricSpecs {
               });
     }
     return spec.build();
+  }
+
+  private static SwitchSpec.Builder write(Fabric.Switch each) {
+    var spec =
+        SwitchSpec.newBuilder()
+            .setId(each.id().value())
+            .setCapacity(each.capacity())
+            .setDraining(each.draining());
+    return each.datapath().equals(DatapathId.NONE)
+        ? spec
+        : spec.setDatapathId(each.datapath().toString());
   }
 
   private static PortSpec write(Port port) {

@@ -1,7 +1,9 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.FlowUpdate;
+import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
@@ -22,20 +24,34 @@ public final class Agent {
   private final Tables tables = new Tables();
   private final Suspicion suspicion = new Suspicion();
   private final Streams streams = new Streams(outbox, suspicion);
-  private final Upkeep upkeep = new Upkeep(outbox, tables, streams, suspicion);
+  private final Identification identification;
+  private final Upkeep upkeep;
   private final Takeover takeover;
   private @Nullable Fence fence;
   private int urgentTurns;
   private boolean rereadWentLast;
 
   public Agent(SwitchId id) {
-    this(id, 0, null);
+    this(id, 0, null, null);
   }
 
-  private Agent(SwitchId id, long formerGeneration, @Nullable Memory memory) {
+  private Agent(
+      SwitchId id,
+      long formerGeneration,
+      @Nullable Memory memory,
+      Identification.@Nullable Served served) {
     this.id = id;
+    identification = new Identification(id, outbox, streams, served);
+    upkeep = new Upkeep(outbox, tables, streams, suspicion, identification);
     this.takeover =
-        new Takeover(outbox, tables, suspicion, formerGeneration, memory, this::beginServing);
+        new Takeover(
+            outbox,
+            tables,
+            suspicion,
+            identification,
+            formerGeneration,
+            memory,
+            this::beginServing);
   }
 
   /**
@@ -45,11 +61,17 @@ public final class Agent {
   public Agent afterReconnect() {
     Optional<Memory> memory =
         fence == null ? takeover.memory() : upkeep.memory(takeover.generation());
-    return new Agent(id, takeover.generation(), memory.orElse(null));
+    return new Agent(id, takeover.generation(), memory.orElse(null), identification.served());
   }
 
-  /** Begins the takeover. Streams may be opened before and after. */
-  public List<Effect> start() {
+  /**
+   * Begins the takeover. Streams may be opened before and after.
+   *
+   * @param datapath what the switch at the other end of this connection calls itself
+   * @param random the core's one random number, drawn anew for each connection
+   */
+  public List<Effect> start(DatapathId datapath, long random) {
+    identification.begin(datapath, random);
     takeover.start();
     return outbox.drain();
   }
@@ -61,21 +83,33 @@ public final class Agent {
     switch (event) {
       case Event.StreamOpened(long stream, String controller) -> streams.open(stream, controller);
       case Event.StreamEnded(long stream) -> streams.end(stream);
-      case Event.Received(long stream, List<Order> orders) -> streams.receive(stream, orders);
-      case Event.RereadDue _ -> upkeep.advanceCycle();
-      case Event.TablesChanged(List<FlowUpdate> updates) -> suspicion.note(updates, tables);
+      case Event.Received(long stream, List<Order> orders) ->
+          streams.receive(stream, identification.hear(orders));
+      case Event.RereadDue _ -> {
+        upkeep.advanceCycle();
+        identification.lookAgain();
+      }
+      case Event.TablesChanged(List<FlowUpdate> updates) -> {
+        suspicion.note(updates, tables);
+        identification.lookAgain();
+      }
       case Event.Demoted _ -> outbox.stop(new Effect.Replaced());
       case Event.Reply reply -> outbox.resume(reply);
     }
     if (fence != null && outbox.isIdle()) {
       takeTurn(fence);
+    } else if (outbox.isIdle()) {
+      identification.takeTurn();
     }
     return outbox.drain();
   }
 
   private void beginServing(Effect.Serving serving) {
-    fence = new Fence(id, serving.epoch(), outbox, tables, streams, upkeep);
+    fence = new Fence(identification, serving.epoch(), outbox, tables, streams, upkeep);
     takeover.memory().ifPresentOrElse(upkeep::restore, () -> upkeep.keep(takeover.fixtures()));
+    if (!identification.isInTables()) {
+      suspicion.add(Part.FIXTURES);
+    }
     outbox.emit(serving);
   }
 

@@ -3,10 +3,10 @@ package dev.hitless.agent.core;
 import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
-import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Release;
+import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Fenced;
@@ -27,11 +27,12 @@ import java.util.Optional;
 final class Answers {
   private Answers() {}
 
-  static Report hello(SwitchId id, Epoch epoch, Mark mark, Highest highest) {
+  static Report hello(Claim claim, Epoch epoch, Mark mark, Highest highest) {
     var hello =
         Hello.newBuilder()
             .setHighest(highest)
-            .setSwitch(id.value())
+            .setSwitch(claim.getSwitch())
+            .setClaim(claim)
             .setEpoch(epoch.value())
             .setMark(mark);
     return Report.newBuilder()

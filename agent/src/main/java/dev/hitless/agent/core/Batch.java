@@ -102,7 +102,7 @@ final class Batch {
       case SURVEY -> Answers.surveyed(order.getSurvey(), tables);
       case LIST_SLICES -> Answers.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite(), order.getMark());
-      case RELEASE, KIND_NOT_SET ->
+      case RELEASE, ADMIT, TURN_AWAY, KIND_NOT_SET ->
           throw new InvalidPolicyException("this agent doesn't know the order");
     };
   }

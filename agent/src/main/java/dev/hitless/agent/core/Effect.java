@@ -4,6 +4,7 @@ import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.ForeignFlow;
 import dev.hitless.openflow.flow.Role;
+import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.Report;
 import java.util.List;
@@ -52,6 +53,9 @@ public sealed interface Effect {
   /** Answered by {@link Event.Stored}. It does nothing if the disk has another epoch by then. */
   record ReplaceEpoch(Epoch stray, Epoch next) implements Request {}
 
+  /** Answered by {@link Event.Stored}. The disk keeps the last. */
+  record StoreCluster(ClusterId cluster) implements Request {}
+
   record Send(long stream, List<Report> reports) implements Effect {}
 
   record EndStream(long stream, String why) implements Effect {}
@@ -61,6 +65,12 @@ public sealed interface Effect {
 
   /** The takeover is complete, for which it read that many rules from its switch. */
   record Serving(long generation, Epoch epoch, int rulesRead) implements Fact {}
+
+  /** It leaves the switch alone until a controller says that it is the right one. */
+  record AwaitingAdmission() implements Fact {}
+
+  /** A controller sends it no orders, and says why. */
+  record TurnedAway(String why) implements Fact {}
 
   record EpochAccepted(Epoch epoch) implements Fact {}
 

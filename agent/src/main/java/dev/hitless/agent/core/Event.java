@@ -4,6 +4,7 @@ import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.wire.FlowDump;
+import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
@@ -36,8 +37,8 @@ public sealed interface Event {
 
   record RoleKnown(RoleState state) implements Reply {}
 
-  /** The highest of each that any agent of this switch has stored; 0 on an empty disk. */
-  record DiskRead(Epoch epoch, long generation) implements Reply {}
+  /** What the agents of this switch have stored; each is 0 on an empty disk. */
+  record DiskRead(Epoch epoch, long generation, ClusterId cluster) implements Reply {}
 
   /** It will survive a loss of power. */
   record Stored() implements Reply {}

@@ -4,7 +4,6 @@ import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
-import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -22,7 +21,7 @@ import java.util.List;
  * it became master, knows every epoch that was ever acknowledged.
  */
 final class Fence {
-  private final SwitchId id;
+  private final Identification identification;
   private final Outbox outbox;
   private final Tables tables;
   private final Streams streams;
@@ -35,14 +34,20 @@ final class Fence {
 
   private int turns;
 
-  Fence(SwitchId id, Epoch epoch, Outbox outbox, Tables tables, Streams streams, Upkeep upkeep) {
-    this.id = id;
+  Fence(
+      Identification identification,
+      Epoch epoch,
+      Outbox outbox,
+      Tables tables,
+      Streams streams,
+      Upkeep upkeep) {
+    this.identification = identification;
     this.epoch = epoch;
     this.outbox = outbox;
     this.tables = tables;
     this.streams = streams;
     this.upkeep = upkeep;
-    releasing = new Releasing(outbox, tables, streams, upkeep);
+    releasing = new Releasing(outbox, tables, streams, upkeep, identification);
   }
 
   /** Starts one request on behalf of these inboxes, each of which needs a hello or has orders. */
@@ -76,7 +81,8 @@ final class Fence {
     if (!inbox.isGreeted()) {
       inbox.greet();
       Highest highest = Answers.highest(tables, upkeep.settings());
-      streams.send(inbox, List.of(Answers.hello(id, epoch, tables.mark(), highest)));
+      streams.send(
+          inbox, List.of(Answers.hello(identification.claim(), epoch, tables.mark(), highest)));
     }
   }
 

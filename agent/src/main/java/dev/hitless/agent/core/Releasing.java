@@ -3,6 +3,7 @@ package dev.hitless.agent.core;
 import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Order;
@@ -21,8 +22,11 @@ final class Releasing {
   private final Tables tables;
   private final Streams streams;
   private final Upkeep upkeep;
+  private final Identification identification;
 
-  Releasing(Outbox outbox, Tables tables, Streams streams, Upkeep upkeep) {
+  Releasing(
+      Outbox outbox, Tables tables, Streams streams, Upkeep upkeep, Identification identification) {
+    this.identification = identification;
     this.outbox = outbox;
     this.tables = tables;
     this.streams = streams;
@@ -47,7 +51,9 @@ final class Releasing {
         () -> {
           tables.setMark(order.getMark());
           upkeep.forgetRevision();
-          replace(current, new Epoch(order.getEpoch()), onEpoch);
+          identification.join(
+              new ClusterId(order.getRelease().getClusterId()),
+              () -> replace(current, new Epoch(order.getEpoch()), onEpoch));
         },
         error -> decline.accept(Answers.refused(error)));
   }

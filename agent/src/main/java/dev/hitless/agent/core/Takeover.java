@@ -30,6 +30,7 @@ final class Takeover {
   private final Outbox outbox;
   private final Tables tables;
   private final Suspicion suspicion;
+  private final Identification identification;
   private final long formerGeneration;
   private final Consumer<Effect.Serving> done;
   private final Deque<Part> unread = new ArrayDeque<>();
@@ -45,6 +46,7 @@ final class Takeover {
       Outbox outbox,
       Tables tables,
       Suspicion suspicion,
+      Identification identification,
       long formerGeneration,
       @Nullable Memory memory,
       Consumer<Effect.Serving> done) {
@@ -53,6 +55,7 @@ final class Takeover {
     this.suspicion = suspicion;
     this.formerGeneration = formerGeneration;
     this.memory = memory;
+    this.identification = identification;
     this.done = done;
     this.generation = formerGeneration;
   }
@@ -125,6 +128,7 @@ final class Takeover {
     }
     if (part.equals(Part.FIXTURES)) {
       fixtures = reading.unowned();
+      identification.see(fixtures);
       tables.setMark(MarkEntry.among(fixtures));
     }
   }
@@ -137,10 +141,11 @@ final class Takeover {
             outbox.ask(
                 new Effect.ReadDisk(),
                 Event.DiskRead.class,
-                disk -> claim(disk.generation(), role.state().generation())));
+                disk -> claim(disk, role.state().generation())));
   }
 
-  private void claim(long stored, long seenBySwitch) {
+  private void claim(Event.DiskRead disk, long seenBySwitch) {
+    long stored = disk.generation();
     if (formerGeneration > 0 && stored > formerGeneration) {
       // A successor came while this agent was cut off from the switch, and no demotion reached it.
       outbox.stop(new Effect.Replaced());
@@ -150,7 +155,8 @@ final class Takeover {
               ("tables 0 to %d hold %d entries that no agent wrote. An agent needs those tables for"
                       + " itself and wipes none: delete the entries, or move them to later tables")
                   .formatted(Layout.TABLE_COUNT - 1, strays)));
-    } else {
+    } else if (identification.permits(disk.cluster(), this::chooseGeneration)) {
+      memory = identification.isFamiliar() ? memory : null;
       store(Math.max(stored, seenBySwitch) + 1);
     }
   }
@@ -166,7 +172,7 @@ final class Takeover {
             store(next + 1);
           } else {
             memory = memory != null && memory.generation() + 1 == next ? memory.under(next) : null;
-            outbox.askRole(Role.MASTER, next, this::readAsMaster);
+            outbox.askRole(Role.MASTER, next, () -> identification.write(this::readAsMaster));
           }
         });
   }

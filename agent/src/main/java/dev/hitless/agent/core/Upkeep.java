@@ -37,6 +37,7 @@ final class Upkeep {
   private final Tables tables;
   private final Streams streams;
   private final Suspicion suspicion;
+  private final Identification identification;
   private final BitSet due = new BitSet();
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
@@ -50,7 +51,13 @@ final class Upkeep {
   private int nextInCycle;
   private boolean maySweep = true;
 
-  Upkeep(Outbox outbox, Tables tables, Streams streams, Suspicion suspicion) {
+  Upkeep(
+      Outbox outbox,
+      Tables tables,
+      Streams streams,
+      Suspicion suspicion,
+      Identification identification) {
+    this.identification = identification;
     this.outbox = outbox;
     this.tables = tables;
     this.streams = streams;
@@ -97,7 +104,7 @@ final class Upkeep {
         settings()
             .map(known -> Fixtures.of(known.linkPorts(), known.portsInUse(tables)))
             .orElse(keptFixtures);
-    return MarkEntry.addTo(fixtures, tables.mark());
+    return identification.addTo(MarkEntry.addTo(fixtures, tables.mark()));
   }
 
   boolean isNews(Settings offered) {

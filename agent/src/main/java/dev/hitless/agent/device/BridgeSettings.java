@@ -4,6 +4,7 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.policy.DatapathId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,9 +17,18 @@ import java.util.stream.Stream;
  * What Open vSwitch's database says about a bridge.
  *
  * @param datapath the name of its flow cache, which all bridges of its type share
+ * @param pinned whether it has been given a datapath id
  * @param evictingTables those of the agent's tables that make room by dropping entries
  */
-record BridgeSettings(String name, String datapath, boolean secure, List<Integer> evictingTables) {
+record BridgeSettings(
+    Path database,
+    String name,
+    String datapath,
+    boolean pinned,
+    boolean secure,
+    List<Integer> evictingTables) {
+
+  private static final String DATAPATH_ID = "datapath-id";
 
   /** Reads the named bridge, or the only one if none has that name. */
   static BridgeSettings read(Path socket, String name) throws IOException {
@@ -37,10 +47,37 @@ record BridgeSettings(String name, String datapath, boolean secure, List<Integer
               .filter(table -> table < Layout.TABLE_COUNT)
               .toList();
       return new BridgeSettings(
+          socket,
           bridge.get("name").getAsString(),
           datapathOf(bridge),
+          pairs(bridge.get("other_config")).anyMatch(pair -> is(pair.get(0), DATAPATH_ID)),
           is(bridge.get("fail_mode"), "secure"),
           evictingTables);
+    }
+  }
+
+  /** Gives the bridge that datapath id, unless it has been given one. */
+  void pin(DatapathId id) throws IOException {
+    if (pinned) {
+      return;
+    }
+    var setting = List.of("map", List.of(List.of(DATAPATH_ID, id.toString())));
+    var mutate =
+        Map.of(
+            "op",
+            "mutate",
+            "table",
+            "Bridge",
+            "where",
+            List.of(List.of("name", "==", name)),
+            "mutations",
+            List.of(List.of("other_config", "insert", setting)));
+    try (var connection = new JsonRpc(database)) {
+      JsonElement results = connection.call("transact", "Open_vSwitch", mutate);
+      if (results.getAsJsonArray().asList().stream()
+          .anyMatch(result -> result instanceof JsonObject one && one.has("error"))) {
+        throw new IOException("the database answered " + results);
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.wire.FlowDump;
+import dev.hitless.policy.DatapathId;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +30,14 @@ import org.jspecify.annotations.Nullable;
 public final class Device implements AutoCloseable {
   private final SwitchClient client;
   private final Vendor vendor;
+  private final DatapathId datapath;
 
   /** Read beforehand, because Open vSwitch is slow to describe its tables. */
   private final Map<Integer, Integer> limits;
 
-  private Device(SwitchClient client, Vendor vendor, Map<Integer, Integer> limits) {
+  private Device(
+      SwitchClient client, Vendor vendor, DatapathId datapath, Map<Integer, Integer> limits) {
+    this.datapath = datapath;
     this.client = client;
     this.vendor = vendor;
     this.limits = new ConcurrentHashMap<>(limits);
@@ -56,6 +60,7 @@ public final class Device implements AutoCloseable {
   }
 
   private static CompletableFuture<Device> inspect(SwitchClient client, SwitchAddress address) {
+    CompletableFuture<DatapathId> datapath = client.datapathId().thenApply(DatapathId::new);
     return client
         .tableLimits()
         .thenCompose(
@@ -63,7 +68,7 @@ public final class Device implements AutoCloseable {
                 client
                     .describe()
                     .thenCompose(maker -> vendorOf(maker, client, address))
-                    .thenApply(vendor -> new Device(client, vendor, limits)));
+                    .thenCombine(datapath, (vendor, id) -> new Device(client, vendor, id, limits)));
   }
 
   private static CompletableFuture<Vendor> vendorOf(
@@ -77,6 +82,15 @@ public final class Device implements AutoCloseable {
     if (failure != null) {
       client.close();
     }
+  }
+
+  public DatapathId datapath() {
+    return datapath;
+  }
+
+  /** Has the switch keep its present datapath id, where it might otherwise choose another. */
+  public void pinDatapathId() {
+    vendor.pin(datapath);
   }
 
   public CompletableFuture<RoleState> demoted() {

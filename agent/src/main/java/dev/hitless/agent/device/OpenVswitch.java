@@ -1,6 +1,7 @@
 package dev.hitless.agent.device;
 
 import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -77,6 +78,25 @@ final class OpenVswitch implements Vendor {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** By default the id follows the bridge's MAC address, which follows those of its ports. */
+  @Override
+  public void pin(DatapathId datapath) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            bridge.pin(datapath);
+          } catch (IOException e) {
+            log.warn(
+                "{} may change its datapath id when its ports change, and would then be turned away"
+                    + " ({}). Run: ovs-vsctl set bridge {} other-config:datapath-id={}",
+                id,
+                e.getMessage(),
+                bridge.name(),
+                datapath);
+          }
+        });
   }
 
   /** A higher limit does no harm, since admission keeps within the capacity. */

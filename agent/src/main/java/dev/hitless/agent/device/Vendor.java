@@ -1,5 +1,6 @@
 package dev.hitless.agent.device;
 
+import dev.hitless.policy.DatapathId;
 import java.util.concurrent.CompletableFuture;
 
 /** What standard OpenFlow leaves to each kind of switch. Futures may complete on any thread. */
@@ -9,6 +10,9 @@ interface Vendor extends AutoCloseable {
 
   /** Sets a table's limit if it can, and yields the limit that then holds. */
   CompletableFuture<Integer> limit(int table, int current, int wanted);
+
+  /** Keeps the switch from choosing another datapath id by itself. Returns at once. */
+  default void pin(DatapathId datapath) {}
 
   @Override
   void close();

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 
 import dev.hitless.agent.core.Event;
+import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -22,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The highest epoch and generation that any agent of one switch has stored. Every call blocks until
- * the disk has confirmed.
+ * The highest epoch and generation that any agent of one switch has stored, and the cluster that it
+ * last served. Every call blocks until the disk has confirmed.
  *
  * <p>An old and a new agent use the file at the same time, and either may be paused at any point.
  * So there is no lock, and nothing is overwritten: each value is appended as a line, and the
@@ -32,7 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class FenceFile {
   private static final Logger log = LoggerFactory.getLogger(FenceFile.class);
   private static final Pattern LINE =
-      Pattern.compile("((epoch|generation|released) (\\d{1,20})(?: to (\\d{1,20}))?) (\\w+)");
+      Pattern.compile(
+          "((epoch|generation|cluster|released) (\\d{1,20})(?: to (\\d{1,20}))?) (\\w+)");
 
   private final Path file;
 
@@ -71,6 +73,11 @@ public final class FenceFile {
     return claims > 1 ? new Event.Taken() : new Event.Stored();
   }
 
+  public Event.Stored storeCluster(ClusterId cluster) throws IOException {
+    append("cluster " + Long.toUnsignedString(cluster.value()));
+    return new Event.Stored();
+  }
+
   /**
    * Skips a damaged line. Either power was lost before it was acknowledged, or the disk has lost
    * it, which controllers allow for by reading the ledger after each hello.
@@ -78,6 +85,7 @@ public final class FenceFile {
   public Event.DiskRead read() throws IOException {
     long epoch = 0;
     long generation = 0;
+    var cluster = ClusterId.NONE;
     for (String line : durableLines()) {
       Matcher parts = LINE.matcher(line);
       if (!parts.matches() || !parts.group(5).equals(checksum(parts.group(1)))) {
@@ -90,11 +98,13 @@ public final class FenceFile {
             epoch == numberOf(parts.group(3))
                 ? numberOf(Objects.requireNonNullElse(parts.group(4), "0"))
                 : epoch;
+      } else if (parts.group(2).equals("cluster")) {
+        cluster = new ClusterId(numberOf(parts.group(3)));
       } else {
         generation = Math.max(generation, numberOf(parts.group(3)));
       }
     }
-    return new Event.DiskRead(new Epoch(epoch), generation);
+    return new Event.DiskRead(new Epoch(epoch), generation, cluster);
   }
 
   private static long numberOf(String digits) {

@@ -50,6 +50,8 @@ public final class Witness implements AutoCloseable {
     return switch (fact) {
       case Effect.Serving serving ->
           words("serving", serving.generation(), serving.epoch(), serving.rulesRead());
+      case Effect.AwaitingAdmission _ -> "waiting";
+      case Effect.TurnedAway _ -> "not-serving";
       case Effect.EpochAccepted accepted -> words("epoch", accepted.epoch());
       case Effect.Accepted did ->
           words("accepted", did.epoch(), did.writes(), did.added(), did.removed(), did.retagged());

@@ -10,6 +10,8 @@ import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.openflow.wire.FlowModCodec;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.ClusterId;
+import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.LiveSlice;
@@ -21,6 +23,7 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.SliceWrites;
+import dev.hitless.wire.agent.Admit;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
@@ -52,8 +55,9 @@ final class Rehearsal {
 
   static void run() {
     var rehearsal = new Rehearsal();
-    rehearsal.play(rehearsal.agent.start());
+    rehearsal.play(rehearsal.agent.start(new DatapathId(1), 1));
     rehearsal.play(rehearsal.agent.on(new Event.StreamOpened(STREAM, "nobody")));
+    rehearsal.order(Order.newBuilder().setAdmit(Admit.newBuilder().setClusterId(1).setInstance(1)));
     var survey =
         Survey.newBuilder()
             .setShardCount(2)
@@ -105,8 +109,11 @@ final class Rehearsal {
       case Effect.Monitor _ -> new Event.Monitoring();
       case Effect.ReadFlows _ -> new Event.FlowsRead(new FlowDump());
       case Effect.RequestRole _ -> new Event.RoleKnown(new RoleState(Role.MASTER, 0));
-      case Effect.ReadDisk _ -> new Event.DiskRead(Epoch.NONE, 0);
-      case Effect.StoreEpoch _, Effect.ReplaceEpoch _, Effect.StoreGeneration _ ->
+      case Effect.ReadDisk _ -> new Event.DiskRead(Epoch.NONE, 0, ClusterId.NONE);
+      case Effect.StoreCluster _,
+          Effect.StoreEpoch _,
+          Effect.ReplaceEpoch _,
+          Effect.StoreGeneration _ ->
           new Event.Stored();
       case Effect.SetLimits(int capacity) -> new Event.LimitsSet(capacity);
       case Effect.Apply apply -> {

@@ -11,10 +11,12 @@ import dev.hitless.agent.tables.Part;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.frame.WallClock;
+import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.Report;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,7 @@ final class Session {
   private static final Duration MENDING = Duration.ofSeconds(1);
 
   private static final Logger log = LoggerFactory.getLogger(Session.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final int BROKEN_INVARIANT_EXIT_CODE = 70;
 
   /** How a session ends, unless it is closed from outside. */
@@ -57,6 +60,7 @@ final class Session {
   private final Links links;
   private final ScheduledFuture<?> rereads;
   private final CompletableFuture<Void> serving = new CompletableFuture<>();
+  private final CompletableFuture<Void> waiting = new CompletableFuture<>();
   private final CompletableFuture<End> ended = new CompletableFuture<>();
   private long lastRequestNanos;
   private boolean closed;
@@ -93,18 +97,29 @@ final class Session {
     return links;
   }
 
-  boolean isServing() {
-    return serving.isDone() && !closed;
+  /** On the loop, if it comes to that. */
+  void whenServing(Runnable then) {
+    serving.thenRun(
+        () -> {
+          if (!closed) {
+            then.run();
+          }
+        });
+  }
+
+  /** On the loop, if it comes to that. */
+  void whenWaiting(Runnable then) {
+    waiting.thenRun(then);
   }
 
   CompletableFuture<End> ended() {
     return ended;
   }
 
-  /** Completes when the agent serves, or never will. */
+  /** Completes when the agent serves, has to wait for a controller, or never will serve. */
   CompletableFuture<Void> takeOver() {
-    decide(agent::start);
-    return serving;
+    decide(() -> agent.start(device.datapath(), RANDOM.nextLong()));
+    return CompletableFuture.anyOf(serving, waiting).thenAccept(_ -> {});
   }
 
   private void handle(Event event) {
@@ -151,6 +166,7 @@ final class Session {
           onDisk(() -> fence.storeGeneration(generation));
       case Effect.ReplaceEpoch(Epoch stray, Epoch next) ->
           onDisk(() -> fence.replaceEpoch(stray, next));
+      case Effect.StoreCluster(ClusterId cluster) -> onDisk(() -> fence.storeCluster(cluster));
       case Effect.StoreEpoch(Epoch epoch) -> onDisk(() -> fence.storeEpoch(epoch));
     };
   }
@@ -184,7 +200,13 @@ final class Session {
     long nanos = fact instanceof Effect.Accepted ? lastRequestNanos : WallClock.nanos();
     facilities.witness().record(nanos, assignment.id(), fact);
     switch (fact) {
-      case Effect.Serving _ -> serving.complete(null);
+      case Effect.Serving _ -> {
+        serving.complete(null);
+        device.pinDatapathId();
+      }
+      case Effect.AwaitingAdmission _ -> waiting.complete(null);
+      case Effect.TurnedAway(String why) ->
+          log.warn("The agent of {} is turned away: {}", assignment.id(), why);
       case Effect.Replaced _ -> end(new End.Replaced());
       case Effect.Repaired(int entries) ->
           log.warn("{} had drifted: {} flow entries were put right", assignment.id(), entries);

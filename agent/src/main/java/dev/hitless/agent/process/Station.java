@@ -24,13 +24,15 @@ final class Station {
 
   enum State {
     STARTING,
+    /** For a controller to admit it. */
+    WAITING,
     SERVING,
     STOPPED,
     DEMOTED,
     FAILED;
 
     boolean isRunning() {
-      return this == STARTING || this == SERVING;
+      return this == STARTING || this == WAITING || this == SERVING;
     }
   }
 
@@ -92,16 +94,18 @@ final class Station {
   }
 
   private CompletableFuture<Void> takeOver(Session fresh) {
-    return fresh
-        .takeOver()
-        .thenRun(
-            () -> {
-              if (fresh.isServing()) {
-                hasServed = true;
-                state = State.SERVING;
-                log.info("Serving switch {}", assignment.id());
-              }
-            });
+    fresh.whenWaiting(
+        () -> {
+          state = State.WAITING;
+          log.info("Asking the controllers whether this is switch {}", assignment.id());
+        });
+    fresh.whenServing(
+        () -> {
+          hasServed = true;
+          state = State.SERVING;
+          log.info("Serving switch {}", assignment.id());
+        });
+    return fresh.takeOver();
   }
 
   /** A bad set-up stops an agent that is starting. One that has served waits for it to be fixed. */

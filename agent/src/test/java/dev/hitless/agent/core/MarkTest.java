@@ -88,7 +88,7 @@ class MarkTest {
     return Order.newBuilder()
         .setEpoch(epoch)
         .setMark(mark(epoch, 30))
-        .setRelease(Release.newBuilder().setEpoch(stray));
+        .setRelease(Release.newBuilder().setEpoch(stray).setClusterId(Rig.CLUSTER.value()));
   }
 
   private static Report writeUnder(Rig.Running agent, Mark mark, int tenant) {

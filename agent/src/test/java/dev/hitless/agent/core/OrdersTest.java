@@ -86,7 +86,7 @@ class OrdersTest {
   void anEmptiedTenantLeavesNothingBehind() {
     Set<Flow> blank = rig.flows();
     agent.ask(write(1, 7, settled(1, Slice.of(attachment(1, 20), deliver(1, 1, 20)))));
-    assertThat(rig.flowsIn(Layout.EGRESS)).hasSize(3);
+    assertThat(rig.flowsIn(Layout.EGRESS)).hasSize(4);
     agent.ask(write(1, 7, LiveSlice.ABSENT));
 
     assertThat(rig.flows()).isEqualTo(blank);

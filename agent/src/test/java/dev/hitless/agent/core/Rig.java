@@ -10,10 +10,14 @@ import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.wire.FlowDump;
+import dev.hitless.policy.ClusterId;
+import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.softswitch.control.Roles;
 import dev.hitless.softswitch.table.FlowTables;
+import dev.hitless.wire.agent.Admit;
+import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -23,19 +27,30 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One switch and one disk, and agents on them whose requests a test carries out one by one. */
 final class Rig {
   static final int CAPACITY = 100;
+  static final ClusterId CLUSTER = new ClusterId(7);
 
   final FlowTables tables = new FlowTables(CAPACITY);
   final List<Running> monitoring = new ArrayList<>();
   private final Set<Long> claimed = new HashSet<>();
+  DatapathId datapath = new DatapathId(1);
+
+  LongSupplier drawing = new AtomicLong()::incrementAndGet;
+
+  /** Whether the controller admits every claim. */
+  boolean admits = true;
+
   Roles<Running> roles = new Roles<>();
   long storedEpoch;
   long storedGeneration;
+  ClusterId storedCluster = ClusterId.NONE;
   int bundles;
   int flowMods;
   int flowsRead;
@@ -91,7 +106,7 @@ final class Rig {
     Running(Agent agent) {
       this.agent = agent;
       roles.connect(this);
-      take(agent.start());
+      take(agent.start(datapath, drawing.getAsLong()));
       tell(new Event.StreamOpened(1, "c1"));
     }
 
@@ -170,6 +185,14 @@ final class Rig {
           reports.addAll(send.reports());
         }
       }
+      if (admits && !reports.isEmpty() && reports.getLast().hasClaim()) {
+        admit(reports.removeLast().getClaim());
+      }
+    }
+
+    void admit(Claim claim) {
+      var admit = Admit.newBuilder().setClusterId(CLUSTER.value()).setInstance(claim.getInstance());
+      tell(new Event.Received(1, List.of(Order.newBuilder().setAdmit(admit).build())));
     }
 
     private Event.Reply carryOut(Effect.Request request) {
@@ -198,7 +221,12 @@ final class Rig {
           yield new Event.Applied();
         }
         case Effect.SetLimits _ -> new Event.LimitsSet(tables.limit(Layout.RULES));
-        case Effect.ReadDisk _ -> new Event.DiskRead(new Epoch(storedEpoch), storedGeneration);
+        case Effect.ReadDisk _ ->
+            new Event.DiskRead(new Epoch(storedEpoch), storedGeneration, storedCluster);
+        case Effect.StoreCluster(ClusterId cluster) -> {
+          storedCluster = cluster;
+          yield new Event.Stored();
+        }
         case Effect.StoreGeneration(long generation) -> {
           storedGeneration = Math.max(storedGeneration, generation);
           yield claimed.add(generation) ? new Event.Stored() : new Event.Taken();

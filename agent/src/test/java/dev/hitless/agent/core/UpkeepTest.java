@@ -40,6 +40,8 @@ class UpkeepTest {
   @Property(tries = 200, seed = "1")
   void whateverDriftsIsFoundAndPutRight(@ForAll long seed, @ForAll boolean restart) {
     var random = new Random(seed);
+    // So that a successor that finds the identity entry gone writes the same one.
+    rig.drawing = () -> 1;
     Rig.Running first = rig.serving();
     var intended = new TreeMap<Integer, LiveSlice>();
     for (int tenant : List.of(1, 2, 33)) {

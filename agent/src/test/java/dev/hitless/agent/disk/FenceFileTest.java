@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.hitless.agent.core.Event;
+import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -24,13 +25,13 @@ class FenceFileTest {
   void aPausedAgentCannotLowerWhatItsSuccessorStored() throws IOException {
     var old = new FenceFile(folder.resolve("leaf-1"));
     var fresh = new FenceFile(folder.resolve("leaf-1"));
-    assertThat(old.read()).isEqualTo(new Event.DiskRead(Epoch.NONE, 0));
+    assertThat(old.read()).isEqualTo(new Event.DiskRead(Epoch.NONE, 0, ClusterId.NONE));
     fresh.storeGeneration(2);
     fresh.storeEpoch(new Epoch(9));
     old.storeGeneration(1);
     old.storeEpoch(new Epoch(8));
 
-    assertThat(fresh.read()).isEqualTo(new Event.DiskRead(new Epoch(9), 2));
+    assertThat(fresh.read()).isEqualTo(new Event.DiskRead(new Epoch(9), 2, ClusterId.NONE));
   }
 
   @Test
@@ -62,7 +63,7 @@ class FenceFileTest {
       for (byte[] damaged : List.of(Arrays.copyOf(whole, at), flipped)) {
         Files.write(file, damaged);
         fence.storeGeneration(3);
-        assertThat(fence.read()).isEqualTo(new Event.DiskRead(new Epoch(5), 3));
+        assertThat(fence.read()).isEqualTo(new Event.DiskRead(new Epoch(5), 3, ClusterId.NONE));
       }
     }
   }
@@ -81,6 +82,6 @@ class FenceFileTest {
     Files.write(file, garbage, StandardOpenOption.APPEND);
     fence.storeGeneration(9);
 
-    assertThat(fence.read()).isEqualTo(new Event.DiskRead(new Epoch(678), 9));
+    assertThat(fence.read()).isEqualTo(new Event.DiskRead(new Epoch(678), 9, ClusterId.NONE));
   }
 }

@@ -3,6 +3,7 @@ package dev.hitless.agent.process;
 import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.wire.agent.Admit;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Order;
@@ -106,6 +107,10 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
         if (report.hasHello()) {
           hello = report.getHello();
           onHello.accept(this);
+        } else if (report.hasClaim()) {
+          var admit =
+              Admit.newBuilder().setClusterId(7).setInstance(report.getClaim().getInstance());
+          send(Orders.newBuilder().addOrders(Order.newBuilder().setAdmit(admit)).build());
         } else if (report.hasDrifted()) {
           drifted.complete(null);
         } else {

@@ -67,6 +67,7 @@ class HostTest {
     fresh.ask(write(3, 7, settled(1, forwarding(0, 5)))).join();
     assertThat(site.witnessed())
         .containsExactlyInAnyOrder(
+            "waiting",
             "serving 1 0 0",
             "epoch 3",
             "accepted 3 1 5 0 0",

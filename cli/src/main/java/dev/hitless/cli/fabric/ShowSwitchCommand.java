@@ -6,9 +6,12 @@ import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.GetSwitchRequest;
+import dev.hitless.wire.api.ListTurnedAwayRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.SwitchStatus;
+import dev.hitless.wire.api.TurnedAwayList;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -32,12 +35,31 @@ final class ShowSwitchCommand extends OperatorCommand implements Runnable {
             ListSwitchesCommand.table(List.of(status))
                 + ListSwitchesCommand.reasons(List.of(status))
                 + "\n"
+                + hardware(status)
+                + "\n"
                 + Table.of(
                     "TENANT RULES",
                     status.getTopTenantsList(),
                     use -> List.of(use.getTenant(), use.getRuleCount()))
                 + "\n"
-                + links(session().fabric().require(new SwitchId(id))));
+                + links(session().fabric().require(new SwitchId(id)))
+                + turnedAway());
+  }
+
+  private static Table hardware(SwitchStatus status) {
+    return Table.of(
+        "DATAPATH AGENT CERTIFICATE",
+        List.of(status),
+        each ->
+            Stream.of(each.getDatapathId(), each.getAgentAddress(), each.getCertificate())
+                .map(text -> text.isEmpty() ? "-" : text)
+                .toList());
+  }
+
+  private String turnedAway() {
+    var request = ListTurnedAwayRequest.newBuilder().setSwitch(id).build();
+    TurnedAwayList list = session().call(OperatorGrpc.getListTurnedAwayMethod(), request);
+    return list.getAgentsCount() == 0 ? "" : "\n" + TurnedAwayCommand.text(list);
   }
 
   private static Table links(Fabric.Switch of) {

@@ -6,13 +6,15 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "switch",
-    description = "List, show, evict and release switches, or run built-in ones.",
+    description = "List, show, evict, release and replace switches, or run built-in ones.",
     mixinStandardHelpOptions = true,
     subcommands = {
       ListSwitchesCommand.class,
       ShowSwitchCommand.class,
       EvictSwitchCommand.class,
       ReleaseSwitchCommand.class,
+      ReplaceSwitchCommand.class,
+      TurnedAwayCommand.class,
       RunSwitchCommand.class,
       AdminSwitchCommand.class
     })

@@ -10,6 +10,7 @@ import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.Outbox;
 import dev.hitless.controller.event.StreamId;
 import dev.hitless.controller.event.Tuning;
+import dev.hitless.controller.identity.Claimants;
 import dev.hitless.controller.ownership.Steward;
 import dev.hitless.controller.ownership.Ticker;
 import dev.hitless.controller.reach.Caller;
@@ -51,6 +52,7 @@ public final class Controller {
   private final Replica replica;
   private final Post post;
   private final Switchboard switches;
+  private final Claimants claimants;
   private final Steward steward;
   private final Ticker ticker;
   private final Reception reception;
@@ -72,6 +74,7 @@ public final class Controller {
     post = new Post(replica, out);
     switches = new Switchboard(replica, out, findings::add);
     var around = new Surroundings(replica, switches, post, out, tuning);
+    claimants = new Claimants(around);
     steward = new Steward(around, foundingKey);
     ticker = new Ticker(replica, out);
     reception = new Reception(around);
@@ -98,7 +101,7 @@ public final class Controller {
       case Event.LeaderChanged(Optional<ControllerId> leader) -> steward.onLeader(leader);
       case Event.MembersChanged(Set<ControllerId> members) -> steward.onMembers(members);
       case Event.AgentSaid(StreamId stream, Report report) -> onReport(stream, report);
-      case Event.AgentLost(StreamId stream) -> switches.onLost(stream);
+      case Event.AgentLost(StreamId stream) -> claimants.onLost(stream);
       case Event.PeerSaid(ControllerId from, PeerMessage message) -> onMessage(from, message);
       case Event.Called(CallId id, Call call) -> reception.take(id, call);
       case Event.Administered(CallId id, AdminRecord change) -> administrator.take(id, change);
@@ -117,6 +120,7 @@ public final class Controller {
     ticker.flush();
     reception.flush();
     administrator.flush();
+    claimants.flush();
     do {
       for (var message = post.takeLocal(); message.isPresent(); message = post.takeLocal()) {
         onMessage(replica.self(), message.get());
@@ -138,6 +142,7 @@ public final class Controller {
     administrator.onRestored();
     switches.onRestored();
     restorer.stop();
+    claimants.onRestored();
     onApplied(new Applied.Reassigned());
     // Repairs went with the rollouts, and the ledger has no trace of them.
     ledger().fabric().switches().forEach(each -> switches.surveyAgain(each.id()));
@@ -153,7 +158,9 @@ public final class Controller {
         rollouts.onOwnershipChanged();
         reception.onOwnershipChanged();
       }
+      case Applied.Rebound(List<SwitchId> changed) -> changed.forEach(claimants::judgeAgain);
       case Applied.Administered _ -> {
+        claimants.onAdministered();
         switches.surveyAll();
         rollouts.stirAll();
         followRestore();
@@ -172,7 +179,7 @@ public final class Controller {
   }
 
   private void onReport(StreamId stream, Report report) {
-    switches.onReport(stream, report);
+    claimants.onReport(stream, report);
     findings.forEach(reconciler::onFindings);
     findings.forEach(administrator::onFindings);
     findings.clear();
@@ -188,6 +195,7 @@ public final class Controller {
           reception.onAnswer(id, message.getAnswer());
         }
       }
+      case HOLDER_QUERY, HOLDER_STATE -> claimants.onMessage(from, message);
       case KIND_NOT_SET -> {}
     }
   }

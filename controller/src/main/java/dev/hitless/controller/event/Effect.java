@@ -3,6 +3,7 @@ package dev.hitless.controller.event;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.PeerMessage;
@@ -20,6 +21,12 @@ public sealed interface Effect {
 
   /** End a stream that a newer one has superseded. */
   record CloseStream(StreamId stream) implements Effect {}
+
+  /** That stream is now its switch's. */
+  record AgentAccepted(StreamId stream) implements Effect {}
+
+  /** For operators to see, until that stream is accepted or ends. */
+  record AgentTurnedAway(StreamId stream, TurnAway why) implements Effect {}
 
   record TellPeer(ControllerId to, PeerMessage message) implements Effect {}
 

@@ -33,7 +33,10 @@ public sealed interface Event {
   /** The controllers that the log is replicated to, this one included. */
   record MembersChanged(Set<ControllerId> members) implements Event {}
 
-  /** A report on a stream. The first is a hello, whose switch the certificate has vouched for. */
+  /**
+   * A report on a stream. The first is a claim or hello, whose switch the certificate has vouched
+   * for.
+   */
   record AgentSaid(StreamId stream, Report report) implements Event {}
 
   /** The stream has ended or fallen silent. Nothing more comes from it. */

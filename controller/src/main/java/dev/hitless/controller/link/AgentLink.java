@@ -3,10 +3,12 @@ package dev.hitless.controller.link;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.StreamId;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
+import dev.hitless.wire.agent.TurnAway;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -33,6 +35,7 @@ public final class AgentLink implements StreamObserver<Reports> {
   private final AgentPort port;
   private final StreamId id;
   private final SwitchId switchId;
+  private final MembersPort.Caller caller;
   private final Inflow inflow;
   private final Outflow<Orders> outflow;
   private final AtomicLong lastQuestion = new AtomicLong(FIRST_QUESTION);
@@ -40,14 +43,19 @@ public final class AgentLink implements StreamObserver<Reports> {
       new ConcurrentHashMap<>();
   private volatile int level;
   private volatile String release = "";
+  private boolean claimed;
   private boolean greeted;
   private boolean ended;
 
   AgentLink(
-      AgentPort port, StreamId id, SwitchId switchId, ServerCallStreamObserver<Orders> stream) {
+      AgentPort port,
+      StreamId id,
+      MembersPort.Caller caller,
+      ServerCallStreamObserver<Orders> stream) {
     this.port = port;
     this.id = id;
-    this.switchId = switchId;
+    this.caller = caller;
+    switchId = new SwitchId(caller.name());
     stream.setOnCancelHandler(() -> end(Status.CANCELLED));
     inflow = new Inflow(stream, port.decider());
     outflow = new Outflow<>(stream, MOST_QUEUED_BYTES);
@@ -65,6 +73,20 @@ public final class AgentLink implements StreamObserver<Reports> {
 
   public String release() {
     return release;
+  }
+
+  public SerialNumber certificate() {
+    return caller.certificate();
+  }
+
+  public String address() {
+    return caller.address();
+  }
+
+  /** For the log and the alarm. */
+  public String describe(TurnAway why) {
+    return "an agent for %s, at %s with certificate %s, is turned away: %s"
+        .formatted(switchId, address(), certificate(), why.getMessage());
   }
 
   StreamId id() {
@@ -110,22 +132,34 @@ public final class AgentLink implements StreamObserver<Reports> {
     }
   }
 
-  /** There is one hello, it comes first, and it names the certificate's switch. */
+  /**
+   * There is one hello. Only claims and the answers to echoes come before it, and each of the two
+   * names the certificate's switch.
+   */
   private boolean isInTurn(Report report) {
-    if (report.hasHello() == greeted || (!greeted && report.getId() != 0)) {
-      end(Status.INVALID_ARGUMENT.withDescription("a stream has one hello, at its start"));
-    } else if (!greeted && !report.getHello().getSwitch().equals(switchId.value())) {
+    boolean opens = report.hasHello() || report.hasClaim();
+    String named =
+        report.hasHello() ? report.getHello().getSwitch() : report.getClaim().getSwitch();
+    if (opens ? greeted || report.getId() != 0 : !greeted && !(claimed && report.hasEchoed())) {
+      end(Status.INVALID_ARGUMENT.withDescription("a stream has claims, and then one hello"));
+    } else if (opens && !named.equals(switchId.value())) {
       end(
           Status.PERMISSION_DENIED.withDescription(
-              "the certificate is for %s, not %.80s"
-                  .formatted(switchId, report.getHello().getSwitch())));
-    } else if (!greeted) {
-      greeted = true;
-      level = report.getHello().getLevel();
-      release = "%.40s".formatted(report.getHello().getRelease());
-      port.greeted(this);
+              "the certificate is for %s, not %.80s".formatted(switchId, named)));
+    } else if (opens) {
+      open(report);
     }
     return !ended;
+  }
+
+  private void open(Report report) {
+    greeted = report.hasHello();
+    level = report.getHello().getLevel();
+    release = "%.40s".formatted(report.getHello().getRelease());
+    if (!claimed) {
+      claimed = true;
+      port.announceTo(this);
+    }
   }
 
   /** Called every {@link AgentPort#CHECK_PERIOD}. */

@@ -10,6 +10,7 @@ import dev.hitless.trust.Identity;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Reports;
+import dev.hitless.wire.agent.TurnAway;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** The streams of all agents. */
 public final class AgentPort implements AutoCloseable {
@@ -51,6 +53,7 @@ public final class AgentPort implements AutoCloseable {
   private final AtomicLong lastStream = new AtomicLong();
   private final Map<StreamId, AgentLink> streams = new ConcurrentHashMap<>();
   private final Map<SwitchId, AgentLink> bySwitch = new ConcurrentHashMap<>();
+  private final Map<AgentLink, TurnAway> turnedAway = new ConcurrentHashMap<>();
   private volatile List<String> controllers = List.of();
   private volatile @Nullable MembersPort port;
   private long checkedParts;
@@ -74,20 +77,20 @@ public final class AgentPort implements AutoCloseable {
         new AgentStreamGrpc.AgentStreamImplBase() {
           @Override
           public StreamObserver<Reports> connect(StreamObserver<Orders> orders) {
-            return accept((ServerCallStreamObserver<Orders>) orders);
+            return open((ServerCallStreamObserver<Orders>) orders);
           }
         };
     port = new MembersPort(address, credentials, Identity.Kind.AGENT, THREADS, service);
   }
 
-  private AgentLink accept(ServerCallStreamObserver<Orders> orders) {
+  private AgentLink open(ServerCallStreamObserver<Orders> orders) {
     var id = new StreamId(lastStream.incrementAndGet());
-    var link = new AgentLink(this, id, new SwitchId(MembersPort.caller()), orders);
+    var link = new AgentLink(this, id, MembersPort.caller(), orders);
     streams.put(id, link);
     return link;
   }
 
-  /** The stream on which that switch's agent said hello last. */
+  /** The stream that the core has accepted as that switch's. */
   public Optional<AgentLink> find(SwitchId switchId) {
     return Optional.ofNullable(bySwitch.get(switchId));
   }
@@ -100,11 +103,11 @@ public final class AgentPort implements AutoCloseable {
   public void announce(List<String> addresses) {
     if (!addresses.equals(controllers)) {
       controllers = addresses;
-      bySwitch.values().forEach(this::announceTo);
+      streams.values().forEach(this::announceTo);
     }
   }
 
-  private void announceTo(AgentLink link) {
+  void announceTo(AgentLink link) {
     if (!controllers.isEmpty()) {
       link.send(Orders.newBuilder().addAllControllers(controllers).build());
     }
@@ -155,14 +158,34 @@ public final class AgentPort implements AutoCloseable {
     return decider;
   }
 
-  void greeted(AgentLink link) {
-    bySwitch.put(link.switchId(), link);
-    announceTo(link);
+  /** On the deciding thread. */
+  public void accept(StreamId stream) {
+    AgentLink link = streams.get(stream);
+    if (link != null) {
+      turnedAway.remove(link);
+      bySwitch.put(link.switchId(), link);
+    }
+  }
+
+  /** On the deciding thread. */
+  public void turnAway(StreamId stream, TurnAway why) {
+    AgentLink link = streams.get(stream);
+    if (link != null) {
+      bySwitch.remove(link.switchId(), link);
+      turnedAway.put(link, why);
+      LOG.atLevel(why.getReason() == TurnAway.Reason.NOT_IN_FABRIC ? Level.DEBUG : Level.WARN)
+          .log("{}", link.describe(why));
+    }
+  }
+
+  /** Those whose streams are still open. */
+  public Map<AgentLink, TurnAway> turnedAway() {
+    return Map.copyOf(turnedAway);
   }
 
   /** On the deciding thread. The core hears a stream from its hello to its end, or not at all. */
   void deliver(Event.AgentSaid said) {
-    if (said.report().hasHello()) {
+    if (said.report().hasHello() || said.report().hasClaim()) {
       knownToCore.add(said.stream());
     }
     if (knownToCore.contains(said.stream())) {
@@ -183,6 +206,9 @@ public final class AgentPort implements AutoCloseable {
     }
     decider.execute(
         () -> {
+          // Once more, since the core may have decided on it just as it ended.
+          bySwitch.remove(link.switchId(), link);
+          turnedAway.remove(link);
           if (knownToCore.remove(link.id())) {
             decider.deliver(new Event.AgentLost(link.id()));
           }

@@ -3,7 +3,9 @@ package dev.hitless.controller.link;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.trust.limit.CertifiedConnection;
+import io.grpc.Attributes;
 import io.grpc.BindableService;
 import io.grpc.Context;
 import io.grpc.Contexts;
@@ -29,9 +31,12 @@ import java.util.concurrent.TimeUnit;
  * handshakes on two threads apart, so a crowd that reconnects can't delay those who are connected.
  */
 final class MembersPort implements AutoCloseable {
+  /** Who has made a call: the name in its certificate, that certificate, and from where. */
+  record Caller(String name, SerialNumber certificate, String address) {}
+
   static final int MOST_MESSAGE_BYTES = 64 << 20;
 
-  private static final Context.Key<Identity> CALLER = Context.key("caller");
+  private static final Context.Key<Caller> CALLER = Context.key("caller");
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int HANDSHAKE_THREADS = 2;
 
@@ -78,9 +83,9 @@ final class MembersPort implements AutoCloseable {
     server = builder.build().start();
   }
 
-  /** The name in the certificate of the call that is being started. */
-  static String caller() {
-    return CALLER.get().name();
+  /** Of the call that is being started. */
+  static Caller caller() {
+    return CALLER.get();
   }
 
   EventLoopGroup loops() {
@@ -105,8 +110,13 @@ final class MembersPort implements AutoCloseable {
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
         ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-      var session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
-      Identity caller = Identity.ofPeer(Objects.requireNonNull(session)).orElseThrow();
+      Attributes from = call.getAttributes();
+      var session = Objects.requireNonNull(from.get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+      var caller =
+          new Caller(
+              Identity.ofPeer(session).orElseThrow().name(),
+              SerialNumber.ofPeer(session),
+              String.valueOf(from.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)).replaceFirst(".*/", ""));
       return Contexts.interceptCall(
           Context.current().withValue(CALLER, caller), call, headers, next);
     }

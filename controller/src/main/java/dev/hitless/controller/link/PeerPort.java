@@ -167,7 +167,7 @@ public final class PeerPort implements AutoCloseable {
 
   /** A stream that another controller has dialled. */
   private final class Incoming implements StreamObserver<PeerMessages> {
-    private final ControllerId from = new ControllerId(MembersPort.caller());
+    private final ControllerId from = new ControllerId(MembersPort.caller().name());
     private final Inflow inflow;
     private final Outflow<PeerMessages> back;
 

@@ -5,10 +5,12 @@ import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Event;
+import dev.hitless.controller.event.StreamId;
 import dev.hitless.controller.metrics.CommitTimes;
 import dev.hitless.controller.service.Parts;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
+import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.api.AuditEntry;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -57,6 +59,9 @@ final class Dispatch implements Decider.Outside {
           parts.log().read(() -> decider.deliver(new Event.LedgerRead(id)));
       case Effect.TellAgent order -> parts.agents().tell(order);
       case Effect.CloseStream close -> parts.agents().supersede(close.stream());
+      case Effect.AgentAccepted(StreamId stream) -> parts.agents().accept(stream);
+      case Effect.AgentTurnedAway(StreamId stream, TurnAway why) ->
+          parts.agents().turnAway(stream, why);
       case Effect.TellPeer message -> parts.peers().tell(message);
       case Effect.Reply reply -> parts.desk().deliver(reply);
       case Effect.Timed step -> parts.times().record(step);

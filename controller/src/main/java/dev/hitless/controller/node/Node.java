@@ -17,6 +17,7 @@ import dev.hitless.controller.service.Health;
 import dev.hitless.controller.service.OperatorApi;
 import dev.hitless.controller.service.OwnPart;
 import dev.hitless.controller.service.Parts;
+import dev.hitless.controller.service.TurnedAway;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.log.LogFailure;
 import dev.hitless.ledger.log.ReplicatedLog;
@@ -91,6 +92,11 @@ public final class Node implements AutoCloseable {
             settings.forLog(credentials), follower, newcomerPorts, decider, onFatal::accept);
     var desk = new Desk(decider, log);
     var times = new CommitTimes(scrapes.meters());
+    var turnedAway = new TurnedAway(settings.name(), agents);
+    scrapes.gauge(
+        "agents.turned.away",
+        "Agents whose switch is not the one they name",
+        turnedAway::alarmingCount);
     parts =
         new Parts(
             settings.name(),
@@ -98,7 +104,7 @@ public final class Node implements AutoCloseable {
             log,
             agents,
             new PeerPort(decider, credentials),
-            new OwnPart(desk, log, audit, times),
+            new OwnPart(desk, log, audit, times, turnedAway),
             health,
             times,
             settings.dataDirectory().resolve("backups"));

@@ -1,6 +1,7 @@
 package dev.hitless.controller.reach;
 
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
@@ -20,6 +21,16 @@ final class HelloCheck {
     var epoch = new Epoch(hello.getEpoch());
     var found =
         Quarantine.newBuilder().setSwitch(hello.getSwitch()).setEpoch(epoch.value()).setMark(mark);
+    var cluster = new ClusterId(hello.getClaim().getClusterId());
+    if (!cluster.equals(ClusterId.NONE) && !cluster.equals(ledger.clusterId())) {
+      return Optional.of(
+          found
+              .setReason(Quarantine.Reason.OTHER_CLUSTER)
+              .setEvidence(
+                  "its tables belong to cluster %s, and this is cluster %s"
+                      .formatted(cluster, ledger.clusterId()))
+              .build());
+    }
     if (!ledger.marks().includes(mark)) {
       found
           .setReason(Quarantine.Reason.UNKNOWN_MARK)

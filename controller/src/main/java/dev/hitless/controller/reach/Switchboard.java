@@ -246,6 +246,7 @@ public final class Switchboard {
   private void release(Line line) {
     line.releaseSent = true;
     var seen = Release.newBuilder().setEpoch(line.hello.getEpoch()).setMark(line.hello.getMark());
+    seen.setClusterId(replica.ledger().clusterId().value());
     send(
         line,
         Order.newBuilder().setRelease(seen),

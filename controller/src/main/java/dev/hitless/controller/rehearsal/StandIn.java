@@ -1,7 +1,9 @@
 package dev.hitless.controller.rehearsal;
 
+import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Order;
@@ -31,6 +33,8 @@ public final class StandIn implements StreamObserver<Orders> {
     var agent = new StandIn();
     StreamObserver<Reports> stream = AgentStreamGrpc.newStub(channel).connect(agent);
     var hello = Hello.newBuilder().setSwitch(switchId).setLevel(FormatLevel.SUPPORTED);
+    long number = SwitchIdentity.instanceFrom(switchId.hashCode());
+    hello.setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number));
     stream.onNext(Reports.newBuilder().addReports(Report.newBuilder().setHello(hello)).build());
     agent.reports.complete(stream);
     return agent.ended;
@@ -39,7 +43,9 @@ public final class StandIn implements StreamObserver<Orders> {
   @Override
   public void onNext(Orders orders) {
     var answers = Reports.newBuilder();
-    orders.getOrdersList().forEach(order -> answers.addReports(answer(order).setId(order.getId())));
+    orders.getOrdersList().stream()
+        .filter(order -> order.getId() != 0)
+        .forEach(order -> answers.addReports(answer(order).setId(order.getId())));
     reports.join().onNext(answers.build());
   }
 
@@ -52,7 +58,8 @@ public final class StandIn implements StreamObserver<Orders> {
                   .addAllDigests(Collections.nCopies(order.getSurvey().getShardCount(), 0L)));
       case LIST_SLICES -> report.setSliceList(SliceList.getDefaultInstance());
       case WRITE -> report.setWritten(Written.getDefaultInstance());
-      case ECHO, RELEASE, KIND_NOT_SET -> report.setEchoed(Echoed.getDefaultInstance());
+      case ECHO, RELEASE, ADMIT, TURN_AWAY, KIND_NOT_SET ->
+          report.setEchoed(Echoed.getDefaultInstance());
     };
   }
 

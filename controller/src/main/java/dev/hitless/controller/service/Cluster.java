@@ -49,7 +49,8 @@ final class Cluster {
             .setAnsweredBy(parts.self().value())
             .setLevel(map.level())
             .setTerm((int) log.term())
-            .addAllAlarms(parts.health().alarms());
+            .addAllAlarms(parts.health().alarms())
+            .addAllAlarms(parts.own().turnedAway().alarms());
     parts
         .desk()
         .peek(core -> core.ledger().quarantines().hold())

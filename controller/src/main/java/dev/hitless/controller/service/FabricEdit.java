@@ -56,12 +56,10 @@ final class FabricEdit {
     }
   }
 
-  /** A new capacity doesn't end a drain. */
+  /** A new capacity doesn't end a drain, nor forget a datapath id. */
   private void put(SwitchSpec spec) {
     switches.merge(
-        spec.getId(),
-        spec,
-        (old, _) -> spec.toBuilder().setDraining(old.getDraining() || spec.getDraining()).build());
+        spec.getId(), spec, (old, _) -> old.toBuilder().clearCapacity().mergeFrom(spec).build());
   }
 
   /** A link that clashes with another is added too, for the fabric's own check to refuse. */

@@ -66,6 +66,12 @@ public final class OperatorApi {
         OperatorGrpc.getEvictSwitchMethod(),
         ADMINISTER,
         (caller, request) -> switches.evict(caller, request.getId()));
+    add(OperatorGrpc.getReplaceSwitchMethod(), ADMINISTER, switches::replace);
+    add(
+        OperatorGrpc.getListTurnedAwayMethod(),
+        READ,
+        (_, request) ->
+            parts.own().turnedAway().everywhere(request, new Colleagues(parts.peers())));
     add(OperatorGrpc.getFloorMethod(), INSPECT, (_, request) -> floor.measure(request));
   }
 

@@ -14,8 +14,10 @@ import dev.hitless.wire.api.AuditTrail;
 import dev.hitless.wire.api.GetActivityRequest;
 import dev.hitless.wire.api.GetAuditRequest;
 import dev.hitless.wire.api.HandOverRequest;
+import dev.hitless.wire.api.ListTurnedAwayRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.TurnedAwayList;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.PeerQueriesGrpc;
 import io.grpc.stub.StreamObserver;
@@ -32,9 +34,12 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
   private final ReplicatedLog log;
   private final AuditLog audit;
   private final CommitTimes times;
+  private final TurnedAway turnedAway;
   private final AtomicBoolean handedOver = new AtomicBoolean();
 
-  public OwnPart(Desk desk, ReplicatedLog log, AuditLog audit, CommitTimes times) {
+  public OwnPart(
+      Desk desk, ReplicatedLog log, AuditLog audit, CommitTimes times, TurnedAway turnedAway) {
+    this.turnedAway = turnedAway;
     this.desk = desk;
     this.log = log;
     this.audit = audit;
@@ -83,6 +88,10 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
     }
   }
 
+  TurnedAway turnedAway() {
+    return turnedAway;
+  }
+
   AuditTrail audit(GetAuditRequest request) {
     return AuditTrail.newBuilder().addAllEntries(audit.latest(request.getLimit())).build();
   }
@@ -109,6 +118,11 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
   @Override
   public void getActivity(GetActivityRequest request, StreamObserver<Activity> reply) {
     answer(reply, this::activity);
+  }
+
+  @Override
+  public void listTurnedAway(ListTurnedAwayRequest request, StreamObserver<TurnedAwayList> reply) {
+    answer(reply, () -> turnedAway.own(request));
   }
 
   private static <A> void answer(StreamObserver<A> reply, Supplier<A> work) {

@@ -7,17 +7,20 @@ import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.AgentLink;
 import dev.hitless.controller.link.AgentPort;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.api.ReplaceSwitchRequest;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.SwitchStatus;
 import dev.hitless.wire.api.TenantUse;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Quarantine;
+import dev.hitless.wire.ledger.ReplaceHardware;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -76,6 +79,16 @@ final class Switches {
     return get(caller, name);
   }
 
+  SwitchStatus replace(Principal caller, ReplaceSwitchRequest request) {
+    recorded(new SwitchId(request.getId()));
+    var replace =
+        ReplaceHardware.newBuilder()
+            .setSwitch(request.getId())
+            .setDatapathId(DatapathId.parse(request.getDatapathId()).value());
+    CoreAnswers.administer(desk, AdminRecord.newBuilder().setReplaceHardware(replace));
+    return get(caller, request.getId());
+  }
+
   private SwitchStatus.Builder recorded(SwitchId id) {
     return desk
         .read(ledger -> recorded(ledger, ledger.fabric().find(id).stream().toList()))
@@ -96,6 +109,7 @@ final class Switches {
                     .setUsed(ledger.use(each.id()).heldRules())
                     .setDraining(each.draining())
                     .setDistrusted(ledger.distrusts(each.id()))
+                    .setDatapathId(text(ledger.bindings().of(each.id()).datapath()))
                     .setEvicted(evicted.contains(each.id())))
         .map(status -> withQuarantine(status, ledger))
         .toList();
@@ -104,6 +118,10 @@ final class Switches {
   private static SwitchStatus.Builder withQuarantine(SwitchStatus.Builder status, Ledger ledger) {
     Quarantine quarantine = ledger.quarantines().current().get(new SwitchId(status.getId()));
     return quarantine == null ? status : status.setQuarantine(QuarantineCalls.describe(quarantine));
+  }
+
+  private static String text(DatapathId datapath) {
+    return datapath.equals(DatapathId.NONE) ? "" : datapath.toString();
   }
 
   private SwitchStatus.Builder observed(SwitchStatus.Builder status, Map<SwitchId, Echoed> echoes) {
@@ -115,6 +133,8 @@ final class Switches {
             .setReachable(true)
             .setEpoch((int) shown(echoed.getEpoch()))
             .setUsed(echoed.getUsed())
+            .setCertificate(agents.find(id).map(link -> link.certificate().toString()).orElse(""))
+            .setAgentAddress(agents.find(id).map(AgentLink::address).orElse(""))
             .setRelease(agents.find(id).map(AgentLink::release).orElse(""));
   }
 

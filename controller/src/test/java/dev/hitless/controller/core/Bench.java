@@ -18,7 +18,6 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.PackedChanges;
-import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -30,6 +29,7 @@ import dev.hitless.wire.peer.PeerMessage;
 import dev.hitless.wire.peer.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -58,8 +58,10 @@ final class Bench {
   final List<String> alarms = new ArrayList<>();
   final List<Effect.RolledBack> rollbacks = new ArrayList<>();
   final Map<ControllerId, Long> clockErrorsMs = new HashMap<>();
+  final List<LedgerRecord> records = new ArrayList<>();
   private final Map<ControllerId, MemoryStore> stores = new HashMap<>();
   private final Map<StreamId, SwitchId> streams = new LinkedHashMap<>();
+  private final Map<StreamId, FakeAgent> others = new HashMap<>();
   private final Map<CallId, Answer> answers = new HashMap<>();
   private final Deque<Runnable> inFlight = new ArrayDeque<>();
   private final Map<ControllerId, Inbox> lagging = new HashMap<>();
@@ -117,7 +119,7 @@ final class Bench {
   }
 
   FakeAgent agent(SwitchId id) {
-    return agents.computeIfAbsent(id, _ -> new FakeAgent());
+    return agents.computeIfAbsent(id, FakeAgent::new);
   }
 
   /** At the start, and again as if a snapshot had been installed. */
@@ -129,16 +131,15 @@ final class Bench {
     var stream = new StreamId(++lastId);
     streams.put(stream, id);
     agent(id).connected = true;
-    tellAll(
-        new Event.AgentSaid(
-            stream,
-            Report.newBuilder()
-                .setHello(
-                    Hello.newBuilder()
-                        .setSwitch(id.value())
-                        .setEpoch(agent(id).epoch)
-                        .setMark(agent(id).mark))
-                .build()));
+    tellAll(new Event.AgentSaid(stream, agent(id).hello()));
+  }
+
+  /** A stream to only those controllers, from an agent that need not be its switch's usual one. */
+  void connect(FakeAgent agent, Report first, Collection<ControllerId> to) {
+    var stream = new StreamId(++lastId);
+    others.put(stream, agent);
+    agent.connected = true;
+    to.forEach(controller -> tell(controller, new Event.AgentSaid(stream, first)));
   }
 
   void disconnect(SwitchId id) {
@@ -272,11 +273,19 @@ final class Bench {
 
   private void carryOut(ControllerId from, Effect effect) {
     switch (effect) {
-      case Effect.Append(LedgerRecord record) -> tellAll(new Event.Recorded(record.toByteString()));
+      case Effect.Append(LedgerRecord record) -> {
+        records.add(record);
+        tellAll(new Event.Recorded(record.toByteString()));
+      }
       case Effect.ReadLedger(long id) -> tell(from, new Event.LedgerRead(id));
       case Effect.TellAgent(StreamId stream, Order order) -> {
-        FakeAgent agent = agent(Objects.requireNonNull(streams.get(stream)));
-        if (agent.connected) {
+        FakeAgent agent =
+            others.containsKey(stream)
+                ? others.get(stream)
+                : agent(Objects.requireNonNull(streams.get(stream)));
+        if (order.hasAdmit() || order.hasTurnAway()) {
+          agent.verdicts.add(order);
+        } else if (agent.connected) {
           tell(from, new Event.AgentSaid(stream, agent.answer(order)));
         }
       }

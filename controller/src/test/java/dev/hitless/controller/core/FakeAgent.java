@@ -2,12 +2,16 @@ package dev.hitless.controller.core;
 
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.SliceWrites;
+import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Fenced;
+import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -37,6 +41,19 @@ final class FakeAgent {
 
   /** Each takes the place of the next answer, after the order has been carried out. */
   final Deque<Report> forged = new ArrayDeque<>();
+
+  final List<Order> verdicts = new ArrayList<>();
+  final Claim.Builder claim;
+
+  FakeAgent(SwitchId id) {
+    long hash = SwitchIdentity.hashOf(id);
+    claim = Claim.newBuilder().setSwitch(id.value()).setDatapathId(hash).setInstance(1);
+  }
+
+  Report hello() {
+    var hello = Hello.newBuilder().setSwitch(claim.getSwitch()).setClaim(claim);
+    return Report.newBuilder().setHello(hello.setEpoch(epoch).setMark(mark)).build();
+  }
 
   Report answer(Order order) {
     Report honest = handle(order);

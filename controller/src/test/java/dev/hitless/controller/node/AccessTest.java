@@ -37,7 +37,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class AccessTest {
   private static final String OPEN = "Ping";
   private static final String GENERAL =
-      OPEN + " ListTenants Watch GetFabric GetSwitch ListSwitches GetCluster GetActivity";
+      OPEN
+          + " ListTenants Watch GetFabric GetSwitch ListTurnedAway ListSwitches GetCluster GetActivity";
   private static final String READING = GENERAL + " GetCommit GetTenant GetHistory GetDiff";
 
   private final Map<String, String> secrets = new HashMap<>(Map.of("none", "", "forged", "x"));

@@ -166,5 +166,7 @@ class HostileInputTest {
       assertThat(reply.text()).as("%s", request).doesNotContain("this controller failed");
       assertThat(reply.status() == 200 || reply.json().has("reason")).as("%s", reply).isTrue();
     }
+    // One of them may have held the cluster, as an administrator is entitled to.
+    api.sendOnce("POST", "/v1/cluster/resume", "{}");
   }
 }

@@ -59,7 +59,8 @@ public final class Agents {
           Parallel.CORES,
           group -> {
             launch(group.number(), group.switches());
-            awaitServing(group.switches());
+            // Until the fabric is entered, no controller can admit them.
+            await(group.switches(), "waiting", "serving");
             progress.advance(1);
           });
     }
@@ -105,7 +106,7 @@ public final class Agents {
       byProcess(switchIds, replaced)
           .forEach(
               (process, ids) -> {
-                ids.retainAll(process.inState("starting", "serving"));
+                ids.retainAll(process.inState("starting", "waiting", "serving"));
                 if (!ids.isEmpty()) {
                   stop(ids, replaced);
                 }
@@ -116,7 +117,7 @@ public final class Agents {
   // An upgrade replaces agents that serve: started beside one that doesn't, either might win.
   private synchronized boolean beginUpgrade(List<String> switchIds, Jvm next) {
     if (switchIds.stream().anyMatch(id -> dead.contains(id) || outgoing.containsKey(id))
-        || !allServe(switchIds)) {
+        || !allAre(switchIds, "serving")) {
       return false;
     }
     jvm = next;
@@ -129,18 +130,24 @@ public final class Agents {
 
   /** Those that are killed meanwhile aren't waited for. */
   public void awaitServing(List<String> switchIds) {
-    Waiting.require(
-        LIMIT, () -> allServe(switchIds), () -> "not all of these agents serve: " + switchIds);
+    await(switchIds, "serving");
   }
 
-  private boolean allServe(List<String> switchIds) {
+  private void await(List<String> switchIds, String... states) {
+    Waiting.require(
+        LIMIT,
+        () -> allAre(switchIds, states),
+        () -> "not all of these agents are " + String.join(" or ", states) + ": " + switchIds);
+  }
+
+  private boolean allAre(List<String> switchIds, String... states) {
     Map<AgentProcess, List<String>> expected;
     synchronized (this) {
       expected = byProcess(switchIds.stream().filter(id -> !dead.contains(id)).toList(), current);
       expected.keySet().forEach(process -> site.supervisor().requireNotCrashed(process.name()));
     }
     return expected.entrySet().stream()
-        .allMatch(entry -> entry.getKey().inState("serving").containsAll(entry.getValue()));
+        .allMatch(entry -> entry.getKey().inState(states).containsAll(entry.getValue()));
   }
 
   private void stop(Collection<String> switchIds, Map<String, AgentProcess> places) {

@@ -2,6 +2,7 @@ package dev.hitless.ledger.state;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
@@ -16,6 +17,7 @@ import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.ReleaseSwitches;
+import dev.hitless.wire.ledger.ReplaceHardware;
 import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.ledger.StoredAdmin;
 import dev.hitless.wire.ledger.SwitchesReady;
@@ -31,6 +33,7 @@ import java.util.TreeMap;
 final class Administration {
   private final Store store;
   private final Quarantines quarantines;
+  private final SwitchBindings bindings;
   private long revision;
   private long fabricRevision;
   private long surveyRevision;
@@ -45,6 +48,7 @@ final class Administration {
   Administration(Store store) {
     this.store = store;
     quarantines = new Quarantines(store);
+    bindings = new SwitchBindings(store);
     StoredAdmin stored = Keys.parse(StoredAdmin.parser(), store.get(Keys.ADMIN));
     revision = stored.getRevision();
     fabricRevision = stored.getFabricRevision();
@@ -66,6 +70,10 @@ final class Administration {
 
   long revision() {
     return revision;
+  }
+
+  SwitchBindings bindings() {
+    return bindings;
   }
 
   long fabricRevision() {
@@ -127,6 +135,7 @@ final class Administration {
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
         case RESUME -> obstacle = resume();
         case ACCEPT_LEDGER -> accept(record.getAcceptLedger(), timeMs);
+        case REPLACE_HARDWARE -> obstacle = replace(record.getReplaceHardware());
         case KIND_NOT_SET -> {}
       }
     } catch (InvalidPolicyException invalid) {
@@ -214,6 +223,7 @@ final class Administration {
         distrust(change.entered());
       }
       fabric = change.after();
+      bindings.follow(fabric);
       fabricRevision++;
       surveyRevision++;
       store.put(Keys.FABRIC, put.getFabric().toByteArray());
@@ -239,6 +249,11 @@ final class Administration {
     if (Quarantines.holdsUnknownRules(quarantine) && !distrusted.contains(id)) {
       distrust(List.of(id));
     }
+  }
+
+  private Optional<Obstacle> replace(ReplaceHardware replace) {
+    return bindings.replace(
+        fabric.require(new SwitchId(replace.getSwitch())), new DatapathId(replace.getDatapathId()));
   }
 
   private void admit(SwitchesReady ready) {

@@ -1,8 +1,10 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Refusal;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -19,6 +21,9 @@ public sealed interface Applied {
 
   /** A tenant has moved on, and these requests of its have had their first outcome or a binding. */
   record Advanced(TenantId tenant, Map<String, Outcome> outcomes) implements Applied {}
+
+  /** The bindings of these switches have changed. */
+  record Rebound(List<SwitchId> switches) implements Applied {}
 
   /** An administrator's change was made, or refused. */
   record Administered(Optional<Refusal> refusal) implements Applied {}

@@ -26,6 +26,7 @@ final class Keys {
   static final byte[] HOLD = {'H'};
   static final byte[] QUARANTINES = {'Q'};
   static final byte[] NEWEST_MARK = {'M'};
+  static final byte[] BINDINGS = {'i'};
 
   /** In a tenant's own key, where its slices' keys have a switch. Sorts after any switch. */
   static final String NO_SWITCH = "~";
@@ -36,6 +37,10 @@ final class Keys {
 
   static byte[] setting(String key) {
     return text("k" + key);
+  }
+
+  static byte[] binding(SwitchId switchId) {
+    return text("i" + switchId);
   }
 
   static byte[] tenant(TenantId tenant) {

@@ -82,6 +82,7 @@ public final class Ledger {
       case ADMIN -> administer(record);
       case RESTORE -> restore(record);
       case TICK -> tick(record);
+      case BINDINGS -> bindings().apply(record.getBindings(), fabric(), fabricRevision());
       case KIND_NOT_SET -> new Applied.Stale();
     };
   }
@@ -288,6 +289,11 @@ public final class Ledger {
 
   public Fabric fabric() {
     return administration.fabric();
+  }
+
+  /** A live view. */
+  public SwitchBindings bindings() {
+    return administration.bindings();
   }
 
   public long fabricRevision() {

@@ -34,6 +34,7 @@ import java.util.function.ObjIntConsumer;
 import org.projectfloodlight.openflow.protocol.OFAggregateStatsReply;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFDescStatsReply;
+import org.projectfloodlight.openflow.protocol.OFFeaturesReply;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFRoleReply;
 import org.projectfloodlight.openflow.protocol.OFTableStatsReply;
@@ -183,6 +184,12 @@ public final class SwitchClient implements AutoCloseable {
   public CompletableFuture<FragmentMode> setFragmentMode(FragmentMode mode) {
     return confirm((out, xid) -> SwitchConfigCodec.write(out, Messages.SET_CONFIG, xid, mode))
         .thenCompose(_ -> fragmentMode());
+  }
+
+  public CompletableFuture<Long> datapathId() {
+    return ask(
+        control(FACTORY.buildFeaturesRequest()),
+        message -> Messages.parse(message, OFFeaturesReply.class).getDatapathId().getLong());
   }
 
   /** The switch's manufacturer. */

@@ -27,6 +27,7 @@ final class LedgerDump {
         switches.stream().map(ledger::distrusts).toList());
     add("the unfinished", ledger.unfinishedTenants().stream().map(Tenant::id).toList());
     for (SwitchId id : switches) {
+      add(id + "'s binding", ledger.bindings().of(id));
       var shards = IntStream.range(0, ledger.ownership().shardCount());
       add(
           id + "'s sums",

@@ -1,11 +1,13 @@
 package dev.hitless.simulation.check;
 
+import dev.hitless.agent.pipeline.IdentityEntry;
 import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -89,9 +91,16 @@ public final class Rest {
   public static List<String> canonical(List<Flow> flows) {
     return flows.stream()
         .filter(flow -> !MarkEntry.isAt(flow))
+        .map(Rest::withoutInstance)
         .map(Flows::withoutGeneration)
         .sorted()
         .toList();
+  }
+
+  private static Flow withoutInstance(Flow flow) {
+    return IdentityEntry.among(List.of(flow))
+        .map(entry -> IdentityEntry.of(new SwitchIdentity(entry.cluster(), entry.nameHash(), 1)))
+        .orElse(flow);
   }
 
   void recorded(LedgerRecord record) {
@@ -114,7 +123,7 @@ public final class Rest {
           afresh.equals(report.getSurveyed().getDigestsList()),
           () -> "the digests of " + on + "'s agent are not those of its slices");
     }
-    if (demand == Demand.IDLE || !order.hasSurvey()) {
+    if (demand == Demand.IDLE || !(order.hasSurvey() || order.hasEcho())) {
       forbidWork(on + " was sent a " + order.getKindCase());
     }
   }

@@ -65,9 +65,13 @@ public final class AgentProcess {
 
   void start() {
     engine.note(this, () -> "starts");
-    perform(core.start(), engine.nowMicros());
+    startCore();
     engine.after(MILLISECOND, this::tick);
     engine.repeat(() -> engine.dice().between(20, 180) * MILLISECOND, () -> alive, this::tick);
+  }
+
+  private void startCore() {
+    perform(core.start(site.datapath(), engine.dice().anyLong()), engine.nowMicros());
   }
 
   public void die() {
@@ -105,7 +109,7 @@ public final class AgentProcess {
       hangUp();
       core = core.afterReconnect();
       connection = new SwitchConnection(cluster, this, site.roles());
-      perform(core.start(), engine.nowMicros());
+      startCore();
     }
   }
 

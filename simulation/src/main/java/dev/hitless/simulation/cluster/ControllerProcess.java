@@ -167,6 +167,7 @@ public final class ControllerProcess {
       case Effect.TellPeer tell -> tell(tell);
       case Effect.Reply(var id, var answer) -> reply(id, answer);
       case Effect.Alarm(String message) -> engine.note(node, () -> "raises an alarm: " + message);
+      case Effect.AgentAccepted _, Effect.AgentTurnedAway _ -> {}
       case Effect.Timed _, Effect.Moving _, Effect.RolledBack _ -> {}
     }
   }

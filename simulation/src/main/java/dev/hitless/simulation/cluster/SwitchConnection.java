@@ -154,6 +154,7 @@ final class SwitchConnection {
         case Effect.ReadDisk() -> site.readDisk();
         case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> site.replaceEpoch(stray, next);
         case Effect.StoreGeneration(long generation) -> site.storeGeneration(generation);
+        case Effect.StoreCluster(var served) -> site.store(served);
         case Effect.StoreEpoch(Epoch epoch) -> site.store(epoch, 0);
       };
     } catch (OpenFlowException refusal) {

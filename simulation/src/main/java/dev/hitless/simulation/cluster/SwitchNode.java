@@ -9,9 +9,12 @@ import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.OpenFlowException;
+import dev.hitless.policy.ClusterId;
+import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Trouble;
@@ -32,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** A switch, the disk beside it, and its agents, one of which is started whenever there is none. */
 public final class SwitchNode {
   private static final long SUPERVISION_MICROS = 100 * MILLISECOND;
-  private static final Event.DiskRead EMPTY_DISK = new Event.DiskRead(Epoch.NONE, 0);
+  private static final Event.DiskRead EMPTY_DISK =
+      new Event.DiskRead(Epoch.NONE, 0, ClusterId.NONE);
 
   private final List<AgentProcess> agents = new ArrayList<>();
   private final Cluster cluster;
@@ -67,6 +71,10 @@ public final class SwitchNode {
 
   public SwitchId id() {
     return plan.id();
+  }
+
+  public DatapathId datapath() {
+    return new DatapathId(SwitchIdentity.hashOf(id()));
   }
 
   public Host host() {
@@ -216,7 +224,7 @@ public final class SwitchNode {
 
   Event.Stored replaceEpoch(Epoch stray, Epoch next) {
     if (disk.epoch().equals(stray)) {
-      disk = new Event.DiskRead(next, disk.generation());
+      disk = new Event.DiskRead(next, disk.generation(), disk.cluster());
     }
     return new Event.Stored();
   }
@@ -225,7 +233,13 @@ public final class SwitchNode {
     disk =
         new Event.DiskRead(
             disk.epoch().isBefore(epoch) ? epoch : disk.epoch(),
-            Math.max(disk.generation(), generation));
+            Math.max(disk.generation(), generation),
+            disk.cluster());
+    return new Event.Stored();
+  }
+
+  Event.Stored store(ClusterId served) {
+    disk = new Event.DiskRead(disk.epoch(), disk.generation(), served);
     return new Event.Stored();
   }
 

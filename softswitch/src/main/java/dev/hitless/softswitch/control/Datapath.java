@@ -10,8 +10,12 @@ import java.util.function.Consumer;
  * @param witness told of each change before the change is acknowledged
  */
 public record Datapath(
-    String id, FlowTables tables, Roles<Session> roles, Consumer<TableChange> witness) {
-  public Datapath(String id, FlowTables tables, Consumer<TableChange> witness) {
-    this(id, tables, new Roles<>(), witness);
+    String id,
+    long datapathId,
+    FlowTables tables,
+    Roles<Session> roles,
+    Consumer<TableChange> witness) {
+  public Datapath(String id, long datapathId, FlowTables tables, Consumer<TableChange> witness) {
+    this(id, datapathId, tables, new Roles<>(), witness);
   }
 }

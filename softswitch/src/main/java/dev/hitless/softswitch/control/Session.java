@@ -79,7 +79,7 @@ public final class Session implements AutoCloseable {
       case Messages.BARRIER_REQUEST -> reply(message, FACTORY.buildBarrierReply());
       case Messages.MULTIPART_REQUEST ->
           outbox.send(out -> new Statistics(datapath, this, message, out).write());
-      case Messages.FEATURES_REQUEST -> reply(message, Statistics.features(datapath.id()));
+      case Messages.FEATURES_REQUEST -> reply(message, Statistics.features(datapath.datapathId()));
       case Messages.GET_CONFIG_REQUEST ->
           outbox.send(out -> writeConfig(out, Messages.xid(message)));
       case Messages.SET_CONFIG ->

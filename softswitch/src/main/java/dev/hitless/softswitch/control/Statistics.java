@@ -25,10 +25,10 @@ record Statistics(Datapath datapath, Session asker, ByteBuf request, ByteBuf out
   private static final String MANUFACTURER = "hitless";
   private static final U64 NOT_COUNTED = U64.NO_MASK;
 
-  static OFMessage.Builder features(String switchId) {
+  static OFMessage.Builder features(long datapathId) {
     return FACTORY
         .buildFeaturesReply()
-        .setDatapathId(DatapathId.of(Integer.toUnsignedLong(switchId.hashCode())))
+        .setDatapathId(DatapathId.of(datapathId))
         .setNTables((short) FlowTables.COUNT)
         .setAuxiliaryId(OFAuxId.MAIN)
         .setCapabilities(Set.of(OFCapabilities.FLOW_STATS, OFCapabilities.TABLE_STATS));

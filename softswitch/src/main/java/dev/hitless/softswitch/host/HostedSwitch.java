@@ -9,6 +9,7 @@ import dev.hitless.softswitch.table.FlowTables;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +148,11 @@ final class HostedSwitch {
     var tables = new FlowTables(settings.capacity());
     limits.forEach(tables::setLimit);
     var fresh =
-        new Datapath(settings.id(), tables, change -> process.feeds.changed(settings.id(), change));
+        new Datapath(
+            settings.id(),
+            datapathId(),
+            tables,
+            change -> process.feeds.changed(settings.id(), change));
     datapath = fresh;
     listener =
         settings.openflow().listen(loop, channel -> accept(channel, fresh)).thenApply(c -> c);
@@ -156,6 +162,12 @@ final class HostedSwitch {
             loop.execute(() -> turns.control(this::powerOff));
           }
         });
+  }
+
+  /** The same at every start, and different for a namesake at another address. */
+  private long datapathId() {
+    String place = settings.id() + " " + settings.openflow();
+    return UUID.nameUUIDFromBytes(place.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
   }
 
   private void accept(Channel channel, Datapath servedBy) {

@@ -1,0 +1,276 @@
+package dev.hitless.controller.identity;
+
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.event.StreamId;
+import dev.hitless.controller.identity.Claimant.State;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.SwitchBinding;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Admit;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.TurnAway;
+import dev.hitless.wire.ledger.BindingChange.Kind;
+import dev.hitless.wire.peer.HolderQuery;
+import dev.hitless.wire.peer.PeerMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Stands between the agents' streams and the switchboard, which hears only of those whose switch is
+ * the one that the ledger binds to its id.
+ *
+ * <p>Another instance with the right datapath id is a rebooted switch if the bound one is dead, and
+ * a clone if both are alive. "Both" takes an echo from the bound one and then one from the
+ * newcomer, because the newcomer's report may be older than it looks.
+ */
+public final class Claimants {
+  private static final int MAX_STREAMS_PER_SWITCH = 8;
+  private static final long EXPIRE_EVERY_MS = 20;
+
+  /** A demoted agent ends its streams at once, so an upgrade waits this long only if it hangs. */
+  private static final long PREDECESSOR_TIMEOUT_MS = 250;
+
+  private final Surroundings around;
+  private final Echoes echoes;
+  private final HolderSearch holders;
+  private final BindingProposals proposals;
+  private final Map<StreamId, Claimant> byStream = new HashMap<>();
+  private final Map<SwitchId, List<Claimant>> bySwitch = new LinkedHashMap<>();
+  private long nextExpiryMs;
+
+  public Claimants(Surroundings around) {
+    this.around = around;
+    echoes = new Echoes(around);
+    holders = new HolderSearch(around, echoes, this::streamOf);
+    proposals = new BindingProposals(around.replica(), this::judgeAgain);
+  }
+
+  public void onReport(StreamId stream, Report report) {
+    if (report.hasClaim() || report.hasHello()) {
+      onClaim(new Claimant(stream, report));
+    } else if (Echoes.isAnswer(report)) {
+      echoes.onAnswer(stream, report);
+    } else {
+      around.switches().onReport(stream, report);
+    }
+  }
+
+  private void onClaim(Claimant claimant) {
+    onLost(claimant.stream);
+    if (of(claimant.switchId).size() >= MAX_STREAMS_PER_SWITCH) {
+      find(claimant.switchId, other -> other.state != State.ACCEPTED).ifPresent(this::close);
+    }
+    byStream.put(claimant.stream, claimant);
+    bySwitch.computeIfAbsent(claimant.switchId, _ -> new ArrayList<>()).add(claimant);
+    judge(claimant);
+  }
+
+  public void onLost(StreamId stream) {
+    Claimant claimant = byStream.remove(stream);
+    if (claimant != null) {
+      claimant.state = State.GONE;
+      bySwitch.computeIfPresent(
+          claimant.switchId, (_, all) -> all.remove(claimant) && all.isEmpty() ? null : all);
+      around.switches().onLost(stream);
+      echoes.onLost(stream);
+    }
+  }
+
+  public void onMessage(ControllerId from, PeerMessage message) {
+    if (message.hasHolderQuery()) {
+      holders.onQuery(from, message);
+    } else {
+      holders.onState(from, message);
+    }
+  }
+
+  /** A snapshot may hide that the record on its way has applied. */
+  public void onRestored() {
+    proposals.abandon();
+    List.copyOf(bySwitch.keySet()).forEach(this::judgeAgain);
+  }
+
+  /** An administrator may have changed the fabric, or replaced some hardware. */
+  public void onAdministered() {
+    bySwitch.keySet().stream()
+        .filter(id -> find(id, this::hasNewGrounds).isPresent())
+        .toList()
+        .forEach(this::judgeAgain);
+  }
+
+  private boolean hasNewGrounds(Claimant claimant) {
+    return claimant.state != State.ADMITTED
+        && !claimant.groundsIn(around.ledger()).equals(claimant.judgedOn);
+  }
+
+  /** The switch's binding may have changed. */
+  public void judgeAgain(SwitchId switchId) {
+    proposals.withdraw(switchId);
+    for (Claimant claimant : List.copyOf(of(switchId))) {
+      if (claimant.state != State.ADMITTED && claimant.state != State.GONE) {
+        judge(claimant);
+      }
+    }
+  }
+
+  public void flush() {
+    if (around.nowMs() >= nextExpiryMs) {
+      nextExpiryMs = around.nowMs() + EXPIRE_EVERY_MS;
+      echoes.expire();
+      holders.expire();
+    }
+    proposals.flush();
+  }
+
+  private void judge(Claimant claimant) {
+    int round = claimant.nextRound();
+    Claimant.Grounds grounds = claimant.groundsIn(around.ledger());
+    claimant.judgedOn = grounds;
+    SwitchBinding binding = grounds.binding();
+    boolean isBound = binding.instance() == claimant.claim.getInstance();
+    if (claimant.isMaster() && !grounds.hasFabric()) {
+      // No switch is written to yet, and this hello may show that the ledger was lost.
+      accept(claimant);
+    } else if (grounds.refusal().isPresent()) {
+      suspend(claimant);
+      around.replica().afterRead(() -> turnAway(claimant, round));
+    } else if (!claimant.isMaster() && (isBound || !claimant.isBlank())) {
+      // Tables that are this switch's already can only be taken from this switch's own agent.
+      admit(claimant);
+    } else if (isBound) {
+      succeedPredecessor(claimant, round);
+    } else {
+      suspend(claimant);
+      challenge(claimant, round, binding);
+    }
+  }
+
+  private void challenge(Claimant claimant, int round, SwitchBinding binding) {
+    Consumer<Boolean> decide =
+        holderIsAlive -> {
+          if (claimant.isIn(round) && holderIsAlive) {
+            recordIfAlive(claimant, round, claimant.isMaster() ? Kind.DISPUTE : Kind.REJECT_CLONE);
+          } else if (claimant.isIn(round)) {
+            proposals.add(claimant, Kind.BIND);
+          }
+        };
+    if (binding.instance() == 0) {
+      decide.accept(false);
+    } else {
+      holders.begin(claimant.switchId, binding.instance(), decide);
+    }
+  }
+
+  /**
+   * A new master with the same identity entry is an upgrade, unless the tables were copied. Then
+   * the old master has not been demoted, and still answers.
+   */
+  private void succeedPredecessor(Claimant claimant, int round) {
+    Optional<Claimant> predecessor =
+        find(claimant.switchId, other -> other.state == State.ACCEPTED)
+            .filter(other -> other.claim.getInstance() == claimant.claim.getInstance())
+            .filter(other -> other.claim.getConnectionId() != claimant.claim.getConnectionId());
+    if (predecessor.isEmpty()) {
+      accept(claimant);
+      return;
+    }
+    echoes.send(
+        predecessor.get().stream,
+        PREDECESSOR_TIMEOUT_MS,
+        alive -> {
+          if (claimant.isIn(round) && alive) {
+            recordIfAlive(claimant, round, Kind.DISPUTE);
+          } else if (claimant.isIn(round)) {
+            accept(claimant);
+          }
+        });
+  }
+
+  private void recordIfAlive(Claimant claimant, int round, Kind kind) {
+    echoes.send(
+        claimant.stream,
+        HolderSearch.ECHO_TIMEOUT_MS,
+        alive -> {
+          if (claimant.isIn(round) && alive) {
+            proposals.add(claimant, kind);
+          } else if (claimant.isIn(round)) {
+            close(claimant);
+          }
+        });
+  }
+
+  private void admit(Claimant claimant) {
+    claimant.state = State.ADMITTED;
+    var admit =
+        Admit.newBuilder()
+            .setClusterId(around.ledger().clusterId().value())
+            .setInstance(claimant.claim.getInstance());
+    tell(claimant, Order.newBuilder().setAdmit(admit));
+  }
+
+  private void accept(Claimant claimant) {
+    if (claimant.state != State.ACCEPTED) {
+      Optional<Claimant> superseded =
+          find(claimant.switchId, other -> other.state == State.ACCEPTED);
+      claimant.state = State.ACCEPTED;
+      claimant.lastRefusal = "";
+      around.out().emit(new Effect.AgentAccepted(claimant.stream));
+      // The switchboard ends the stream that this one supersedes.
+      around.switches().onReport(claimant.stream, claimant.report);
+      superseded.ifPresent(old -> onLost(old.stream));
+    }
+  }
+
+  private void suspend(Claimant claimant) {
+    claimant.state = State.WAITING;
+    around.switches().onLost(claimant.stream);
+  }
+
+  /** Only after a read, so that a replica that lags raises no false alarm. */
+  private void turnAway(Claimant claimant, int round) {
+    if (!claimant.isIn(round)) {
+      return;
+    }
+    Optional<TurnAway> refusal = Refusals.against(claimant, around.ledger());
+    if (refusal.isEmpty()) {
+      judge(claimant);
+    } else if (!refusal.get().getMessage().equals(claimant.lastRefusal)) {
+      claimant.lastRefusal = refusal.get().getMessage();
+      around.out().emit(new Effect.AgentTurnedAway(claimant.stream, refusal.get()));
+      tell(claimant, Order.newBuilder().setTurnAway(refusal.get()));
+    }
+  }
+
+  private void close(Claimant claimant) {
+    around.out().emit(new Effect.CloseStream(claimant.stream));
+    onLost(claimant.stream);
+  }
+
+  private void tell(Claimant claimant, Order.Builder order) {
+    around.out().emit(new Effect.TellAgent(claimant.stream, order.build()));
+  }
+
+  /** The newest stream on which that instance has said hello. */
+  private Optional<StreamId> streamOf(HolderQuery query) {
+    return of(new SwitchId(query.getSwitch())).reversed().stream()
+        .filter(each -> each.isMaster() && each.claim.getInstance() == query.getInstance())
+        .findFirst()
+        .map(each -> each.stream);
+  }
+
+  private Optional<Claimant> find(SwitchId switchId, Predicate<Claimant> test) {
+    return of(switchId).stream().filter(test).findFirst();
+  }
+
+  private List<Claimant> of(SwitchId switchId) {
+    return bySwitch.getOrDefault(switchId, List.of());
+  }
+}
