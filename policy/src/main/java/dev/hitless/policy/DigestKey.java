@@ -4,17 +4,12 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.random.RandomGenerator;
 
 /**
  * The secret behind all digests. Two slices with one digest would be taken for each other, and
  * tenants choose their slices, so a tenant must never see a key or a digest.
  */
 public record DigestKey(long high, long low) {
-  public static DigestKey drawnFrom(RandomGenerator random) {
-    return new DigestKey(random.nextLong(), random.nextLong());
-  }
-
   /** The key that one switch's agent is given. It tells nothing about any other. */
   public DigestKey forSwitch(SwitchId id) {
     return new DigestKey(hash("high " + id.value()), hash("low " + id.value()));

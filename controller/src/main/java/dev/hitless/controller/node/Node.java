@@ -71,13 +71,14 @@ public final class Node implements AutoCloseable {
     String name = settings.name().value();
     logger = LoggerFactory.getLogger("controller." + name);
     credentials = Credentials.load(settings.certificates(), Identity.controller(name));
-    long incarnation = new SecureRandom().nextLong();
+    var random = new SecureRandom();
+    long incarnation = random.nextLong();
     decider =
         new Decider(
             new Controller(
                 settings.name(),
                 incarnation,
-                DigestKey.drawnFrom(new SecureRandom()),
+                new DigestKey(random.nextLong(), random.nextLong()),
                 settings.tuning()),
             onFatal);
     scrapes = new Scrapes(settings.name(), decider);
