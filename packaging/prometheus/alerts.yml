@@ -68,6 +68,12 @@ groups:
         annotations:
           summary: "Switches have differed from the ledger for half an hour."
           runbook: docs/runbook.md#hitlessrepairslag
+      - alert: HitlessForeignWrites
+        expr: max(increase(hitless_drifts_reported_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Something other than its agent has written to a switch."
+          runbook: docs/runbook.md#hitlessforeignwrites
       - alert: HitlessVersionsPinned
         expr: max(hitless_pins) > 0
         for: 30m

@@ -15,6 +15,7 @@ final class Inbox {
   private long bytes;
   private int urgent;
   private boolean greeted;
+  private boolean toldOfDrift;
   private boolean ended;
 
   Inbox(long stream) {
@@ -50,6 +51,7 @@ final class Inbox {
   Order take() {
     Order order = orders.removeFirst();
     count(order, -1);
+    toldOfDrift &= !order.hasSurvey();
     return order;
   }
 
@@ -69,6 +71,15 @@ final class Inbox {
 
   void greet() {
     greeted = true;
+  }
+
+  /** Whether its controller has heard of drift, and the survey that follows is still to come. */
+  boolean isToldOfDrift() {
+    return toldOfDrift;
+  }
+
+  void noteToldOfDrift() {
+    toldOfDrift = true;
   }
 
   boolean isEnded() {

@@ -1,25 +1,28 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.wire.agent.Drifted;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** The current stream to each controller. An ended stream's waiting orders end with it. */
 final class Streams {
-  private record Held(Inbox inbox, List<Report> reports) {}
+  private record Held(Inbox inbox, List<Report> reports) {
+    boolean isHello() {
+      return reports.getFirst().hasHello();
+    }
+  }
 
   private final Outbox outbox;
   private final Suspicion suspicion;
 
-  /** No order is served meanwhile, so these are one batch's answers, and one Drifted each. */
-  private final Set<Held> held = new LinkedHashSet<>();
+  /** No order is served meanwhile, so these are one batch's answers at most. */
+  private final List<Held> held = new ArrayList<>();
 
   private final Map<String, Inbox> byController = new LinkedHashMap<>();
 
@@ -79,6 +82,17 @@ final class Streams {
     }
   }
 
+  /** This confirms nothing, so it is never held back. */
+  void tellOfDrift() {
+    var drifted = Report.newBuilder().setDrifted(Drifted.getDefaultInstance()).build();
+    for (Inbox inbox : where(each -> each.isGreeted() && !each.isToldOfDrift())) {
+      if (held.stream().noneMatch(each -> each.inbox() == inbox && each.isHello())) {
+        inbox.noteToldOfDrift();
+        emit(inbox, List.of(drifted));
+      }
+    }
+  }
+
   boolean holdsReports() {
     return !held.isEmpty();
   }
@@ -93,7 +107,7 @@ final class Streams {
   /** What was held back may never be true now. Its controllers learn that they don't know. */
   void endWaiting() {
     for (Held each : held) {
-      if (!each.inbox().isEnded() && !each.reports().stream().allMatch(Report::hasDrifted)) {
+      if (!each.inbox().isEnded()) {
         end(each.inbox().stream());
         outbox.emit(new Effect.EndStream(each.inbox().stream(), "the switch can't be mended"));
       }

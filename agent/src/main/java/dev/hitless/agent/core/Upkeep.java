@@ -11,8 +11,6 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.TenantNumber;
-import dev.hitless.wire.agent.Drifted;
-import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -203,6 +201,7 @@ final class Upkeep {
   private void mended(int entries) {
     refused.clear();
     outbox.emit(new Effect.Repaired(entries));
+    streams.tellOfDrift();
   }
 
   /** The room that one part needs may be taken by strays in another, or by a changed limit. */
@@ -219,7 +218,7 @@ final class Upkeep {
       // No write is taken until a survey has brought the fixtures back.
       keep(fixtures());
       settings = null;
-      tellDrifted();
+      streams.tellOfDrift();
     } else if (takeSwitchsWord(tables.driftIn(reading))) {
       suspicion.add(part);
     }
@@ -229,14 +228,9 @@ final class Upkeep {
     boolean changed = tables.adopt(drift);
     if (changed) {
       suspicion.add(Part.FIXTURES);
-      tellDrifted();
+      streams.tellOfDrift();
     }
     return changed;
-  }
-
-  private void tellDrifted() {
-    var drifted = Report.newBuilder().setDrifted(Drifted.getDefaultInstance()).build();
-    streams.where(Inbox::isGreeted).forEach(inbox -> streams.send(inbox, List.of(drifted)));
   }
 
   private void reread(

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param datapath the name of its flow cache, which all bridges of its type share
  * @param pinned whether it has been given a datapath id
  * @param evictingTables those of the agent's tables that make room by dropping entries
+ * @param restoring whether saved flows are about to replace whatever the tables hold
  */
 record BridgeSettings(
     Path database,
@@ -26,7 +27,8 @@ record BridgeSettings(
     String datapath,
     boolean pinned,
     boolean secure,
-    List<Integer> evictingTables) {
+    List<Integer> evictingTables,
+    boolean restoring) {
 
   private static final String DATAPATH_ID = "datapath-id";
 
@@ -52,7 +54,8 @@ record BridgeSettings(
           datapathOf(bridge),
           pairs(bridge.get("other_config")).anyMatch(pair -> is(pair.get(0), DATAPATH_ID)),
           is(bridge.get("fail_mode"), "secure"),
-          evictingTables);
+          evictingTables,
+          isRestoring(database));
     }
   }
 
@@ -97,6 +100,13 @@ record BridgeSettings(
               .formatted(table, name, name, table));
     }
     return flaws;
+  }
+
+  private static boolean isRestoring(JsonRpc database) throws IOException {
+    return rows(database, "Open_vSwitch").stream()
+        .flatMap(row -> pairs(row.get("other_config")))
+        .filter(pair -> is(pair.get(0), "flow-restore-wait"))
+        .anyMatch(pair -> pair.get(1).getAsString().equalsIgnoreCase("true"));
   }
 
   private static String datapathOf(JsonObject bridge) {

@@ -13,6 +13,7 @@ import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.DatapathId;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,23 +23,36 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One connection to a switch, which carries out the core's requests one at a time. Futures may
  * complete on any thread. One that fails means that the outcome is unknown.
  */
 public final class Device implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Device.class);
+
   private final SwitchClient client;
   private final Vendor vendor;
   private final DatapathId datapath;
+  private final Mastership mastership;
+  private final Consumer<String> giveUp;
+  private volatile boolean mayCheckFragmentMode;
 
   /** Read beforehand, because Open vSwitch is slow to describe its tables. */
   private final Map<Integer, Integer> limits;
 
   private Device(
-      SwitchClient client, Vendor vendor, DatapathId datapath, Map<Integer, Integer> limits) {
+      SwitchClient client,
+      Vendor vendor,
+      DatapathId datapath,
+      Map<Integer, Integer> limits,
+      Consumer<String> giveUp) {
     this.datapath = datapath;
     this.client = client;
+    this.giveUp = giveUp;
+    mastership = new Mastership(client);
     this.vendor = vendor;
     this.limits = new ConcurrentHashMap<>(limits);
   }
@@ -61,21 +75,25 @@ public final class Device implements AutoCloseable {
 
   private static CompletableFuture<Device> inspect(SwitchClient client, SwitchAddress address) {
     CompletableFuture<DatapathId> datapath = client.datapathId().thenApply(DatapathId::new);
+    Consumer<String> giveUp =
+        why -> {
+          log.warn("Connecting to switch {} again: {}", address.id(), why);
+          client.close();
+        };
     return client
-        .tableLimits()
+        .describe()
         .thenCompose(
-            limits ->
-                client
-                    .describe()
-                    .thenCompose(maker -> vendorOf(maker, client, address))
-                    .thenCombine(datapath, (vendor, id) -> new Device(client, vendor, id, limits)));
-  }
-
-  private static CompletableFuture<Vendor> vendorOf(
-      String manufacturer, SwitchClient client, SwitchAddress address) {
-    return manufacturer.equals(BuiltIn.MANUFACTURER)
-        ? CompletableFuture.completedFuture(new BuiltIn(address.id(), client))
-        : OpenVswitch.inspect(address);
+            maker ->
+                maker.equals(BuiltIn.MANUFACTURER)
+                    ? CompletableFuture.completedFuture(new BuiltIn(address.id(), client))
+                    : OpenVswitch.inspect(address, giveUp))
+        .thenCompose(
+            vendor -> {
+              client.closed().thenRun(vendor::close);
+              return client
+                  .tableLimits()
+                  .thenCombine(datapath, (all, id) -> new Device(client, vendor, id, all, giveUp));
+            });
   }
 
   private static void closeIfFailed(SwitchClient client, @Nullable Throwable failure) {
@@ -93,8 +111,16 @@ public final class Device implements AutoCloseable {
     vendor.pin(datapath);
   }
 
+  /** Completes if another agent takes the switch. If a stranger does, the connection closes. */
   public CompletableFuture<RoleState> demoted() {
-    return client.demoted();
+    return mastership
+        .lost()
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && failure.getCause() instanceof IOException usurped) {
+                giveUp.accept(String.valueOf(usurped.getMessage()));
+              }
+            });
   }
 
   public CompletableFuture<Void> closed() {
@@ -120,7 +146,7 @@ public final class Device implements AutoCloseable {
    * bundle and its purge.
    */
   public CompletableFuture<Event.Reply> requestRole(Role role, long generation) {
-    CompletableFuture<RoleState> state = client.requestRole(role, generation);
+    CompletableFuture<RoleState> state = mastership.request(role, generation);
     return orRefused(
         (role == Role.MASTER
                 ? state.thenCompose(_ -> setFragmentMode()).thenCompose(_ -> vendor.settle())
@@ -139,7 +165,30 @@ public final class Device implements AutoCloseable {
                             + " ports. Use a switch that has Open vSwitch's mode nx-match")
                         .formatted(mode));
               }
+              mayCheckFragmentMode = true;
             });
+  }
+
+  /**
+   * No monitor tells of the mode, so this is to be called now and then. If it has changed, the
+   * connection closes, and the next one sets it again.
+   */
+  public void checkFragmentMode() {
+    if (mayCheckFragmentMode) {
+      mayCheckFragmentMode = false;
+      client
+          .fragmentMode()
+          .thenAccept(
+              mode -> {
+                mayCheckFragmentMode = mode == Layout.FRAGMENT_MODE;
+                if (mode != Layout.FRAGMENT_MODE) {
+                  giveUp.accept(
+                      "somebody has set its fragment mode to %s, which the agent now undoes. Stop"
+                              .formatted(mode)
+                          + " whatever runs ovs-ofctl set-frags");
+                }
+              });
+    }
   }
 
   public CompletableFuture<Event.Reply> apply(Effect.Apply apply) {

@@ -5,7 +5,9 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import com.google.gson.JsonParser;
+import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
+import com.google.gson.stream.JsonToken;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
@@ -24,13 +26,15 @@ final class JsonRpc implements AutoCloseable {
   JsonRpc(Path socket) throws IOException {
     channel = SocketChannel.open(UnixDomainSocketAddress.of(socket));
     replies = new JsonReader(Channels.newReader(channel, StandardCharsets.UTF_8));
+    replies.setStrictness(Strictness.LENIENT);
   }
 
   JsonElement call(String method, Object... parameters) throws IOException {
     String request = GSON.toJson(Map.of("id", 0, "method", method, "params", parameters));
     channel.write(StandardCharsets.UTF_8.encode(request));
     try {
-      if (JsonParser.parseReader(replies) instanceof JsonObject reply
+      if (hasMore()
+          && JsonParser.parseReader(replies) instanceof JsonObject reply
           && reply.has("result")
           && !reply.get("result").isJsonNull()) {
         return reply.get("result");
@@ -39,6 +43,19 @@ final class JsonRpc implements AutoCloseable {
     } catch (JsonParseException e) {
       throw new IOException("Open vSwitch didn't answer " + method, e);
     }
+  }
+
+  /** False if the other end has closed instead. */
+  boolean awaitNotification() throws IOException {
+    boolean more = hasMore();
+    if (more) {
+      replies.skipValue();
+    }
+    return more;
+  }
+
+  private boolean hasMore() throws IOException {
+    return replies.peek() != JsonToken.END_DOCUMENT;
   }
 
   @Override

@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,37 +23,53 @@ import org.slf4j.LoggerFactory;
 final class OpenVswitch implements Vendor {
   private static final Logger log = LoggerFactory.getLogger(OpenVswitch.class);
 
+  private static final String RESTORING =
+      "its saved flows are being restored. If no restart of Open vSwitch is under way, run:"
+          + " ovs-vsctl remove Open_vSwitch . other_config flow-restore-wait";
+
   private final SwitchId id;
   private final BridgeSettings bridge;
   private final JsonRpc control;
+  private final BridgeWatch watch;
 
   /** By table, the limit that the log last asked for. */
   private final Map<Integer, Integer> askedFor = new ConcurrentHashMap<>();
 
-  private OpenVswitch(SwitchId id, BridgeSettings bridge, JsonRpc control) {
+  private OpenVswitch(SwitchId id, BridgeSettings bridge, JsonRpc control, BridgeWatch watch) {
     this.id = id;
     this.bridge = bridge;
     this.control = control;
+    this.watch = watch;
   }
 
-  /** Checks all that the agent depends on. Fails with {@link UnfitSwitchException} if need be. */
-  static CompletableFuture<Vendor> inspect(SwitchAddress address) {
-    return CompletableFuture.supplyAsync(() -> inspectNow(address), Thread::startVirtualThread);
+  /**
+   * Checks all that the agent depends on. Fails with {@link UnfitSwitchException} if need be, and
+   * otherwise while saved flows are being restored.
+   *
+   * @param giveUp is told why, if the connection must be given up later
+   */
+  static CompletableFuture<Vendor> inspect(SwitchAddress address, Consumer<String> giveUp) {
+    return CompletableFuture.supplyAsync(
+        () -> inspectNow(address, giveUp), Thread::startVirtualThread);
   }
 
-  private static Vendor inspectNow(SwitchAddress address) {
+  private static Vendor inspectNow(SwitchAddress address, Consumer<String> giveUp) {
     try {
       Path socket =
           address.openflow() instanceof Endpoint.Unix(Path path) ? path.toRealPath() : Path.of("?");
       Path folder = address.ovsRunDir().orElseGet(() -> socket.resolveSibling(""));
       String name = socket.getFileName().toString().replaceFirst("\\.mgmt$", "");
       BridgeSettings bridge = BridgeSettings.read(folder.resolve("db.sock"), name);
+      if (bridge.restoring()) {
+        throw new CompletionException(new IOException(RESTORING));
+      }
       if (!bridge.flaws().isEmpty()) {
         throw new UnfitSwitchException(String.join("; ", bridge.flaws()));
       }
       String pid = Files.readString(folder.resolve("ovs-vswitchd.pid")).strip();
       var control = new JsonRpc(folder.resolve("ovs-vswitchd." + pid + ".ctl"));
-      return new OpenVswitch(address.id(), bridge, control);
+      var watch = new BridgeWatch(bridge, now -> judge(address.id(), now, giveUp));
+      return new OpenVswitch(address.id(), bridge, control, watch);
     } catch (IOException e) {
       throw new UnfitSwitchException(
           ("can't reach Open vSwitch's db.sock and control socket (%s), which the agent needs to"
@@ -59,6 +77,14 @@ final class OpenVswitch implements Vendor {
                   + " and name their folder with --ovs-run-dir %s=DIR")
               .formatted(e, address.id()));
     }
+  }
+
+  /** A bridge with a flaw is safer with an agent, which puts back the flows that it clears. */
+  private static void judge(SwitchId id, BridgeSettings now, Consumer<String> giveUp) {
+    if (now.restoring()) {
+      giveUp.accept(RESTORING);
+    }
+    now.flaws().forEach(flaw -> log.error("Switch {} has been set up wrongly: {}", id, flaw));
   }
 
   @Override
@@ -120,6 +146,7 @@ final class OpenVswitch implements Vendor {
 
   @Override
   public void close() {
+    watch.close();
     try {
       control.close();
     } catch (IOException e) {

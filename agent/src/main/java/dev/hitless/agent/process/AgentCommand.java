@@ -93,7 +93,9 @@ public final class AgentCommand implements Callable<Integer> {
       names = "--reread-period-ms",
       defaultValue = "300000",
       paramLabel = "MS",
-      description = "How often all tables are checked for drift. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How often all tables are read, in case the flow monitor missed a write."
+              + " Default: ${DEFAULT-VALUE}.")
   private long rereadPeriodMs;
 
   @Option(

@@ -17,7 +17,6 @@ import dev.hitless.wire.agent.Report;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
@@ -30,13 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a core for as long as one connection to the switch lasts. Confined to the agent's loop. */
 final class Session {
-  /**
-   * A round of re-reads ends this early, so that even its last find is mended within the period.
-   */
-  private static final Duration MENDING = Duration.ofSeconds(1);
-
   private static final Logger log = LoggerFactory.getLogger(Session.class);
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final long FRAGMENT_MODE_PERIOD_MS = 800;
   private static final int BROKEN_INVARIANT_EXIT_CODE = 70;
 
   /** How a session ends, unless it is closed from outside. */
@@ -59,6 +54,8 @@ final class Session {
   private final Device device;
   private final Links links;
   private final ScheduledFuture<?> rereads;
+  private final ScheduledFuture<?> modeChecks;
+  private final RepairLog repairs;
   private final CompletableFuture<Void> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> waiting = new CompletableFuture<>();
   private final CompletableFuture<End> ended = new CompletableFuture<>();
@@ -83,12 +80,18 @@ final class Session {
             dialer,
             assignment.controllers(),
             event -> CompletableFuture.runAsync(() -> handle(event), loop));
-    long period = facilities.rereadPeriod().toNanos();
-    long step = (period - Math.min(MENDING.toNanos(), period / 5)) / Part.COUNT;
+    long step = facilities.rereadPeriod().toNanos() / Part.COUNT;
     long phase = ThreadLocalRandom.current().nextLong(step);
     rereads =
         loop.scheduleAtFixedRate(
             () -> handle(new Event.RereadDue()), phase, step, TimeUnit.NANOSECONDS);
+    modeChecks =
+        loop.scheduleAtFixedRate(
+            device::checkFragmentMode,
+            ThreadLocalRandom.current().nextLong(FRAGMENT_MODE_PERIOD_MS),
+            FRAGMENT_MODE_PERIOD_MS,
+            TimeUnit.MILLISECONDS);
+    repairs = new RepairLog(assignment.id(), loop);
     device.demoted().thenRunAsync(() -> handle(new Event.Demoted()), loop);
     device.closed().thenRunAsync(() -> end(new End.SwitchLost()), loop);
   }
@@ -208,8 +211,7 @@ final class Session {
       case Effect.TurnedAway(String why) ->
           log.warn("The agent of {} is turned away: {}", assignment.id(), why);
       case Effect.Replaced _ -> end(new End.Replaced());
-      case Effect.Repaired(int entries) ->
-          log.warn("{} had drifted: {} flow entries were put right", assignment.id(), entries);
+      case Effect.Repaired(int entries) -> repairs.add(entries);
       case Effect.EpochAccepted _,
           Effect.Accepted _,
           Effect.Rejected _,
@@ -228,6 +230,7 @@ final class Session {
   void close() {
     closed = true;
     rereads.cancel(false);
+    modeChecks.cancel(false);
     links.close();
     device.close();
     serving.complete(null);

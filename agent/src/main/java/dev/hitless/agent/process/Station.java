@@ -87,7 +87,9 @@ final class Station {
       var fresh = new Session(assignment, facilities, loop, agent, device);
       session = fresh;
       fresh.ended().thenAccept(end -> ended(fresh, end));
-      var linked = fresh.links().tried().orTimeout(LINK_WAIT_MS, TimeUnit.MILLISECONDS);
+      // One that has served takes the switch from nobody, and has its tables to mend.
+      long waitMs = hasServed ? 0 : LINK_WAIT_MS;
+      var linked = fresh.links().tried().orTimeout(waitMs, TimeUnit.MILLISECONDS);
       CompletableFuture.allOf(linked, facilities.rehearsed())
           .whenCompleteAsync((_, _) -> turnstile.enter(() -> takeOver(fresh)), loop);
     }

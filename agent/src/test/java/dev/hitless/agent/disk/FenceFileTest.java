@@ -22,6 +22,13 @@ class FenceFileTest {
   @TempDir Path folder;
 
   @Test
+  void onlyTheFirstAgentToStoreAGenerationMayUseIt(@TempDir Path own) throws IOException {
+    assertThat(new FenceFile(own).storeGeneration(12)).isEqualTo(new Event.Stored());
+    assertThat(new FenceFile(own).storeGeneration(1)).isEqualTo(new Event.Stored());
+    assertThat(new FenceFile(own).storeGeneration(12)).isEqualTo(new Event.Taken());
+  }
+
+  @Test
   void aPausedAgentCannotLowerWhatItsSuccessorStored() throws IOException {
     var old = new FenceFile(folder.resolve("leaf-1"));
     var fresh = new FenceFile(folder.resolve("leaf-1"));

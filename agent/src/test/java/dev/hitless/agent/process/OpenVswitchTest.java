@@ -33,6 +33,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -147,6 +148,58 @@ class OpenVswitchTest {
     ovs.powerOn();
 
     await().atMost(Site.PATIENCE).until(() -> flows().equals(before));
+  }
+
+  @Test
+  void anAgentWaitsForSavedFlowsAndBringsThemUpToDateBeforeItsHello() throws Exception {
+    site.startAgent(ovs.openflow(), Duration.ofDays(1));
+    Peer peer = site.surveyed(1, CAPACITY);
+    peer.ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    Path saved = Files.write(folder.resolve("saved"), flows());
+    peer.ask(write(1, 7, settled(2, forwarding(3, 9)))).join();
+    Set<String> right = flows();
+
+    ovs.vsctl("set", "Open_vSwitch", ".", "other_config:flow-restore-wait=true");
+    peer.ended.join();
+    ovs.powerOff();
+    ovs.powerOn();
+    Thread.sleep(Duration.ofSeconds(1)); // The agent dials ten times in that.
+    assertThat(flows()).as("written before the restore").isEmpty();
+    ofctl("replace-flows", saved.toString());
+    assertThat(site.witnessed()).filteredOn(line -> line.startsWith("serving")).hasSize(1);
+
+    ovs.vsctl("remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait");
+    site.nextHello();
+    assertThat(flows()).isEqualTo(right);
+  }
+
+  @Test
+  void theFloodingThatAnotherFailModeBringsIsUndone() throws Exception {
+    site.startAgent(ovs.openflow(), Duration.ofDays(1));
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    Set<String> right = flows();
+    ovs.vsctl("set-fail-mode", "br0", "standalone");
+
+    await().atMost(Site.PATIENCE).until(() -> flows().equals(right));
+    assertThat(site.witnessed()).anyMatch(line -> line.startsWith("repaired"));
+  }
+
+  /** The predecessor may have died between a bundle and its purge. */
+  @Test
+  void aSuccessorPurgesWhatItsPredecessorLeftInTheFlowCache() throws Exception {
+    ovs.addPorts(List.of(LINK), Map.of());
+    ovs.vsctl("set", "Open_vSwitch", ".", "other_config:max-idle=600000");
+    Host old = site.startAgent(ovs.openflow(), Duration.ofDays(1));
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    SocketChannel link = connect(LINK);
+    send(link, tagged(1, 0));
+    nextVersion(link);
+    old.stop(Site.ID);
+    assertThat(ovs.appctl("dpctl/dump-flows")).contains("actions:");
+
+    site.startAgent(ovs.openflow(), Duration.ofDays(1));
+    site.nextHello();
+    assertThat(ovs.appctl("dpctl/dump-flows")).doesNotContain("actions:");
   }
 
   @Test

@@ -136,6 +136,7 @@ public final class Switchboard {
         onHello(stream, report.getHello());
       }
     } else if (report.hasDrifted()) {
+      out.count(Counters.Name.DRIFTS_REPORTED);
       surveys.repeat(line);
     } else {
       Consumer<Optional<Report>> then = line.awaited.remove(report.getId());

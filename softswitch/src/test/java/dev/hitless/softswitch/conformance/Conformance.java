@@ -14,6 +14,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.Action;
 import dev.hitless.openflow.flow.Field;
@@ -21,6 +22,7 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.FlowTotals;
+import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.flow.Match;
 import dev.hitless.openflow.flow.OpenFlowError;
@@ -29,12 +31,17 @@ import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.softswitch.conformance.Specimen.Seen;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +69,43 @@ abstract class Conformance {
   @AfterEach
   void stopSwitch() throws IOException {
     specimen.close();
+  }
+
+  @Test
+  void aMonitorTellsOfEveryWriteOfAnotherConnectionBeforeItsNextReply() {
+    var updates = new CopyOnWriteArrayList<FlowUpdate>();
+    client.monitor(1, updates::addAll).join();
+    client.commit(List.of(FlowMod.add(ONE))).join();
+    SwitchClient other = specimen.connect();
+    other.send(FlowMod.add(TWO)).join();
+    other.send(FlowMod.add(flow(1, 1, inPort(1), output(2)))).join();
+    other.send(FlowMod.modifyStrict(ONE.withActions(List.of()))).join();
+    other.commit(List.of(FlowMod.deleteStrict(TWO))).join();
+    client.barrier().join();
+
+    assertThat(updates).isEqualTo(Stream.of(TWO, ONE, TWO).map(FlowUpdate.Changed::of).toList());
+  }
+
+  @Test
+  void aMonitorWhosePeerDoesNotReadPausesAndThenResumes() {
+    EventLoopGroup loop = Endpoint.newLoops(1, "slow");
+    var updates = new LinkedBlockingQueue<FlowUpdate>();
+    var mayRead = new CompletableFuture<Void>();
+    try (SwitchClient slow = SwitchClient.connect(loop, specimen.openflow).join()) {
+      slow.monitor(1, updates::addAll).join();
+      loop.execute(mayRead::join);
+      for (int port = 1; port <= 5; port++) {
+        Match match = inPort(port);
+        install(IntStream.range(0, 5_000).mapToObj(n -> flow(0, n, match)).toArray(Flow[]::new));
+      }
+      mayRead.complete(null);
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> updates.contains(new FlowUpdate.Resumed()));
+      assertThat(updates).containsOnlyOnce(new FlowUpdate.Paused());
+    } finally {
+      mayRead.complete(null);
+      loop.shutdownGracefully();
+    }
   }
 
   @Test
