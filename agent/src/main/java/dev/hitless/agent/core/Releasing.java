@@ -12,7 +12,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Carries out an operator's release from quarantine, which is the only way for an epoch to fall.
+ * Carries out an operator's release from quarantine. That is the only way for an epoch to fall, and
+ * only one that is too high for the ledger to skip past does.
  *
  * <p>That lets no stale write in. Every stream ends, and no controller writes on a new one before
  * it has read the ledger (rule 8), so to them it is as if the agent had lost its disk.

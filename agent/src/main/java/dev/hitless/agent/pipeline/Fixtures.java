@@ -31,7 +31,9 @@ public final class Fixtures {
 
   /** Whether only an agent would have written this entry. */
   public static boolean isSignature(Flow flow) {
-    return IdentityEntry.isAt(flow) || (flow.priority() > 0 && CONSTANT.contains(flow));
+    return IdentityEntry.isAt(flow)
+        || MarkEntry.isAt(flow)
+        || (flow.priority() > 0 && CONSTANT.contains(flow));
   }
 
   private static Flow link(int port) {

@@ -42,6 +42,14 @@ class QuarantineTest extends ThreeSwitches {
   }
 
   @Test
+  void aReleaseLowersNoEpochThatALostHistoryCouldHaveReached() {
+    returnWithEpoch(CORE, 1_000_000);
+    release(CORE);
+
+    assertThat(bench.agent(CORE).epoch).isGreaterThan(1_000_000);
+  }
+
+  @Test
   void aReleaseCoversOnlyWhatTheOperatorSaw() {
     returnWithEpoch(CORE, 500);
     release(CORE);

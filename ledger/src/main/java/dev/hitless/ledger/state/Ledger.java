@@ -5,6 +5,7 @@ import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.DigestKey;
+import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
@@ -119,8 +120,9 @@ public final class Ledger {
 
   private Applied administer(LedgerRecord record) {
     Applied applied = administration.apply(record.getAdmin(), record.getTimeMs(), tenants);
-    if (ownership.epoch().isBefore(quarantines().acceptedEpoch())) {
-      ownership = ownership.skippedTo(quarantines().acceptedEpoch());
+    Epoch least = quarantines().leastEpoch(record.getAdmin().getRelease(), ownership.epoch());
+    if (ownership.epoch().isBefore(least)) {
+      ownership = ownership.skippedTo(least);
       store.put(Keys.OWNERSHIP, ownership.stored().toByteArray());
     }
     return applied;

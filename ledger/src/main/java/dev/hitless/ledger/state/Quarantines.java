@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -28,6 +29,11 @@ public final class Quarantines {
 
   /** For other reasons it takes this share of the fabric too, as a spare machine is none. */
   private static final int MIN_PERCENT_TO_HOLD = 1;
+
+  /** No lost history gets further ahead than this. The API shows epochs in 32 bits. */
+  private static final long MAX_EPOCHS_SKIPPED = 2_000_000;
+
+  private static final long MAX_EPOCH_SKIPPED_TO = Integer.MAX_VALUE / 2;
 
   private final Store store;
   private final SortedMap<SwitchId, Quarantine> current = new TreeMap<>();
@@ -137,6 +143,23 @@ public final class Quarantines {
       save(Objects.requireNonNull(current.get(id)).toBuilder().setReleased(true).build());
     }
     return Optional.empty();
+  }
+
+  /**
+   * The epoch that the ledger must skip to. It passes that of a released switch if a controller of
+   * a lost history could have given it, so that the switch's fence never falls below such an epoch.
+   * Only one that no controller can have had is taken off the agent instead.
+   */
+  Epoch leastEpoch(ReleaseSwitches release, Epoch current) {
+    var named = Set.copyOf(release.getSwitchesList());
+    long limit = Math.min(current.value() + MAX_EPOCHS_SKIPPED, MAX_EPOCH_SKIPPED_TO);
+    return new Epoch(
+        released.values().stream()
+            .filter(each -> named.contains(each.getSwitch()))
+            .mapToLong(Quarantine::getEpoch)
+            .filter(epoch -> epoch > current.value() && epoch <= limit)
+            .map(epoch -> epoch + 1)
+            .reduce(state.getAcceptedEpoch(), Math::max));
   }
 
   /** Ends a hold that was a false alarm. Quarantines stay, but count towards no later hold. */

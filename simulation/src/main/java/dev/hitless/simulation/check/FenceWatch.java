@@ -38,11 +38,16 @@ final class FenceWatch {
     }
   }
 
+  /** Nothing remembers an epoch that both the agent's disk and the ledger have lost. */
+  void ledgerWentBack() {
+    diskLostAtMicros.forEach(
+        (on, lostMicros) -> epochsOf(on).values().removeIf(micros -> micros <= lostMicros));
+  }
+
   void diskLost(SwitchId on) {
     diskLostAtMicros.put(on, engine.nowMicros());
   }
 
-  /** The hello's epoch is all that can tell a controller that its ledger has lost data. */
   void saidHello(SwitchId on, long epoch, long decidedMicros) {
     Check.OLD_EPOCH_REJECTED.require(
         !acceptedNewer(on, epoch, diskLostAtMicros.getOrDefault(on, -1L), decidedMicros),
@@ -55,6 +60,6 @@ final class FenceWatch {
   }
 
   private NavigableMap<Long, Long> epochsOf(SwitchId on) {
-    return acceptedAtMicros.computeIfAbsent(on, _ -> new TreeMap<>());
+    return acceptedAtMicros.computeIfAbsent(on, _ -> new TreeMap<>(Long::compareUnsigned));
   }
 }

@@ -25,6 +25,9 @@ final class LedgerDump {
         "the distrusted",
         ledger.surveyRevision(),
         switches.stream().map(ledger::distrusts).toList());
+    add("the quarantines", ledger.quarantines().current(), ledger.quarantines().hold());
+    add("the released", switches.stream().map(ledger.quarantines()::released).toList());
+    add("the mark", ledger.marks().newest());
     add("the unfinished", ledger.unfinishedTenants().stream().map(Tenant::id).toList());
     for (SwitchId id : switches) {
       add(id + "'s binding", ledger.bindings().of(id));

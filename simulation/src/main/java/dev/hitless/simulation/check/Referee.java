@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Hands each thing that happens to the check that it concerns. */
 public final class Referee implements Observer {
@@ -39,7 +40,9 @@ public final class Referee implements Observer {
   private final FenceWatch fence;
   private final LinkWatch links;
   private final TimeWatch time;
+  private final QuarantineWatch quarantines;
   private final Rest rest;
+  private @Nullable RollbackWatch rollback;
 
   public Referee(Engine engine, Scenario scenario) {
     this.engine = engine;
@@ -50,6 +53,7 @@ public final class Referee implements Observer {
     }
     ledger = new LedgerWatch(engine, scenario.switchIds(), id -> watch(id).history());
     fence = new FenceWatch(engine);
+    quarantines = new QuarantineWatch(engine);
     links =
         new LinkWatch(
             engine,
@@ -62,7 +66,18 @@ public final class Referee implements Observer {
 
   /** The state after every record so far, which no controller may know yet. */
   public Ledger ledger() {
-    return ledger.ledger();
+    return rollback == null ? ledger.ledger() : rollback.ledger();
+  }
+
+  /** From now on only the fence and the watch that this returns are judged. */
+  public RollbackWatch ledgerWentBack(List<LedgerRecord> kept, Map<SwitchId, List<Flow>> tables) {
+    rollback = new RollbackWatch(kept, tables);
+    fence.ledgerWentBack();
+    return rollback;
+  }
+
+  public boolean hasOneHistory() {
+    return rollback == null;
   }
 
   public Rest rest() {
@@ -103,9 +118,14 @@ public final class Referee implements Observer {
 
   @Override
   public void recorded(LedgerRecord record) {
+    if (rollback != null) {
+      rollback.recorded(record);
+      return;
+    }
     int switchesBefore = ledger().fabric().switches().size();
     time.recorded(record, ledger.apply(record), ledger());
     rest.recorded(record);
+    quarantines.recorded(record, ledger());
     if (ledger().fabric().switches().size() < switchesBefore) {
       engine.reach(RarePath.SWITCH_REMOVED_FROM_FABRIC);
     }
@@ -130,18 +150,24 @@ public final class Referee implements Observer {
 
   @Override
   public Disk snapshot() {
-    return ledger.snapshot();
+    return rollback == null ? ledger.snapshot() : rollback.snapshot();
   }
 
   @Override
   public void applied(Host replica, Disk disk) {
-    ledger.requireSameStore(replica, disk);
+    if (hasOneHistory()) {
+      ledger.requireSameStore(replica, disk);
+    }
   }
 
   @Override
   public void bundleApplied(
       SwitchId on, List<FlowMod> bundle, List<Flow> removed, List<Flow> added) {
     engine.coverage().add(Volume.BUNDLES_JUDGED, 1);
+    if (rollback != null) {
+      rollback.bundleApplied(on, removed, added);
+      return;
+    }
     rest.bundleApplied(on, removed, added);
     List<TenantWatch> owners =
         Stream.concat(removed.stream(), added.stream())
@@ -193,6 +219,11 @@ public final class Referee implements Observer {
   }
 
   @Override
+  public void strayEpoch(SwitchId on, long epoch) {
+    quarantines.strayEpoch(on, epoch);
+  }
+
+  @Override
   public void saidHello(SwitchId on, long epoch, long decidedMicros) {
     fence.saidHello(on, epoch, decidedMicros);
   }
@@ -226,7 +257,7 @@ public final class Referee implements Observer {
     fence.answered(on, order, report, decidedMicros);
     driftOn(on).answered(report, decidedMicros);
     rest.answered(on, order, report);
-    if (report.hasSurveyed()) {
+    if (report.hasSurveyed() && hasOneHistory()) {
       links.surveyed(on, order.getSurvey().getRevision());
       links.judge(ledger());
     }

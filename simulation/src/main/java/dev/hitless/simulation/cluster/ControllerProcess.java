@@ -181,7 +181,6 @@ public final class ControllerProcess {
 
   private void propose(LedgerRecord record) {
     engine.note(node, () -> "proposes " + Transcript.of(record));
-    Check.CORE_KEEPS_RUNNING.require(!record.getAdmin().hasQuarantine(), record::toString);
     replica.propose(record);
     Moment moment =
         switch (record.getTenant().getStepCase()) {

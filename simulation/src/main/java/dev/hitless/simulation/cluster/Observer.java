@@ -25,6 +25,8 @@ public interface Observer {
 
   void diskLost(SwitchId on);
 
+  void strayEpoch(SwitchId on, long epoch);
+
   void saidHello(SwitchId on, long epoch, long decidedMicros);
 
   /** Entries were changed behind the agent's back. */

@@ -13,8 +13,9 @@ import java.util.List;
 
 /**
  * Stands in for Raft, and promises only what the cores may rely on: one order of records, which is
- * never lost, and reads that see all of it. A proposal may be lost, repeated, or land long after
- * later ones and after its author's death. Nothing moves without a leader that has a majority.
+ * lost only by {@link #truncate}, and reads that see all of it. A proposal may be lost, repeated,
+ * or land long after later ones and after its author's death. Nothing moves without a leader that
+ * has a majority.
  */
 public final class StandInLog {
   private final List<LedgerRecord> records = new ArrayList<>();
@@ -35,6 +36,12 @@ public final class StandInLog {
 
   public int size() {
     return records.size();
+  }
+
+  /** Loses all records but the first so many, which it returns. No replica may have more. */
+  public List<LedgerRecord> truncate(int kept) {
+    records.subList(kept, records.size()).clear();
+    return List.copyOf(records);
   }
 
   LedgerRecord get(int index) {

@@ -70,7 +70,7 @@ final class StandInReplica {
   }
 
   void offer(int size) {
-    fromLeader.send(() -> catchUpTo(size));
+    fromLeader.send(() -> catchUpTo(Math.min(size, cluster.log().size())));
   }
 
   private void catchUpTo(int size) {

@@ -146,6 +146,26 @@ public final class SwitchNode {
     return this;
   }
 
+  /** Takes the agents with it. The epoch may be so near that the ledger soon passes it. */
+  public SwitchNode takeStrayEpoch() {
+    long near = disk.epoch().value() + engine.dice().between(1, 5);
+    return takeStrayEpoch(
+        engine.dice().oneOf(List.of(near, near, 1_000_000L, Long.MIN_VALUE, -1L)));
+  }
+
+  public SwitchNode takeStrayEpoch(long epoch) {
+    killAgents();
+    engine.note(this, () -> "has the stray epoch " + new Epoch(epoch) + " on its disk");
+    replaceEpoch(
+        disk.epoch(), disk.epoch().isBefore(new Epoch(epoch)) ? new Epoch(epoch) : disk.epoch());
+    cluster.observer().strayEpoch(id(), epoch);
+    return this;
+  }
+
+  public Epoch storedEpoch() {
+    return disk.epoch();
+  }
+
   public void reboot() {
     engine.note(this, () -> "reboots with empty tables");
     tables = new FlowTables(plan.capacity());

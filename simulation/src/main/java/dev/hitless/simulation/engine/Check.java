@@ -20,6 +20,12 @@ public enum Check {
   STALE_SWITCH_IS_CUT_OFF,
   /** An agent mends what another has written within 2 s, and answers nothing until it has. */
   FOREIGN_WRITE_MENDED,
+  /** A switch that holds commits which the ledger has lost is quarantined, and never written to. */
+  LOST_COMMITS_ARE_NOTICED,
+  /** While the ledger has lost nothing, only a switch with a stray epoch is quarantined. */
+  NO_FALSE_ALARM,
+  /** One agent's stray epoch stops no other switch, and its own only until it is released. */
+  ONE_AGENT_STOPS_NO_OTHER,
   /** No bundle overflows a table, and no switch is promised more than its capacity. */
   TABLE_BOUNDS,
   /** From an answer IN_FORCE on, every edge stamps that version or a later one. */
@@ -46,7 +52,7 @@ public enum Check {
   SETTLES,
   /** A settled cluster writes nothing, and appends only one tick from each controller. */
   NO_BUSY_LOOP,
-  /** No core throws, or believes that the ledger has lost data, which it never does here. */
+  /** No core throws. */
   CORE_KEEPS_RUNNING;
 
   public void require(boolean holds, Supplier<String> evidence) {

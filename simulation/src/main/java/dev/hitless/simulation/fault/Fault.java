@@ -25,6 +25,8 @@ public enum Fault {
   ELECTION,
   CRASH_AGENT,
   CRASH_AGENT_AND_LOSE_DISK,
+  /** Its next start finds an epoch on the disk that no controller has given it. */
+  STRAY_EPOCH,
   /** A new agent starts while the old one runs. */
   OVERLAP_AGENT,
   /** A new agent starts while the old one is paused, and the old one wakes. */

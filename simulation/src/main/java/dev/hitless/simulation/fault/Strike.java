@@ -40,6 +40,7 @@ record Strike(
       case ELECTION -> cluster.log().elect();
       case CRASH_AGENT -> killAgents();
       case CRASH_AGENT_AND_LOSE_DISK -> killAgents().loseDisk();
+      case STRAY_EPOCH -> administrator.releaseAfter(target().takeStrayEpoch(), micros);
       case OVERLAP_AGENT -> target().startAgent();
       case OVERLAP_PAUSED_AGENT -> pauseAgents().startAgent();
       case PAUSE_AGENT -> pauseAgents();

@@ -10,6 +10,7 @@ import dev.hitless.simulation.check.Rest;
 import dev.hitless.simulation.check.TenantHistory;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.ControllerProcess;
 import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
@@ -41,6 +42,9 @@ record Finale(
     FILL_A_TABLE,
     OUTRUN_COLLECTION,
     DEAD_SWITCH,
+    ONE_STRAY_EPOCH,
+    OLD_DISKS,
+    FORCED_START,
     EMPTY_EVERY_TENANT
   }
 
@@ -55,6 +59,8 @@ record Finale(
     engine.note("scenario", () -> "finale " + kind);
     engine.coverage().add(kind, 1);
     SwitchNode site = engine.dice().oneOf(cluster.sites());
+    var rollback = new LedgerRollback(cluster, referee, operators, administrator);
+    administrator.stopWatching();
     switch (kind) {
       case IDLE -> hold(Rest.Demand.IDLE, () -> {});
       case RESTART_CONTROLLER -> hold(Rest.Demand.QUIET_HANDOVER, this::restartController);
@@ -67,6 +73,9 @@ record Finale(
       case FILL_A_TABLE -> fill(site, engine.dice().oneOf(referee.histories()));
       case OUTRUN_COLLECTION -> outrunCollection(engine.dice().oneOf(referee.histories()));
       case DEAD_SWITCH -> workAround(site);
+      case ONE_STRAY_EPOCH -> quarantine(site);
+      case OLD_DISKS -> rollback.fromOldDisks();
+      case FORCED_START -> rollback.byForcedStart();
       case EMPTY_EVERY_TENANT -> emptyEveryTenant();
     }
   }
@@ -172,6 +181,33 @@ record Finale(
             () -> referee.ledger().tenantOrUnborn(tenant.id()).live().size() == 1, 2 * SECOND),
         () -> site + " is evicted, and " + tenant + "'s old versions are still live");
     settling.await("after " + site + " came back");
+  }
+
+  /**
+   * A quarantine outlasts restarts and stops no other switch, and its end outlasts restarts too.
+   */
+  private void quarantine(SwitchNode site) {
+    Engine engine = cluster.engine();
+    long ahead = referee.ledger().ownership().epoch().value() + 1_000_000;
+    site.takeStrayEpoch(engine.dice().oneOf(List.of(ahead, Long.MIN_VALUE + 1)));
+    engine.runFor(SECOND);
+    cluster.controllers().forEach(ControllerNode::crash);
+    cluster.controllers().forEach(ControllerNode::start);
+    engine.runFor(AFTERMATH_MICROS);
+    for (ControllerProcess process : cluster.runningControllers()) {
+      for (SwitchNode other : cluster.sites()) {
+        Check.ONE_AGENT_STOPS_NO_OTHER.require(
+            process.core().reaches(other.id()) == (other != site),
+            () -> "%s has a stray epoch, and %s is wrong about %s".formatted(site, process, other));
+      }
+    }
+    TenantHistory tenant = engine.dice().oneOf(referee.histories());
+    requireCommittedUnlessFull(operators.submit(tenant, Amendment.NOTHING, Stage.COMMITTED));
+    administrator.release(List.of(site.id()), false);
+    settling.await("after " + site + " was released");
+    Check.ONE_AGENT_STOPS_NO_OTHER.require(
+        !referee.ledger().ownership().epoch().isBefore(site.storedEpoch()),
+        () -> site + " was released, and still has epoch " + site.storedEpoch() + " on its disk");
   }
 
   /**

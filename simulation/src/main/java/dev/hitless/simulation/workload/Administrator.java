@@ -3,10 +3,12 @@ package dev.hitless.simulation.workload;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.controller.event.Event;
+import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.simulation.check.Referee;
 import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.cluster.Transcript;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Dice;
@@ -16,6 +18,11 @@ import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.SwitchSpec;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.ledger.ReleaseSwitches;
+import dev.hitless.wire.ledger.Resume;
+import dev.hitless.wire.ledger.Setting;
+import java.util.Collection;
+import java.util.List;
 
 /** Evicts switches, and makes the ledger's fabric one part or another of what is cabled. */
 public final class Administrator {
@@ -25,6 +32,7 @@ public final class Administrator {
   private final Engine engine;
   private final Dice dice;
   private final FabricSpec cabling;
+  private boolean watching = true;
 
   public Administrator(Cluster cluster, Referee referee, Operators operators) {
     this.operators = operators;
@@ -58,6 +66,41 @@ public final class Administrator {
 
   public void evict(SwitchId id) {
     send(AdminRecord.newBuilder().setEvict(id.value()).build());
+  }
+
+  /** From then on, ends its quarantine and any hold. */
+  public void releaseAfter(SwitchNode site, long micros) {
+    engine.after(
+        micros,
+        () -> {
+          if (!watching) {
+            return;
+          }
+          Quarantines quarantines = referee.ledger().quarantines();
+          if (quarantines.isHeld()) {
+            send(AdminRecord.newBuilder().setResume(Resume.getDefaultInstance()).build());
+          }
+          if (quarantines.current().containsKey(site.id())) {
+            release(List.of(site.id()), false);
+          }
+          releaseAfter(site, SECOND / 4);
+        });
+  }
+
+  /** Nothing is released any more unless it is asked for. */
+  public void stopWatching() {
+    watching = false;
+  }
+
+  public void release(Collection<SwitchId> switches, boolean overwrite) {
+    var release = ReleaseSwitches.newBuilder().setOverwrite(overwrite);
+    switches.forEach(id -> release.addSwitches(id.value()));
+    send(AdminRecord.newBuilder().setRelease(release).build());
+  }
+
+  /** A record that concerns no switch. */
+  public void changeASetting() {
+    send(AdminRecord.newBuilder().setSetting(Setting.newBuilder().setKey("any")).build());
   }
 
   /** Takes a switch out of the fabric as operators would, and has it back by the end. */

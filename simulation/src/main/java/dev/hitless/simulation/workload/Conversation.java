@@ -55,6 +55,9 @@ public final class Conversation {
   }
 
   void askOnce() {
+    if (!referee.hasOneHistory()) {
+      return;
+    }
     ControllerNode node = engine.dice().oneOf(cluster.controllers());
     AnswerCheck check = referee.expectAnswerTo(call);
     engine.note("operator", () -> "asks " + node + " " + Transcript.of(call));

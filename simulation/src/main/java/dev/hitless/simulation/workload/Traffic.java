@@ -43,11 +43,15 @@ public final class Traffic {
   }
 
   public void start() {
-    engine.repeat(() -> (cluster.isStormy() ? 8 : 80) * MILLISECOND, () -> true, this::send);
+    engine.repeat(
+        () -> (cluster.isStormy() ? 8 : 80) * MILLISECOND, referee::hasOneHistory, this::send);
   }
 
   /** Enters where a recent version has an attachment, which may have changed hands since. */
   private void send() {
+    if (!referee.hasOneHistory()) {
+      return;
+    }
     TenantHistory tenant = dice.oneOf(referee.histories());
     List<Item> places =
         tenant.at(Math.max(0, tenant.latest() - dice.oneOf(0, 0, 1, 3))).attachments();
@@ -84,6 +88,9 @@ public final class Traffic {
   }
 
   private void hop(Journey journey, SwitchId on, Packet packet, byte[] frame, int hops) {
+    if (!referee.hasOneHistory()) {
+      return;
+    }
     Verdict verdict = cluster.site(on).forward(packet.inPort(), frame);
     if (!journey.judge(on, packet, verdict) || hops == MOST_HOPS) {
       return;
