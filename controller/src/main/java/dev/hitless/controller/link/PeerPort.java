@@ -4,6 +4,7 @@ import com.linecorp.armeria.common.util.EventLoopGroups;
 import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Event;
+import dev.hitless.ledger.log.Member;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -24,11 +25,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,8 @@ public final class PeerPort implements AutoCloseable {
   private final SslContext dialing;
   private final Map<ControllerId, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Incoming> incoming = ConcurrentHashMap.newKeySet();
+  private volatile Map<String, Long> addedAt = Map.of();
+  private volatile long ownAddedAt;
   private volatile @Nullable MembersPort port;
   private long checks;
 
@@ -77,6 +82,14 @@ public final class PeerPort implements AutoCloseable {
         };
     port =
         new MembersPort(address, credentials, Identity.Kind.CONTROLLER, THREADS, service, queries);
+  }
+
+  /** Takes the members as the log has them. On the thread that calls {@link #check}. */
+  public void listenTo(List<Member> members, ControllerId self) {
+    addedAt =
+        members.stream()
+            .collect(Collectors.toUnmodifiableMap(Member::name, Member::addedAt, Math::max));
+    ownAddedAt = addedAt.getOrDefault(self.value(), ownAddedAt);
   }
 
   /** Keeps connections to exactly these, by HOST:PORT. On the thread that calls {@link #check}. */
@@ -144,13 +157,17 @@ public final class PeerPort implements AutoCloseable {
       return;
     }
     if (effect.message().getSerializedSize() > LARGE_BYTES) {
-      peer.bulk.send(PeerMessages.newBuilder().addMessages(effect.message()).build());
+      peer.bulk.send(newBatch().addMessages(effect.message()).build());
       return;
     }
-    var batch = batches.computeIfAbsent(peer, _ -> PeerMessages.newBuilder());
+    var batch = batches.computeIfAbsent(peer, _ -> newBatch());
     if (batch.addMessages(effect.message()).getMessagesCount() == MOST_BATCHED) {
       flush();
     }
+  }
+
+  private PeerMessages.Builder newBatch() {
+    return PeerMessages.newBuilder().setAddedAt(ownAddedAt);
   }
 
   /** On the deciding thread. */
@@ -179,10 +196,14 @@ public final class PeerPort implements AutoCloseable {
       incoming.add(this);
     }
 
-    /** A controller that has been removed still has its certificate, and is not listened to. */
+    /**
+     * A controller that has been removed still has its certificate, and is not listened to, even
+     * once another has its name.
+     */
     @Override
     public void onNext(PeerMessages batch) {
-      if (peers.containsKey(from)) {
+      if (peers.containsKey(from)
+          && batch.getAddedAt() >= addedAt.getOrDefault(from.value(), Member.AFTER_ALL)) {
         inflow.handOn(
             () ->
                 batch

@@ -37,6 +37,7 @@ final class MemberWatch {
     known = members;
     var all = new TreeMap<ControllerId, ControllerAddresses>();
     members.forEach(each -> all.put(new ControllerId(each.name()), ControllerAddresses.of(each)));
+    parts.peers().listenTo(members, parts.self());
     for (ControllerAddresses given : configured) {
       all.computeIfPresent(
           new ControllerId(given.name()),

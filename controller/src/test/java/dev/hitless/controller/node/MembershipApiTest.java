@@ -15,12 +15,17 @@ import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Member;
 import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Heartbeat;
 import dev.hitless.wire.peer.PeerMessage;
 import dev.hitless.wire.peer.PeerMessages;
 import dev.hitless.wire.peer.PeerStreamGrpc;
 import io.grpc.StatusException;
+import io.grpc.stub.StreamObserver;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -102,6 +107,41 @@ class MembershipApiTest {
     }
   }
 
+  @Test
+  void removedControllerThatWakesIsNotTakenForTheOneThatNowHasItsName() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1");
+        var timer = Executors.newSingleThreadScheduledExecutor()) {
+      Rest api = cluster.api(0);
+      ControllerAddresses c2 = cluster.startJoiner(folder, "c2");
+      var unwilling =
+          PeerMessages.newBuilder()
+              .addMessages(PeerMessage.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance()));
+      StreamObserver<PeerMessages> fromTheOld =
+          PeerStreamGrpc.newStub(
+                  cluster.dial(cluster.listening(0).peers(), Identity.controller("c2")))
+              .send(
+                  new StreamObserver<>() {
+                    @Override
+                    public void onNext(PeerMessages signOfLife) {}
+
+                    @Override
+                    public void onError(Throwable failure) {}
+
+                    @Override
+                    public void onCompleted() {}
+                  });
+      timer.scheduleWithFixedDelay(
+          () -> fromTheOld.onNext(unwilling.build()), 0, 2, TimeUnit.MILLISECONDS);
+
+      add(api, c2).ok();
+
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .during(Duration.ofSeconds(1))
+          .until(() -> shardsOfSecond(api.get("/v1/cluster")) > 0);
+    }
+  }
+
   private static Rest.Reply add(Rest api, ControllerAddresses at) {
     return add(api, at.name(), at.ledger(), at.peer(), at.agents().orElseThrow());
   }
@@ -119,19 +159,28 @@ class MembershipApiTest {
       add(api, cluster.startJoiner(folder, "c2")).ok();
       await().atMost(TestCluster.PATIENCE).until(() -> shardsOfSecond(api.get("/v1/cluster")) > 0);
       api.send("POST", "/v1/cluster/controllers/c2/handover", "{}").ok();
-      assertThat(isSecondHeard(cluster, "while-a-member")).isTrue();
+      long addedAt =
+          cluster.node(0).parts.log().status().voters().stream()
+              .filter(member -> member.name().equals("c2"))
+              .findFirst()
+              .orElseThrow()
+              .addedAt();
+      assertThat(isSecondHeard(cluster, addedAt, "while-a-member")).isTrue();
 
       api.send("DELETE", "/v1/cluster/controllers/c2", "").ok();
       await()
           .atMost(TestCluster.PATIENCE)
           .until(() -> cluster.node(0).parts.peers().others().isEmpty());
 
-      assertThat(isSecondHeard(cluster, "once-removed")).as("the removed one was heard").isFalse();
+      assertThat(isSecondHeard(cluster, addedAt, "once-removed"))
+          .as("the removed one was heard")
+          .isFalse();
     }
   }
 
   /** Passes on a commit as c2 would. If c1 takes it, a commit sent afterwards makes version 2. */
-  private static boolean isSecondHeard(TestCluster cluster, String tenant) throws Exception {
+  private static boolean isSecondHeard(TestCluster cluster, long addedAt, String tenant)
+      throws Exception {
     var call =
         Call.newBuilder()
             .setTenant(tenant)
@@ -142,7 +191,10 @@ class MembershipApiTest {
                 cluster.dial(cluster.listening(0).peers(), Identity.controller("c2")))
             .send();
     stream.write(
-        PeerMessages.newBuilder().addMessages(PeerMessage.newBuilder().setCall(call)).build());
+        PeerMessages.newBuilder()
+            .setAddedAt(addedAt)
+            .addMessages(PeerMessage.newBuilder().setCall(call))
+            .build());
     stream.halfClose();
     try {
       while (stream.hasNext()) {
