@@ -56,6 +56,8 @@ a commit of this repository. Read the first two entries first.
 
 ## For operators
 
+- [What an IP fragment means to a rule](fragments.md)
+- [Checking a newcomer's addresses, and letting a name move](adding-a-member.md)
 - [Compiling networks so that a small edit is a small change](network-compiler.md)
 - [Following our own documents](first-install.md)
 

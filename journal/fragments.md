@@ -1,0 +1,41 @@
+# What an IP fragment means to a rule
+
+## The problem
+
+In Open vSwitch's default mode every fragment, the first too, has ports of zero, and the built-in switch copied that. A review
+sent a TCP segment in two fragments through a deny of its port, and saw a UDP datagram of 2,000 bytes miss an allow. No test had
+ever sent a fragment through a policy.
+
+## The options
+
+Only the last was built. The others fail a requirement, whatever they would measure.
+
+| option | why not |
+|---|---|
+| Drop all fragments | Large DNS answers and IKE stop working |
+| Reassemble with connection tracking | State for every tenant on every edge, which a host can fill, and which no bundle replaces atomically |
+| Pass all later fragments of a tenant | Endpoints with nothing allowed between them could talk in fragments |
+| **Match the first fragment by its ports, and let rules name later ones** | |
+
+The compiler adds one rule for each pair of endpoints and protocol that is allowed only by port. The agent adds no entry to the
+rule table, so the workloads' counts are as they were.
+
+## What we had to decide
+
+- **`false` is a condition**, as 0 is for the other fields: it matches all but later fragments. A port implies it, and is stored with it,
+  so that ambiguity, the flow entries and `trace` need no special case.
+- **The packed rule was full.** The field lies where the ports would, since a rule with a port can have only one value for it.
+- **A short first fragment has ports of zero**, and a switch has no other way to show it. Two fixed entries drop first fragments of TCP
+  and UDP from port 0 to port 0. So a real datagram with those ports passes only whole. Open vSwitch also wants the whole TCP header
+  before it reads the ports, which is what RFC 1858 asks for.
+- **Overlaps.** Ports are in a datagram's first eight bytes, so only another first fragment can overwrite them, and that one is judged by
+  its own. A fragment at offset 1 can change TCP's flags, which no rule sees. A rule on flags would have to drop it, and OpenFlow can't.
+- **The mode is lost when Open vSwitch restarts.** We expected a window in which denies leak again. But in the default mode every first
+  fragment has ports of zero, so the same two entries drop them all until the agent is back. `OpenVswitchTest` shows this.
+- **The built-in switch starts in the default mode too**, so that a lab notices an agent that forgets to set it.
+
+## How it is tested
+
+`DifferentialTest` gives both kinds of switch the same fragments in every mode. `FragmentsTest` compares verdict and path under random
+network files. The audit's contract sends frames of its own, and all five of its tests of fragments failed on `5f346d6`. Two thirds of the
+simulation's packets are fragments, and two planted bugs concern them.
