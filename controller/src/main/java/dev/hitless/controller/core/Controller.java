@@ -172,6 +172,10 @@ public final class Controller {
 
   /** A restore begins with a new epoch, and ends with tenants that their owners must take up. */
   private void followRestore() {
+    if (seenRestoring) {
+      // What they know to be in force no longer holds for a tenant that has been renewed.
+      rollouts.dropAll();
+    }
     if (!seenEpoch.equals(ledger().ownership().epoch())
         || seenRestoring != ledger().quarantines().isRestoring()) {
       onApplied(new Applied.Reassigned());

@@ -38,7 +38,7 @@ final class HelloCheck {
               "it was last written under record %s of epoch %s, which this ledger never had"
                   .formatted(
                       Long.toUnsignedString(mark.getPosition()), new Epoch(mark.getEpoch())));
-      if (!ledger.quarantines().isGivenUp(found.build())) {
+      if (!ledger.quarantines().isGivenUp(mark)) {
         return Optional.of(found.build());
       }
     }

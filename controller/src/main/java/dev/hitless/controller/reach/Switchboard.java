@@ -63,10 +63,7 @@ public final class Switchboard {
     return line != null && line.open;
   }
 
-  /**
-   * What each agent that is connected said last, in or out of the fabric, unless its switch is of
-   * another cluster.
-   */
+  /** What each agent that is connected said last, unless its switch is of another cluster. */
   public SortedMap<SwitchId, Hello> hellos() {
     var hellos = new TreeMap<SwitchId, Hello>();
     for (Line line : lines.values()) {

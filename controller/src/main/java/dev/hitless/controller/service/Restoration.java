@@ -31,6 +31,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Backups, and the calls by which an operator sees what a held ledger would change and accepts it.
@@ -123,9 +124,10 @@ public final class Restoration {
             .ifPresent(plan::addRewrites);
       }
     }
-    parts.agents().all().stream()
+    Stream.concat(parts.agents().all().stream(), parts.agents().turnedAway().keySet().stream())
         .map(AgentLink::switchId)
         .filter(id -> fabric.find(id).isEmpty())
+        .distinct()
         .sorted()
         .forEach(id -> plan.addAgentsOutsideFabric(id.value()));
     return plan;

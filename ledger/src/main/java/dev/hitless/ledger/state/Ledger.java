@@ -79,7 +79,7 @@ public final class Ledger {
     requireUnderstood(record.getLevel());
     return switch (record.getKindCase()) {
       case OWNERSHIP -> reassign(record.getOwnership());
-      case TENANT -> advance(record);
+      case TENANT -> quarantines().awaitsRestore() ? new Applied.Stale() : advance(record);
       case ADMIN -> administer(record);
       case RESTORE -> restore(record);
       case TICK -> tick(record);

@@ -4,6 +4,7 @@ import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.Refusal;
@@ -65,6 +66,13 @@ public final class Quarantines {
     return isHeld() && state.getHold().getCause() == Hold.Cause.RESTORING;
   }
 
+  /** Whether the hold can end only by a restore. Nothing else may change a tenant until then. */
+  boolean awaitsRestore() {
+    return isHeld()
+        && state.getHold().getCause() != Hold.Cause.SWITCHES_AHEAD
+        && state.getHold().getCause() != Hold.Cause.OPERATOR;
+  }
+
   /** That which the last restore skipped to. */
   public Epoch acceptedEpoch() {
     return new Epoch(state.getAcceptedEpoch());
@@ -85,7 +93,12 @@ public final class Quarantines {
     var accepted = new Epoch(state.getAcceptedEpoch());
     return found.getReason() != Quarantine.Reason.OTHER_CLUSTER
         && new Epoch(found.getEpoch()).isBefore(accepted)
-        && new Epoch(found.getMark().getEpoch()).isBefore(accepted);
+        && isGivenUp(found.getMark());
+  }
+
+  /** A switch keeps a lost history's mark until it is next written, whatever epoch it has taken. */
+  public boolean isGivenUp(Mark mark) {
+    return new Epoch(mark.getEpoch()).isBefore(acceptedEpoch());
   }
 
   /** Whether so many switches disagree with the ledger, with these, that it is the suspect. */
@@ -166,8 +179,7 @@ public final class Quarantines {
   Optional<Obstacle> resume() {
     if (!isHeld()) {
       return conflict("the cluster is not held");
-    } else if (state.getHold().getCause() != Hold.Cause.SWITCHES_AHEAD
-        && state.getHold().getCause() != Hold.Cause.OPERATOR) {
+    } else if (awaitsRestore()) {
       return conflict(
           "the ledger was restored or started by force, and must skip the numbers that it may have lost. See: hitless restore");
     }

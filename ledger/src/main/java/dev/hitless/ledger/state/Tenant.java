@@ -232,10 +232,13 @@ public final class Tenant {
 
   /**
    * The committed policy as the only live version, under a number that no lost history has used. An
-   * open wave ends undecided. Every switch is untidy, and no answer may say more than is recorded.
+   * open wave ends undecided. Every switch is untidy, and no version is in force: what the ledger
+   * knew of the edges' stamps, the lost history may have undone.
    */
   Tenant renewedAs(Version version, Fabric fabric) {
-    var renewed = stored().toBuilder().clearOpen().setInForceExact(true);
+    var renewed =
+        stored().toBuilder().clearOpen().clearInForce().clearCollected().setInForceExact(true);
+    renewed.getPinsBuilderList().forEach(PinRange.Builder::clearFrom);
     committed().switches().forEach(each -> renewed.addUntidy(each.value()));
     return restored(id, renewed.build(), List.of(committed().renewedAs(version)), fabric).revised();
   }

@@ -40,12 +40,16 @@ public final class Journey {
     if (tenant.on(on).isCorrupted()) {
       return false;
     }
-    Intent intent = tenant.history().at(version);
+    Intent intent = tenant.history().carriedBy(version);
     Action action = intent.ruleFor(on, packet).map(Rule::action).orElse(Action.DROP);
     if (verdict.departures().isEmpty()) {
-      if (action instanceof Action.Output) {
+      if (action instanceof Action.Output to) {
         Check.NO_COMMITTED_FLOW_REMOVED.require(
-            tenant.on(on).isExcused() || !tenant.isNeeded(version),
+            tenant.on(on).isExcused()
+                || !tenant.isNeeded(version)
+                || tenant.on(on).mayLack(version)
+                || referee.mayBeClosed(on, packet.inPort())
+                || referee.mayBeClosed(on, to.port()),
             () -> "%s dropped %s, %s: %s".formatted(on, this, packet, verdict.hits()));
         engine.reach(
             tenant.on(on).isExcused()
@@ -73,7 +77,7 @@ public final class Journey {
       return true;
     }
     Attachment exit =
-        tenant.history().at(version).attachmentAt(on, to.port(), to.vlan()).orElseThrow();
+        tenant.history().carriedBy(version).attachmentAt(on, to.port(), to.vlan()).orElseThrow();
     Optional<TenantWatch> admitted = referee.admittedAt(on, exit);
     Check.TENANT_ISOLATION.require(
         admitted.isEmpty() || admitted.get() == tenant,

@@ -37,8 +37,8 @@ final class LedgerWatch {
   /** By whom, and in which fabric, a tenant's latest wave was begun. */
   private record Begun(long incarnation, Fabric fabric) {}
 
-  private final Disk disk = new Disk();
-  private final Ledger ledger = new Ledger(disk);
+  private Disk disk = new Disk();
+  private Ledger ledger = new Ledger(disk);
   private final List<Long> checksums = new ArrayList<>(List.of(0L));
   private final Map<Item, TenantId> lastHolders = new HashMap<>();
   private final Map<TenantId, Begun> begun = new HashMap<>();
@@ -60,6 +60,12 @@ final class LedgerWatch {
     return disk.copy();
   }
 
+  void goBackTo(Disk backup) {
+    disk = backup.copy();
+    ledger = new Ledger(disk);
+    checksums.subList(disk.applied() + 1, checksums.size()).clear();
+  }
+
   Applied apply(LedgerRecord record) {
     Applied applied = ledger.apply(record);
     disk.countRecord();
@@ -77,6 +83,8 @@ final class LedgerWatch {
           engine.reach(RarePath.ZOMBIE_RECORD_IGNORED);
         }
       }
+      case Applied.Administered _ when record.hasRestore() ->
+          ledger.tenants().forEach(this::renewed);
       case Applied.Administered _ ->
           ledger
               .tenants()
@@ -87,6 +95,14 @@ final class LedgerWatch {
       audit();
     }
     return applied;
+  }
+
+  private void renewed(Tenant tenant) {
+    TenantHistory history = histories.apply(tenant.id());
+    if (tenant.version().value() != history.latest()) {
+      history.renew();
+    }
+    requireAsSubmitted(tenant, history);
   }
 
   private boolean isByOwner(LedgerRecord record) {

@@ -45,6 +45,12 @@ final class LinkWatch {
     added.stream().filter(flow -> Flows.tenantOf(flow) == 0).forEach(own::add);
   }
 
+  /** The revisions that switches have heard were another history's. */
+  void ledgerWentBack() {
+    heardRevision.clear();
+    staleSinceRevision.clear();
+  }
+
   void tablesLost(SwitchId on) {
     fixtures.remove(on);
   }

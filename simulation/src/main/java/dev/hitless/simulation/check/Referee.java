@@ -41,6 +41,7 @@ public final class Referee implements Observer {
   private final LinkWatch links;
   private final TimeWatch time;
   private final QuarantineWatch quarantines;
+  private final RestoreWatch restores;
   private final Rest rest;
   private @Nullable RollbackWatch rollback;
 
@@ -59,6 +60,7 @@ public final class Referee implements Observer {
             engine,
             scenario.cabling(),
             id -> tenants.values().stream().anyMatch(tenant -> tenant.on(id).isStale()));
+    restores = new RestoreWatch(engine, scenario, ledger, links, tenants);
     time = new TimeWatch(engine);
     scenario.switchIds().forEach(id -> drifts.put(id, new DriftWatch(engine, id)));
     rest = new Rest(ledger, tenants.values(), drifts.values());
@@ -80,6 +82,14 @@ public final class Referee implements Observer {
     return rollback == null;
   }
 
+  public RestoreWatch restores() {
+    return restores;
+  }
+
+  boolean mayBeClosed(SwitchId on, int port) {
+    return restores.mayBeClosed(on, port);
+  }
+
   public Rest rest() {
     return rest;
   }
@@ -90,7 +100,11 @@ public final class Referee implements Observer {
 
   public AnswerCheck expectAnswerTo(Call call) {
     time.asked(call);
-    return new AnswerCheck(engine, watch(new TenantId(call.getTenant())), call, scenario.isCalm());
+    return new AnswerCheck(
+        engine,
+        watch(new TenantId(call.getTenant())),
+        call,
+        scenario.isCalm() && !restores.hasGoneBack());
   }
 
   /** Empty if no tenant is admitted there, or its stamp can't be trusted. */
@@ -113,6 +127,7 @@ public final class Referee implements Observer {
     return ledger()
         .tenant(new TenantNumber(Flows.tenantOf(flow)))
         .map(tenant -> watch(tenant.id()))
+        .or(() -> restores.lostOwnerOf(new TenantNumber(Flows.tenantOf(flow))))
         .orElseThrow(() -> new Violation(Check.TENANT_ISOLATION, "no tenant owns " + flow));
   }
 
@@ -125,13 +140,18 @@ public final class Referee implements Observer {
     int switchesBefore = ledger().fabric().switches().size();
     time.recorded(record, ledger.apply(record), ledger());
     rest.recorded(record);
-    quarantines.recorded(record, ledger());
+    if (!restores.isHeld()) {
+      quarantines.recorded(record, ledger());
+    }
+    restores.recorded();
     if (ledger().fabric().switches().size() < switchesBefore) {
       engine.reach(RarePath.SWITCH_REMOVED_FROM_FABRIC);
     }
     for (SwitchId id : scenario.switchIds()) {
       if (ledger().fabric().find(id).isEmpty()) {
-        links.turnedStale(id, ledger().surveyRevision());
+        if (!restores.isUnaccepted()) {
+          links.turnedStale(id, ledger().surveyRevision());
+        }
         tenants.values().forEach(tenant -> tenant.on(id).noteOutsideFabric());
       } else {
         tenants.values().forEach(tenant -> tenant.on(id).noteInFabric());
@@ -257,6 +277,7 @@ public final class Referee implements Observer {
     fence.answered(on, order, report, decidedMicros);
     driftOn(on).answered(report, decidedMicros);
     rest.answered(on, order, report);
+    restores.answered(order, report);
     if (report.hasSurveyed() && hasOneHistory()) {
       links.surveyed(on, order.getSurvey().getRevision());
       links.judge(ledger());

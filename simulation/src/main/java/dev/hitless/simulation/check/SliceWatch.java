@@ -30,6 +30,10 @@ final class SliceWatch {
   private int inForce;
   private int evictedThrough = -1;
   private boolean disowned;
+  private boolean restoring;
+  private int lostBelow;
+  private boolean cutOff;
+  private int mayLackThrough = -1;
   private boolean blank;
   private boolean corrupted;
 
@@ -55,6 +59,8 @@ final class SliceWatch {
     noteStamping(nowMicros);
     holding.clear();
     blank = true;
+    // Only the switch knew the rows of a lost history.
+    mayLackThrough = restoring ? tenant.highestBeforeRestore() : mayLackThrough;
     corrupted &= remembered;
   }
 
@@ -86,7 +92,7 @@ final class SliceWatch {
    * Eviction waives rule 5 and no other: the versions so far may be collected under its packets.
    */
   void noteEvicted() {
-    evictedThrough = tenant.latest();
+    evictedThrough = tenant.highestEver();
   }
 
   /** No answer speaks of what a switch holds outside the fabric, which {@link LinkWatch} judges. */
@@ -97,12 +103,50 @@ final class SliceWatch {
 
   /** A slice that is there on entry stays stale until it has been removed. */
   void noteInFabric() {
-    disowned = isStale();
+    disowned &= holding.flowCount() > 0;
   }
 
-  /** Whether it still holds what it held outside the fabric. */
+  /** Whether it still holds what it held outside the fabric, or when a restore left it out. */
   boolean isStale() {
-    return disowned && holding.flowCount() > 0;
+    return (disowned && holding.flowCount() > 0) || holdsLostRows();
+  }
+
+  private boolean holdsLostRows() {
+    return holding.rows().stream().anyMatch(row -> Flows.versionOf(row) < lostBelow);
+  }
+
+  /** Until the restore has finished, its stamp may be of the lost history. Packets are judged. */
+  void noteLedgerWentBack() {
+    restoring = true;
+    newestShown = 0;
+    inForce = 0;
+    lostBelow = 0;
+    if (isExcused() || cutOff) {
+      mayLackThrough = tenant.highestEver();
+    }
+  }
+
+  /** The restore that skipped to that version goes on without this switch. */
+  void noteLeftOut(int skippedTo) {
+    lostBelow = skippedTo;
+    noteEvicted();
+  }
+
+  /** Whether a restore has left it out, and it has not been trusted since. */
+  void setCutOff(boolean distrusted) {
+    cutOff = distrusted && lostBelow > 0;
+  }
+
+  void noteRestored() {
+    restoring = false;
+    if (!cutOff && !isExcused()) {
+      Check.RESTORE_IS_COMPLETE.require(isSettled(), () -> "the restore has finished, yet " + this);
+    }
+  }
+
+  /** Whether it is no fault if it has nothing for packets of that version. */
+  boolean mayLack(int version) {
+    return cutOff || version <= mayLackThrough;
   }
 
   /** Whether a packet that entered here under that version since that time must still be served. */
@@ -113,7 +157,7 @@ final class SliceWatch {
   }
 
   void requireInForce(int version) {
-    if (version > inForce && !isStale()) {
+    if (version > inForce && !isStale() && !restoring) {
       inForce = version;
       requireStampInOrder();
     }
@@ -124,6 +168,12 @@ final class SliceWatch {
       return;
     }
     int stamp = holding.stamp();
+    if (restoring || holdsLostRows()) {
+      Check.VERSIONS_IN_COMMIT_ORDER.require(
+          stamp <= tenant.latest() || tenant.isLost(stamp),
+          () -> this + " stamps a version that no history has committed");
+      return;
+    }
     Check.VERSIONS_IN_COMMIT_ORDER.require(
         stamp <= tenant.latest(), () -> this + " stamps a version that is not committed");
     int shown = stamp > 0 ? stamp : firstWithoutAttachmentsFrom(newestShown);
@@ -173,10 +223,10 @@ final class SliceWatch {
 
   /** Judges what a packet of a version that was once stamped would meet, however late it came. */
   void requireWhole(int version, boolean needed) {
-    if (isExcused() || !tenant.reaches(version, on)) {
+    if (isExcused() || !tenant.reaches(version, on) || (cutOff && holdsLostRows())) {
       return;
     }
-    Set<Entry> intended = tenant.at(version).on(on);
+    Set<Entry> intended = tenant.carriedBy(version).on(on);
     Optional<Set<Entry>> seen = holding.seenBy(version);
     Check.ONE_VERSION_PER_PACKET.require(
         seen.isEmpty() || seen.get().equals(intended),
@@ -184,12 +234,12 @@ final class SliceWatch {
             "%s shows a packet of version %d%n  %s%nin place of%n  %s"
                 .formatted(this, version, seen.orElseThrow(), intended));
     Check.NO_COMMITTED_FLOW_REMOVED.require(
-        seen.isPresent() || intended.isEmpty() || !needed,
+        seen.isPresent() || intended.isEmpty() || !needed || mayLack(version),
         () -> "%s has nothing for version %d, which packets still carry".formatted(this, version));
   }
 
   void requireCollectedBefore(int version) {
-    if (isExcused() || isStale()) {
+    if (isExcused() || isStale() || restoring) {
       return;
     }
     for (Flow row : holding.rows()) {

@@ -17,13 +17,26 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * What one tenant's versions must be. The ledger says only which request took which version; the
  * policies are worked out here from what was submitted.
  */
 public final class TenantHistory {
+  /** As much of the history as a backup has. */
+  record Saved(
+      int versions,
+      Map<String, Integer> committed,
+      Set<String> refused,
+      Map<String, ByteString> firstChanges,
+      Set<ByteString> turnedAway,
+      int unconfirmedSince) {}
+
+  private record Lost(Intent intent, Set<SwitchId> reached) {}
+
   private final TenantId id;
   private final Fabric cabling;
   private final List<Intent> versions = new ArrayList<>(List.of(Intent.EMPTY));
@@ -34,6 +47,10 @@ public final class TenantHistory {
   private final Map<String, Integer> committed = new HashMap<>();
   private final Set<String> refused = new HashSet<>();
   private final BitSet waveEnds = new BitSet();
+  private final BitSet skipped = new BitSet();
+  private final NavigableMap<Integer, Lost> lost = new TreeMap<>();
+  private int skippedTo;
+  private boolean restoring;
   private int unconfirmedSince = -1;
   private int saidInForce;
   private int saidCollected;
@@ -60,13 +77,78 @@ public final class TenantHistory {
     return versions.get(version);
   }
 
+  /** What a packet with that stamp must meet, even if the ledger has lost the version. */
+  Intent carriedBy(int version) {
+    Lost known = lost.get(version);
+    return known == null ? at(version) : known.intent();
+  }
+
+  boolean isLost(int version) {
+    return lost.containsKey(version);
+  }
+
+  /** Of this history or a lost one. */
+  int highestEver() {
+    return lost.isEmpty() ? latest() : Math.max(latest(), lost.lastKey());
+  }
+
+  int highestBeforeRestore() {
+    return skippedTo == 0 ? highestEver() : skippedTo - 1;
+  }
+
+  Saved save() {
+    return new Saved(
+        versions.size(),
+        Map.copyOf(committed),
+        Set.copyOf(refused),
+        Map.copyOf(firstChanges),
+        Set.copyOf(turnedAway),
+        unconfirmedSince);
+  }
+
+  void goBackTo(Saved saved) {
+    for (int version = latest(); version >= saved.versions(); version--) {
+      var gone = new Lost(versions.removeLast(), reached.removeLast());
+      if (!skipped.get(version)) {
+        lost.put(version, gone);
+      }
+      waveEnds.clear(version);
+      skipped.clear(version);
+    }
+    committed.keySet().retainAll(saved.committed().keySet());
+    refused.retainAll(saved.refused());
+    firstChanges.keySet().retainAll(saved.firstChanges().keySet());
+    turnedAway.retainAll(saved.turnedAway());
+    unconfirmedSince = saved.unconfirmedSince();
+    skippedTo = 0;
+    saidInForce = 0;
+    saidCollected = 0;
+    restoring = true;
+  }
+
+  /** No later version is lower. */
+  void skipTo(int version) {
+    skippedTo = version;
+  }
+
+  /** Until then, answers told what the backup knew to be in force, and bound nobody. */
+  void noteRestored() {
+    restoring = false;
+  }
+
+  /** A restore has made the latest policy a new version. */
+  void renew() {
+    add(at(latest()));
+    endWave();
+  }
+
   /** The latest version that any answer has said to be in force. */
   int saidInForce() {
     return saidInForce;
   }
 
   void sayInForce(int version) {
-    saidInForce = Math.max(saidInForce, version);
+    saidInForce = restoring ? 0 : Math.max(saidInForce, version);
   }
 
   int saidCollected() {
@@ -74,7 +156,7 @@ public final class TenantHistory {
   }
 
   void sayCollected(int version) {
-    saidCollected = Math.max(saidCollected, version);
+    saidCollected = restoring ? 0 : Math.max(saidCollected, version);
   }
 
   /** The versions so far are all that their record committed. */
@@ -88,7 +170,8 @@ public final class TenantHistory {
 
   /** Whether a packet of that version can come to that switch. */
   boolean reaches(int version, SwitchId on) {
-    return reached.get(version).contains(on);
+    Lost known = lost.get(version);
+    return (known == null ? reached.get(version) : known.reached()).contains(on);
   }
 
   public void submit(Request request) {
@@ -150,7 +233,7 @@ public final class TenantHistory {
     Check.VERSIONS_IN_COMMIT_ORDER.require(
         !wasRefused(requestId), () -> requestId + " committed after it had been refused");
     Check.ACKNOWLEDGED_COMMIT_SURVIVES.require(
-        committed.putIfAbsent(requestId, latest() + 1) == null,
+        committed.putIfAbsent(requestId, Math.max(latest() + 1, skippedTo)) == null,
         () -> requestId + " committed twice");
     Request request = submitted.get(firstChanges.get(requestId));
     if (request == null) {
@@ -164,7 +247,8 @@ public final class TenantHistory {
     Check.RIGHT_VERDICT.require(
         call.getMalformed().isEmpty()
             && (!call.hasBaseVersion() || call.getBaseVersion() == latest())
-            && call.getRollbackTo() <= latest(),
+            && call.getRollbackTo() <= latest()
+            && !skipped.get(call.getRollbackTo()),
         () -> "%s may not follow version %d of %s".formatted(requestId, latest(), id));
     unconfirmedSince = call.getConfirmWithinMs() == 0 ? -1 : latest();
     add(call.hasRollbackTo() ? at(call.getRollbackTo()) : at(latest()).after(request.amendment()));
@@ -172,6 +256,14 @@ public final class TenantHistory {
   }
 
   private void add(Intent intent) {
+    while (versions.size() < skippedTo) {
+      skipped.set(versions.size());
+      versions.add(versions.getLast());
+      reached.add(reached.getLast());
+    }
+    Check.NUMBERS_ARE_USED_ONCE.require(
+        versions.size() > highestEver(),
+        () -> "%s has a version %d again".formatted(id, versions.size()));
     var switches = new HashSet<SwitchId>();
     for (Item item : intent.items()) {
       switches.add(item.on());

@@ -22,6 +22,7 @@ final class TenantWatch {
   private final Engine engine;
   private final TenantHistory history;
   private final long graceMicros;
+  private int neededAbove;
   private final Map<SwitchId, SliceWatch> slices = new TreeMap<>();
   private final Set<Integer> everStamped = new TreeSet<>();
 
@@ -56,16 +57,21 @@ final class TenantWatch {
       slice.requireWhole(version, isNeeded(version));
     }
     int stamp = slice.holding().stamp();
-    if (stamp > 0 && stamp <= history.latest()) {
+    if (stamp > 0 && (stamp <= history.latest() || history.isLost(stamp))) {
       everStamped.add(stamp);
       slices().forEach(each -> each.requireWhole(stamp, isNeeded(stamp)));
     }
   }
 
+  /** A restore may drop the packets of the versions from before it. */
+  void giveUpOldVersions() {
+    neededAbove = Math.max(neededAbove, history.highestBeforeRestore());
+  }
+
   /** Whether an edge stamps that version, or did within the grace period. */
   boolean isNeeded(int version) {
     for (SliceWatch slice : slices.values()) {
-      if (slice.stampedSince(version, engine.nowMicros() - graceMicros)) {
+      if (version > neededAbove && slice.stampedSince(version, engine.nowMicros() - graceMicros)) {
         return true;
       }
     }

@@ -7,6 +7,8 @@ import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Pipe;
 import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.simulation.engine.Trouble;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,6 +114,12 @@ public final class StandInLog {
         inOrder.send(() -> commit(record));
       }
     }
+  }
+
+  /** As filling the controllers' folders from a backup does. */
+  public void holdAsRestored(long adminRevision) {
+    var hold = AdminRecord.newBuilder().setReadRevision(adminRevision).setHold(Hold.Cause.RESTORED);
+    commit(LedgerRecord.newBuilder().setAdmin(hold).build());
   }
 
   private void commit(LedgerRecord record) {

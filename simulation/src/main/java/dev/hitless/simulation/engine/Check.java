@@ -26,6 +26,10 @@ public enum Check {
   NO_FALSE_ALARM,
   /** One agent's stray epoch stops no other switch, and its own only until it is released. */
   ONE_AGENT_STOPS_NO_OTHER,
+  /** No tenant number, and no version of a tenant, is given out again after a restore. */
+  NUMBERS_ARE_USED_ONCE,
+  /** When a restore ends its hold, every trusted switch holds the ledger's policies and no more. */
+  RESTORE_IS_COMPLETE,
   /** No bundle overflows a table, and no switch is promised more than its capacity. */
   TABLE_BOUNDS,
   /** From an answer IN_FORCE on, every edge stamps that version or a later one. */

@@ -12,6 +12,7 @@ import dev.hitless.simulation.engine.Dice;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Volume;
 import dev.hitless.simulation.workload.Administrator;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 
@@ -27,12 +28,12 @@ public final class Nemesis {
   private final List<Moment> moments;
   private long overAtMicros;
 
-  public Nemesis(Cluster cluster, Administrator administrator) {
+  public Nemesis(Cluster cluster, Administrator administrator, Collection<Fault> kinds) {
     this.cluster = cluster;
     this.administrator = administrator;
     engine = cluster.engine();
     dice = engine.dice();
-    faults = dice.lopsided(List.of(Fault.values()));
+    faults = dice.lopsided(List.copyOf(kinds));
     moments = dice.lopsided(List.of(Moment.values()));
   }
 

@@ -7,6 +7,7 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.check.Referee;
 import dev.hitless.simulation.check.Rest;
+import dev.hitless.simulation.check.RestoreWatch;
 import dev.hitless.simulation.check.TenantHistory;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
@@ -31,7 +32,8 @@ record Finale(
     Referee referee,
     Operators operators,
     Administrator administrator,
-    Settling settling) {
+    Settling settling,
+    RestoreWatch.Backup backup) {
   enum Kind {
     IDLE,
     RESTART_CONTROLLER,
@@ -45,6 +47,7 @@ record Finale(
     ONE_STRAY_EPOCH,
     OLD_DISKS,
     FORCED_START,
+    RESTORE_BACKUP,
     EMPTY_EVERY_TENANT
   }
 
@@ -76,6 +79,7 @@ record Finale(
       case ONE_STRAY_EPOCH -> quarantine(site);
       case OLD_DISKS -> rollback.fromOldDisks();
       case FORCED_START -> rollback.byForcedStart();
+      case RESTORE_BACKUP -> new BackupRestore(this).play();
       case EMPTY_EVERY_TENANT -> emptyEveryTenant();
     }
   }

@@ -4,6 +4,7 @@ import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.controller.event.Counters;
 import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.check.RestoreWatch;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
 import dev.hitless.simulation.cluster.Tripwire;
@@ -23,6 +24,7 @@ import dev.hitless.simulation.workload.Traffic;
 import dev.hitless.wire.ledger.Refusal;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -94,26 +96,30 @@ public final class Simulation {
     cluster.start();
     administrator.putFirstFabric();
     new Traffic(cluster, referee).start();
-    storm();
+    RestoreWatch.Backup backup = storm();
     var settling = new Settling(cluster, referee, operators);
     settling.await("after the faults stopped");
     administrator.putWholeFabric();
     operators.lookUpEveryCommit();
     settling.await("after every switch was put back in the fabric");
-    new Finale(cluster, referee, operators, administrator, settling).play();
+    new Finale(cluster, referee, operators, administrator, settling, backup).play();
     cluster.controllers().forEach(ControllerNode::crash);
   }
 
-  private void storm() {
-    var nemesis = new Nemesis(cluster, administrator);
+  /** Returns a backup that was taken in the middle of it. */
+  private RestoreWatch.Backup storm() {
+    var nemesis = new Nemesis(cluster, administrator, List.of(Fault.values()));
     cluster.setStormy(!scenario.isCalm());
     operators.start();
     nemesis.start();
-    engine.runFor(scenario.stormMicros());
+    engine.runFor(scenario.stormMicros() / 2);
+    RestoreWatch.Backup backup = referee.restores().backUp();
+    engine.runFor(scenario.stormMicros() / 2);
     cluster.setStormy(false);
     cluster.tripwire().disarm();
     engine.note("scenario", () -> "no more faults");
     // A stray proposal may be three seconds on its way.
     engine.runFor(Math.max(nemesis.remainingMicros(), scenario.isCalm() ? 0 : 3 * SECOND));
+    return backup;
   }
 }

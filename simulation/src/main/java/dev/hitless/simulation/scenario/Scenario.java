@@ -87,7 +87,7 @@ public record Scenario(
             ? Tuning.DEFAULT.retention().toBuilder().setHistoryBytes(2_000).build()
             : Tuning.DEFAULT.retention(),
         // The checks keep a place for every version.
-        200);
+        400);
   }
 
   public boolean isCalm() {

@@ -16,6 +16,7 @@ import dev.hitless.simulation.engine.Engine;
 import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.SwitchSpec;
+import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.ReleaseSwitches;
@@ -62,6 +63,15 @@ public final class Administrator {
 
   private boolean isCurrent(FabricSpec spec) {
     return spec.equals(FabricSpecs.write(referee.ledger().fabric()));
+  }
+
+  /** Confirms a restore. It is refused while any other switch is not heard from. */
+  public void acceptLedgerWithout(Collection<SwitchId> silent) {
+    var accept = AcceptLedger.newBuilder();
+    silent.stream()
+        .filter(id -> referee.ledger().fabric().find(id).isPresent())
+        .forEach(id -> accept.addWithout(id.value()));
+    send(AdminRecord.newBuilder().setAcceptLedger(accept).build());
   }
 
   public void evict(SwitchId id) {

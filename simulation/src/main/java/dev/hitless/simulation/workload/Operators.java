@@ -82,6 +82,10 @@ public final class Operators {
         tenant, List.of(Amendments.Kind.REMARK, Amendments.Kind.FILTER, Amendments.Kind.NOTHING));
   }
 
+  public void submitAny(TenantHistory tenant) {
+    submitAny(tenant, kinds);
+  }
+
   private void submitAny(TenantHistory tenant, List<Amendments.Kind> choice) {
     Amendment amendment =
         amendments(tenant).draw(dice.oneOf(choice), cluster.anyTroubledSwitch().id());

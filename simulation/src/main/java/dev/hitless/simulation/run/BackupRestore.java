@@ -1,0 +1,161 @@
+package dev.hitless.simulation.run;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.SwitchNode;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Dice;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.simulation.fault.Fault;
+import dev.hitless.simulation.fault.Nemesis;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * The controllers die among commits, and come back from a backup. The restore runs under faults and
+ * packets, often without some switches, which return after further commits.
+ */
+final class BackupRestore {
+  private static final long LIMIT_MICROS = 60 * SECOND;
+
+  /** Those of processes and of the network. An operator who restores does nothing else. */
+  private static final Set<Fault> FAULTS =
+      EnumSet.of(
+          Fault.CRASH_CONTROLLER,
+          Fault.CRASH_CONTROLLER_AND_LOSE_DISK,
+          Fault.CRASH_ALL_CONTROLLERS,
+          Fault.UPGRADE_CONTROLLER,
+          Fault.PAUSE_CONTROLLER,
+          Fault.ISOLATE_CONTROLLER,
+          Fault.LAG_REPLICA,
+          Fault.SNAPSHOTS_ONLY,
+          Fault.STRAY_PROPOSALS,
+          Fault.REPEAT_OLD_RECORDS,
+          Fault.ELECTION,
+          Fault.CRASH_AGENT,
+          Fault.CRASH_AGENT_AND_LOSE_DISK,
+          Fault.OVERLAP_AGENT,
+          Fault.PAUSE_AGENT,
+          Fault.BREAK_OPENFLOW,
+          Fault.REDIAL,
+          Fault.REBOOT_SWITCH,
+          Fault.REBOOT_SWITCH_AND_LOSE_DISK,
+          Fault.CUT_CONTROL,
+          Fault.CUT_ORDERS,
+          Fault.CUT_REPORTS,
+          Fault.SPLIT_BRAIN);
+
+  private final Finale finale;
+  private final Cluster cluster;
+  private final Referee referee;
+  private final Engine engine;
+  private final Dice dice;
+  private final SortedSet<SwitchId> silent = new TreeSet<>();
+
+  BackupRestore(Finale finale) {
+    this.finale = finale;
+    cluster = finale.cluster();
+    referee = finale.referee();
+    engine = cluster.engine();
+    dice = engine.dice();
+  }
+
+  void play() {
+    maybeSilenceOne();
+    commitFor(dice.spread(MILLISECOND, SECOND));
+    maybeSilenceOne();
+    restore(dice.percent(50));
+    commitFor(dice.spread(MILLISECOND, SECOND));
+    if (dice.percent(30) && hasWitness()) {
+      engine.reach(RarePath.BACKUP_RESTORED_TWICE);
+      restore(true);
+    }
+    commitFor(2 * SECOND);
+    silent.clear();
+    commitFor(SECOND);
+    finale.settling().await("after a restore");
+    finale.administrator().putWholeFabric();
+    commitFor(SECOND);
+    finale.settling().await("after a restore, with every switch in the fabric");
+  }
+
+  /** Only a switch that saw a restore, and is heard, can show the next one that it took place. */
+  private boolean hasWitness() {
+    Ledger ledger = referee.ledger();
+    return ledger.fabric().switches().stream()
+        .map(Fabric.Switch::id)
+        .anyMatch(
+            id ->
+                !silent.contains(id)
+                    && !cluster
+                        .site(id)
+                        .storedEpoch()
+                        .isBefore(ledger.quarantines().acceptedEpoch()));
+  }
+
+  private void restore(boolean acceptedBeforeFaults) {
+    cluster.controllers().forEach(ControllerNode::crash);
+    cluster.controllers().forEach(ControllerNode::wipeDisk);
+    engine.note("FAULT", () -> "the ledger is restored as of #" + finale.backup().records());
+    cluster.log().truncate(finale.backup().records());
+    referee.restores().goBackTo(finale.backup());
+    cluster.log().holdAsRestored(referee.ledger().adminRevision());
+    cluster.controllers().forEach(ControllerNode::start);
+
+    engine.repeat(
+        () -> 200 * MILLISECOND,
+        this::isHeld,
+        () -> finale.administrator().acceptLedgerWithout(silent));
+    engine.runUntil(
+        () -> referee.ledger().quarantines().isRestoring(),
+        acceptedBeforeFaults ? LIMIT_MICROS : 0);
+    storm();
+    Check.SETTLES.require(
+        engine.runUntil(() -> !isHeld(), LIMIT_MICROS), () -> "the restore does not finish");
+  }
+
+  private void storm() {
+    var nemesis = new Nemesis(cluster, finale.administrator(), FAULTS);
+    cluster.setStormy(true);
+    nemesis.start();
+    engine.after(dice.spread(MILLISECOND, SECOND), this::maybeSilenceOne);
+    engine.runFor(cluster.scenario().stormMicros());
+    cluster.setStormy(false);
+    cluster.tripwire().disarm();
+    engine.runFor(nemesis.remainingMicros());
+  }
+
+  private boolean isHeld() {
+    return referee.ledger().quarantines().isHeld();
+  }
+
+  private void maybeSilenceOne() {
+    SwitchNode site = dice.oneOf(cluster.sites());
+    if (dice.percent(25) && silent.add(site.id())) {
+      engine.note("FAULT", () -> site + " falls silent");
+      site.killAgents();
+      site.unattended().lastFor(SECOND);
+      engine.repeat(
+          () -> SECOND / 2,
+          () -> silent.contains(site.id()),
+          () -> site.unattended().lastFor(SECOND));
+    }
+  }
+
+  private void commitFor(long micros) {
+    for (int i = 0; i < 10; i++) {
+      finale.operators().submitAny(dice.oneOf(referee.histories()));
+      engine.runFor(micros / 10);
+    }
+  }
+}
