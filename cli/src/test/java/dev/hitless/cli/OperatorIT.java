@@ -7,11 +7,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.protocol.Release;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -257,6 +260,36 @@ class OperatorIT {
         .containsPattern("c1 +\\w+ +ready +[1-9]\\d* +" + Release.NAME);
     lab.run("cluster remove c9").exitedWith(REFUSED);
     assertThat(Path.of(lab.json("backup").get("directory").asText())).isNotEmptyDirectory();
+  }
+
+  @Test
+  void whatHoldsATokenABackupOrTheAuditTrailIsPrivate() throws IOException {
+    Path backup = Path.of(lab.json("backup").get("directory").asText());
+    lab.run("audit").succeeded();
+    Path data = backup.resolve("../..");
+    Path labFile = Path.of(lab.file().ca()).resolveSibling("lab.json");
+    try (var backups = Files.walk(data.resolve("backups"));
+        var trail = Files.walk(data.resolve("audit"))) {
+      assertThat(
+              Stream.of(backups, trail, Stream.of(labFile, data.resolve("ledger")))
+                  .flatMap(paths -> paths))
+          .anyMatch(path -> path.endsWith("changes.jsonl"))
+          .allSatisfy(
+              path ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                      .as("%s", path)
+                      .endsWith("------"));
+    }
+  }
+
+  @Test
+  void tenantsTextCannotDriveTheTerminal() throws IOException {
+    String change = "{\"tenant\": \"loud\", \"source\": \"a:\\n\\tb\\u001b[2J\\u009b\\rc\"}";
+    lab.run("apply -f " + lab.write("loud.json", change) + PATIENTLY).succeeded();
+    assertThat(lab.run("get loud --source").succeeded())
+        .isEqualTo("a:\n\tb\\u001b[2J\\u009b\\u000dc\n");
+    assertThat(lab.run("get loud -o json").succeeded()).doesNotContain("\u009b");
+    assertThat(lab.json("get loud").get("source").asText()).isEqualTo("a:\n\tb\u001b[2J\u009b\rc");
   }
 
   private static int shardsOf(String controller) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 
 /** Records to and from JSON files. Outside tools may add fields, so unknown ones are ignored. */
 public final class JsonFiles {
@@ -30,13 +31,15 @@ public final class JsonFiles {
   }
 
   /** A reader sees the old content or the new, never a part. */
-  public static void write(Path file, Object value) {
+  public static void write(Path file, Object value, FileAttribute<?>... attributes) {
     try {
       Path absolute = file.toAbsolutePath();
       Files.createDirectories(absolute.getParent());
       Path draft = absolute.resolveSibling("." + absolute.getFileName() + ".draft");
+      Files.deleteIfExists(draft);
       Files.writeString(
-          draft, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+          Files.createFile(draft, attributes),
+          MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
       Files.move(draft, absolute, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw new LabException("can't write " + file, e);

@@ -11,12 +11,20 @@ import java.util.regex.Pattern;
 public final class Words {
   private static final int MOST_NAMES = 5;
   private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+  private static final Pattern TERMINAL_CONTROL = Pattern.compile("(?![\\n\\t]|\\r\\n)\\p{Cc}");
 
   private Words() {}
 
   /** A comment is anybody's text, and must not be able to drive the reader's terminal. */
   public static String printable(String text) {
     return text.isEmpty() ? "-" : CONTROL.matcher(text).replaceAll(" ");
+  }
+
+  /** Keeps lines and tabs, and spells out what else a terminal would obey. JSON stays the same. */
+  public static String escaped(String text) {
+    return TERMINAL_CONTROL
+        .matcher(text)
+        .replaceAll(found -> "\\\\u%04x".formatted((int) found.group().charAt(0)));
   }
 
   public static String count(long number, String noun) {

@@ -4,6 +4,7 @@ import static picocli.CommandLine.ScopeType.INHERIT;
 
 import com.google.protobuf.MessageOrBuilder;
 import dev.hitless.cli.output.Json;
+import dev.hitless.cli.output.Words;
 import dev.hitless.lab.layout.LabFile;
 import java.io.PrintWriter;
 import java.util.Optional;
@@ -69,7 +70,11 @@ public abstract class OperatorCommand {
 
   /** Prints the answer itself for scripts, or the text for people. */
   public final void print(MessageOrBuilder answer, Supplier<?> text) {
-    out().println(wantsJson() ? Json.pretty(answer) : text.get().toString().stripTrailing());
+    out()
+        .println(
+            wantsJson()
+                ? Json.pretty(answer)
+                : Words.escaped(text.get().toString().stripTrailing()));
   }
 
   public final PrintWriter out() {

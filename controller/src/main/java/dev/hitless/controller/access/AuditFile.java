@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
+import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.api.AuditEntry;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Audit entries on disk, a line of JSON each. A full file is set aside, and a few are kept. */
 final class AuditFile {
@@ -48,7 +50,10 @@ final class AuditFile {
       setAside();
     }
     try (var channel =
-        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+        FileChannel.open(
+            file,
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),
+            PrivateFiles.FILE)) {
       for (ByteBuffer bytes = UTF_8.encode(text.toString()); bytes.hasRemaining(); ) {
         channel.write(bytes);
       }

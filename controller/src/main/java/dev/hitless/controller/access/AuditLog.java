@@ -1,10 +1,10 @@
 package dev.hitless.controller.access;
 
 import com.google.protobuf.util.Timestamps;
+import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.api.AuditEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,7 +46,7 @@ public final class AuditLog implements AutoCloseable {
           Thread.ofPlatform().name("audit").daemon().factory());
 
   public AuditLog(Path directory, String controller) throws IOException {
-    Files.createDirectories(directory);
+    PrivateFiles.createFolder(directory);
     this.controller = controller;
     changes = new Trail(directory.resolve("changes.jsonl"));
     denials = new Trail(directory.resolve("denials.jsonl"));

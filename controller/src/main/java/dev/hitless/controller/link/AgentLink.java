@@ -30,6 +30,10 @@ public final class AgentLink implements StreamObserver<Reports> {
   /** Many times what it takes to fill a switch. */
   private static final long MOST_QUEUED_BYTES = 32 << 20;
 
+  /** Of reports that wait for the deciding thread. An empty one takes two bytes to send. */
+  private static final long MAX_WAITING_BYTES = 16 << 20;
+
+  private static final int BYTES_PER_REPORT = 100;
   private static final int MOST_SILENT_CHECKS = 3;
 
   private final AgentPort port;
@@ -38,6 +42,7 @@ public final class AgentLink implements StreamObserver<Reports> {
   private final MembersPort.Caller caller;
   private final Inflow inflow;
   private final Outflow<Orders> outflow;
+  private final AtomicLong waitingBytes = new AtomicLong();
   private final AtomicLong lastQuestion = new AtomicLong(FIRST_QUESTION);
   private final Map<Long, CompletableFuture<Optional<Report>>> questions =
       new ConcurrentHashMap<>();
@@ -113,6 +118,11 @@ public final class AgentLink implements StreamObserver<Reports> {
 
   @Override
   public synchronized void onNext(Reports reports) {
+    long bytes = reports.getSerializedSize() + (long) BYTES_PER_REPORT * reports.getReportsCount();
+    if (waitingBytes.get() + bytes > MAX_WAITING_BYTES) {
+      end(Status.RESOURCE_EXHAUSTED.withDescription("the agent reports more than can be taken in"));
+      return;
+    }
     List<Event.AgentSaid> events = new ArrayList<>(reports.getReportsCount());
     for (Report report : reports.getReportsList()) {
       if (ended || !isInTurn(report)) {
@@ -128,7 +138,12 @@ public final class AgentLink implements StreamObserver<Reports> {
     if (events.isEmpty()) {
       inflow.skip();
     } else {
-      inflow.handOn(() -> events.forEach(port::deliver));
+      waitingBytes.addAndGet(bytes);
+      inflow.handOn(
+          () -> {
+            events.forEach(port::deliver);
+            waitingBytes.addAndGet(-bytes);
+          });
     }
   }
 

@@ -7,6 +7,7 @@ import dev.hitless.trust.AdminToken;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -169,7 +170,7 @@ public final class Rehearsal implements AutoCloseable {
   }
 
   private void clearFolder() throws IOException {
-    Files.createDirectories(folder);
+    PrivateFiles.createFolder(folder);
     try (var files = Files.walk(folder)) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(file);

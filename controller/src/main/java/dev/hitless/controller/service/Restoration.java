@@ -10,6 +10,7 @@ import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.api.Backup;
 import dev.hitless.wire.api.FinishRestoreRequest;
@@ -22,7 +23,6 @@ import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,7 +70,8 @@ public final class Restoration {
   Backup backUp() {
     Path directory = parts.backups().resolve(BACKUP_NAME.format(Instant.now())).toAbsolutePath();
     try {
-      Files.createDirectories(directory);
+      PrivateFiles.createFolder(parts.backups());
+      PrivateFiles.createFolder(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -88,6 +89,17 @@ class HostileInputTest {
     var hello = Report.newBuilder().setHello(Hello.newBuilder().setSwitch("spare").setLevel(1));
     stream.write(Reports.newBuilder().addReports(hello).build());
     assertThat(endOf(stream)).isEqualTo(Status.Code.DEADLINE_EXCEEDED);
+  }
+
+  @Test
+  void agentThatSendsAMillionEmptyReportsLosesItsStream() throws Exception {
+    var stream = agentStream();
+    var flood =
+        Reports.newBuilder()
+            .addAllReports(Collections.nCopies(1_000_000, Report.getDefaultInstance()));
+    flood.setReports(0, Report.newBuilder().setHello(Hello.newBuilder().setSwitch("spare")));
+    stream.write(flood.build());
+    assertThat(endOf(stream)).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
   }
 
   private BlockingClientCall<Reports, Orders> agentStream() {

@@ -162,17 +162,7 @@ class OverloadTest {
   @Test
   void largeBodiesAreShedWhileOthersFillTheBudgetAndSmallOnesAreNot() throws Exception {
     Rest loader = cluster.api(0).as(cluster.issueToken("loader", "OPERATOR", "big"));
-    String head =
-        "POST /v1/tenants/big/commits HTTP/1.1\r\nHost: c1\r\nAuthorization: Bearer %s\r\n"
-            + "Content-Length: %d\r\n\r\n";
-    var mebibyte = new byte[1 << 20];
-    for (int i = 0; i < 3; i++) {
-      var out = http1().getOutputStream();
-      out.write(head.formatted(loader.token(), 128 << 20).getBytes(US_ASCII));
-      for (int sent = 0; sent < 127; sent++) {
-        out.write(mebibyte);
-      }
-    }
+    fillLargeBudget(loader.token());
     String large = "{" + " ".repeat(16 << 20) + "}";
     Rest.Reply shed = loader.sendOnce("POST", "/v1/tenants/big/commits", large);
     assertThat(shed.problem(503, "UNKNOWN")).contains("too many large requests");
@@ -200,6 +190,15 @@ class OverloadTest {
   }
 
   @Test
+  void listCountsAsItIsParsed() throws Exception {
+    String token = cluster.issueToken("lister", "OPERATOR", "big");
+    fillLargeBudget(token);
+    String small = "{'put': {'rules': [" + "{},".repeat(100_000) + "{}]}}";
+    Rest.Reply shed = cluster.api(0).as(token).sendOnce("POST", "/v1/tenants/big/commits", small);
+    assertThat(shed.problem(503, "UNKNOWN")).contains("too many large requests");
+  }
+
+  @Test
   void callsThatAreResetAtOnceLeaveNothingBehind() throws Exception {
     String viewer = cluster.issueToken("resetter", "VIEWER");
     String cursor = cluster.api(0).get("/v1/watch").ok().get("cursor").asText();
@@ -209,9 +208,7 @@ class OverloadTest {
           attacker.get("/v1/watch?timeoutMs=60000&tenant=none&cursor=" + cursor, viewer));
     }
     attacker.awaitHeader(attacker.get("/livez", ""), ":status");
-    await()
-        .atMost(30, TimeUnit.SECONDS)
-        .until(() -> cluster.api(0).get("/metrics").text().contains("used{budget=\"watch\"} 0.0"));
+    await().atMost(30, TimeUnit.SECONDS).until(() -> used("watch") == 0);
   }
 
   @Test
@@ -247,6 +244,35 @@ class OverloadTest {
         .getOutputStream()
         .write(poll.formatted(cursor, cluster.api(0).token()).getBytes(US_ASCII));
     assertHungUpOn(socket, "OPTIONS * HTTP/1.1\r\nHost: c1\r\n\r\n", 8 << 20);
+  }
+
+  /** Leaves the token 3 MiB. */
+  private void fillLargeBudget(String token) throws Exception {
+    String head =
+        "POST /v1/tenants/big/commits HTTP/1.1\r\nHost: c1\r\nAuthorization: Bearer %s\r\n"
+            + "Content-Length: %d\r\n\r\n";
+    var mebibyte = new byte[1 << 20];
+    for (int i = 0; i < 3; i++) {
+      var out = http1().getOutputStream();
+      out.write(head.formatted(token, 128 << 20).getBytes(US_ASCII));
+      for (int sent = 0; sent < 127; sent++) {
+        out.write(mebibyte);
+      }
+    }
+    await().until(() -> used("large") > 380 << 20);
+  }
+
+  private double used(String budget) {
+    String name = "hitless_api_budget_used{budget=\"" + budget + "\"} ";
+    return cluster
+        .api(0)
+        .get("/metrics")
+        .text()
+        .lines()
+        .filter(line -> line.startsWith(name))
+        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void assertHungUpOn(Socket socket, String request, int withinBytes) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.hitless.client.ClientSettings;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.lab.JsonFiles;
+import dev.hitless.trust.PrivateFiles;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,7 +51,7 @@ public record LabFile(
   }
 
   public void write(Path file) {
-    JsonFiles.write(file, this);
+    JsonFiles.write(file, this, PrivateFiles.FILE);
   }
 
   public LabFile withControllerPid(String name, long pid) {

@@ -4,6 +4,7 @@ import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.store.RocksStore;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.ledger.store.StoreFailure;
+import dev.hitless.trust.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ final class Backups {
     if (!Files.exists(backup.resolve("CURRENT"))) {
       throw new IOException(backup + " is not a backup of the ledger");
     }
-    var shelf = new Shelf(directory);
+    var shelf = new Shelf(PrivateFiles.createFolder(directory));
     Path copy = directory.resolve("seed");
     Folders.copyStore(backup, copy);
     try (var store = openWhole(copy, backup)) {

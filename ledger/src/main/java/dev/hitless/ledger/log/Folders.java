@@ -1,5 +1,6 @@
 package dev.hitless.ledger.log;
 
+import dev.hitless.trust.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -40,9 +41,9 @@ final class Folders {
   }
 
   static void copyStore(Path checkpoint, Path target) throws IOException {
-    Files.createDirectories(target);
+    PrivateFiles.createFolder(target);
     for (Path file : storeFiles(checkpoint)) {
-      Files.copy(file, target.resolve(file.getFileName()));
+      PrivateFiles.copy(file, target.resolve(file.getFileName()));
     }
     syncAll(target);
     syncWithParents(target);

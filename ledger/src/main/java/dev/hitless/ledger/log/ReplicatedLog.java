@@ -3,6 +3,7 @@ package dev.hitless.ledger.log;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.store.Store;
+import dev.hitless.trust.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class ReplicatedLog implements AutoCloseable {
       Consumer<LogFailure> onFatal)
       throws LogFailure {
     try {
+      PrivateFiles.createFolder(settings.directory());
       var parts = new Replication(settings, state, otherPorts, decidingThread, onFatal);
       parts.start();
       return new ReplicatedLog(parts);

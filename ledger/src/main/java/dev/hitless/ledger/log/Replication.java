@@ -2,7 +2,6 @@ package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.log.transport.Transport;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -112,7 +111,6 @@ final class Replication {
   }
 
   private void openDisk() throws IOException {
-    Files.createDirectories(settings.directory());
     Watchdog.requireRoom(settings);
     folder.syncLeftovers();
     raft.server().start();

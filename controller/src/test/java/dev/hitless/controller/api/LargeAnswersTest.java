@@ -1,0 +1,44 @@
+package dev.hitless.controller.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LargeAnswersTest {
+  private final LargeAnswers answers = new LargeAnswers();
+
+  @Test
+  void oneTokenBuildsTwoAtATimeAndDelaysNeitherOthersNorItsSmallAnswers()
+      throws InterruptedException {
+    var building = new AtomicInteger();
+    var release = new CompletableFuture<Boolean>();
+    Runnable large =
+        () -> {
+          LargeAnswers.expect(100_000);
+          building.incrementAndGet();
+          release.join();
+        };
+    List<Thread> calls = new ArrayList<>();
+    for (int i = 0; i < 50; i++) {
+      calls.add(Thread.startVirtualThread(() -> answers.within("greedy", large)));
+    }
+    await()
+        .until(() -> calls.stream().allMatch(call -> call.getState().name().endsWith("WAITING")));
+    assertThat(building).hasValue(2);
+    answers.within("other", () -> LargeAnswers.expect(100_000));
+    answers.within("greedy", () -> LargeAnswers.expect(10));
+
+    release.complete(true);
+    for (Thread call : calls) {
+      call.join();
+    }
+    assertThat(building).hasValue(50);
+  }
+}
