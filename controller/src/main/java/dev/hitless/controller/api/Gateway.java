@@ -102,7 +102,7 @@ public final class Gateway {
     boolean authorised = false;
     Message answer;
     try {
-      request = parser.get();
+      request = largeAnswers.resultWithin(caller.secretHash(), parser);
       if (endpoint.needsCluster()) {
         tokens.requireValid(caller);
       } else {

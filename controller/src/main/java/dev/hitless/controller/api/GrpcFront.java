@@ -70,6 +70,9 @@ final class GrpcFront implements Front {
       var step = new byte[UNPACKING_STEP_BYTES];
       for (int length = in.read(step); length >= 0; length = in.read(step)) {
         Limits.requireBytes(unpacked.size() + length, maxBytes);
+        if (unpacked.size() >= CallBudgets.CALL_BYTES) {
+          LargeAnswers.awaitTurn();
+        }
         charge.accept(length);
         unpacked.write(step, 0, length);
       }

@@ -6,19 +6,15 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Lets only a few large answers be built at a time, and fewer for one token. An answer's size is
  * known only once it is built, and a thousand at once would take all the memory and every thread.
  */
 public final class LargeAnswers {
-  public static final int UNKNOWN_SIZE = Integer.MAX_VALUE;
-
   private static final int MAX_AT_ONCE = 4;
   private static final int MAX_AT_ONCE_PER_TOKEN = 2;
-
-  /** Fewer take about as long to build as the call takes to receive. */
-  private static final int MIN_ITEMS = 200;
 
   private static final ScopedValue<Turn> CURRENT = ScopedValue.newInstance();
 
@@ -27,18 +23,27 @@ public final class LargeAnswers {
 
   private record Queue(Semaphore turns, int calls) {}
 
-  /** A handler says this before it builds an answer, or goes through a list. It may wait here. */
-  public static void expect(long items) {
-    if (items >= MIN_ITEMS && CURRENT.isBound()) {
+  /** A handler calls this before it builds an answer that may be large, or unpacks much. */
+  public static void awaitTurn() {
+    if (CURRENT.isBound()) {
       CURRENT.get().take();
     }
   }
 
   /** A turn that the work takes lasts until the work returns. */
   void within(String token, Runnable work) {
+    resultWithin(
+        token,
+        () -> {
+          work.run();
+          return true;
+        });
+  }
+
+  <T> T resultWithin(String token, Supplier<T> work) {
     var turn = new Turn(token);
     try {
-      ScopedValue.where(CURRENT, turn).run(work);
+      return ScopedValue.where(CURRENT, turn).call(work::get);
     } finally {
       turn.releases.reversed().forEach(Runnable::run);
     }

@@ -5,17 +5,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking work that runs once at a time, however many ask for it. */
-final class SharedRun<T> {
+public final class SharedRun<T> {
   private final Supplier<T> work;
   private @Nullable CompletableFuture<T> following;
   private boolean busy;
 
-  SharedRun(Supplier<T> work) {
+  public SharedRun(Supplier<T> work) {
     this.work = work;
   }
 
   /** The result of a run that begins after this call. */
-  synchronized CompletableFuture<T> next() {
+  public synchronized CompletableFuture<T> next() {
     CompletableFuture<T> result = following == null ? new CompletableFuture<>() : following;
     following = result;
     if (!busy) {

@@ -29,7 +29,7 @@ final class Fabrics {
 
   FabricDescription get() {
     Snapshot now = snapshot();
-    LargeAnswers.expect(now.fabric.switches().size());
+    LargeAnswers.awaitTurn();
     FabricSpec spec = FabricSpecs.write(now.fabric);
     return FabricDescription.newBuilder()
         .addAllSwitches(spec.getSwitchesList())

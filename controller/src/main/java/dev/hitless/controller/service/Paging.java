@@ -30,7 +30,7 @@ final class Paging {
 
   /** In the order of their names, fetched a few at a time so that commits can go on between. */
   static Stream<Tenant> tenantsAfter(Desk desk, Optional<TenantId> after) {
-    LargeAnswers.expect(LargeAnswers.UNKNOWN_SIZE);
+    LargeAnswers.awaitTurn();
     return Stream.iterate(
             fetch(desk, after),
             part -> !part.isEmpty(),

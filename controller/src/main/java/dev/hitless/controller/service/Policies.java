@@ -53,7 +53,7 @@ final class Policies {
       version = token[0];
       first = token[1];
     }
-    LargeAnswers.expect(view.costOfReading(version));
+    LargeAnswers.awaitTurn();
     Policy policy = view.policyAt(version);
     var answer =
         page(policy, first, Paging.size(request.getPageSize(), 10_000, 100_000))
@@ -148,7 +148,7 @@ final class Policies {
     if (!request.getPageToken().isEmpty()) {
       version = Math.min(version, Paging.numbers(request.getPageToken(), 1)[0]);
     }
-    LargeAnswers.expect(LargeAnswers.UNKNOWN_SIZE);
+    LargeAnswers.awaitTurn();
     var history = TenantHistory.newBuilder();
     for (; version > 0; version = view.before(version)) {
       Optional<VersionInfo> kept = view.describe(new Version(version));
@@ -167,7 +167,7 @@ final class Policies {
     TenantView view = view(request.getTenant());
     int to = request.hasToVersion() ? request.getToVersion() : view.tenant().version().value();
     int from = request.hasFromVersion() ? request.getFromVersion() : Math.max(0, view.before(to));
-    LargeAnswers.expect(view.costOfReading(to) + view.costOfReading(from));
+    LargeAnswers.awaitTurn();
     Policy after = view.policyAt(to);
     return PolicyWriter.difference(view.policyAt(from).differenceTo(after))
         .setFromVersion(from)

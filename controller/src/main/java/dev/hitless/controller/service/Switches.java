@@ -3,6 +3,7 @@ package dev.hitless.controller.service;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.api.SharedRun;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.AgentLink;
 import dev.hitless.controller.link.AgentPort;
@@ -34,8 +35,10 @@ import java.util.concurrent.CompletableFuture;
 /** Asks switches how they are. */
 final class Switches {
   private static final Duration ECHO_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration LIST_TIMEOUT = Duration.ofSeconds(15);
   private static final int TOP_TENANTS = 10;
 
+  private final SharedRun<SwitchList> listing = new SharedRun<>(this::askAll);
   private final Desk desk;
   private final AgentPort agents;
 
@@ -44,8 +47,14 @@ final class Switches {
     this.agents = agents;
   }
 
+  /** It asks every agent, so those who ask at the same time share one answer. */
   SwitchList list() {
-    LargeAnswers.expect(agents.all().size());
+    SwitchList list = Desk.await(listing.next(), LIST_TIMEOUT);
+    LargeAnswers.awaitTurn();
+    return list;
+  }
+
+  private SwitchList askAll() {
     List<SwitchStatus.Builder> all =
         desk.read(ledger -> recorded(ledger, ledger.fabric().switches()));
     Map<SwitchId, Echoed> echoes = echo(agents.all());

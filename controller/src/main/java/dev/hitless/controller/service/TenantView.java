@@ -1,7 +1,6 @@
 package dev.hitless.controller.service;
 
 import com.google.protobuf.util.Timestamps;
-import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Ledger;
@@ -22,13 +21,6 @@ record TenantView(Tenant tenant, Archive archive) {
         .filter(tenant -> !tenant.version().equals(Version.NONE))
         .map(tenant -> new TenantView(tenant, ledger.archive()))
         .orElseThrow(() -> ProblemException.notFound("there is no tenant " + id));
-  }
-
-  /** In items. How large an earlier version was shows only once it has been put together. */
-  long costOfReading(int version) {
-    return version == tenant.version().value()
-        ? tenant.committed().ruleCount() + tenant.committed().switches().size()
-        : LargeAnswers.UNKNOWN_SIZE;
   }
 
   Policy policyAt(int version) {

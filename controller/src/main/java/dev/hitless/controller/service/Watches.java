@@ -62,7 +62,9 @@ final class Watches {
           || !visible.isEmpty()
           || System.nanoTime() - deadline >= 0
           || !ready.getAsBoolean()) {
-        LargeAnswers.expect(visible.size());
+        if (!visible.isEmpty()) {
+          LargeAnswers.awaitTurn();
+        }
         visible.forEach(each -> each.view.describe(each.version).ifPresent(batch::addCommits));
         return batch
             .setMissedSome(look.missedSome && !fresh)

@@ -21,7 +21,7 @@ class LargeAnswersTest {
     var release = new CompletableFuture<Boolean>();
     Runnable large =
         () -> {
-          LargeAnswers.expect(100_000);
+          LargeAnswers.awaitTurn();
           building.incrementAndGet();
           release.join();
         };
@@ -32,8 +32,8 @@ class LargeAnswersTest {
     await()
         .until(() -> calls.stream().allMatch(call -> call.getState().name().endsWith("WAITING")));
     assertThat(building).hasValue(2);
-    answers.within("other", () -> LargeAnswers.expect(100_000));
-    answers.within("greedy", () -> LargeAnswers.expect(10));
+    answers.within("other", LargeAnswers::awaitTurn);
+    answers.within("greedy", () -> {});
 
     release.complete(true);
     for (Thread call : calls) {
