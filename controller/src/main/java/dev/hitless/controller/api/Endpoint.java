@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpMethod;
 import dev.hitless.controller.access.Permission;
 import dev.hitless.controller.access.Principal;
+import dev.hitless.wire.api.OperatorGrpc;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
@@ -32,6 +33,10 @@ public record Endpoint<Q extends Message, A extends Message>(
 
   public Endpoint<Q, A> evenWithoutCluster() {
     return new Endpoint<>(method, permission, handler, false);
+  }
+
+  boolean isLongPoll() {
+    return method.equals(OperatorGrpc.getWatchMethod());
   }
 
   String name() {

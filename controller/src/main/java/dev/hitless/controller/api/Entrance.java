@@ -13,7 +13,6 @@ import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.CallBudgets.Kind;
 import dev.hitless.trust.Secrets;
 import dev.hitless.trust.limit.Connection;
-import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Problem;
 import java.util.Objects;
 import java.util.Optional;
@@ -187,7 +186,7 @@ final class Entrance {
     }
 
     private Kind kind() {
-      if (endpoint.method().equals(OperatorGrpc.getWatchMethod())) {
+      if (endpoint.isLongPoll()) {
         return Kind.WATCH;
       }
       return endpoint.permission().isForAdmins() ? Kind.ADMINISTRATION : Kind.ORDINARY;

@@ -32,10 +32,14 @@ public final class Gateway {
   private static final int LONGEST_AUDIT_TEXT = 1000;
   private static final int MAX_RETRY_AFTER_MS = 1000;
 
+  /** Each read takes some of the deciding thread's time, which commits need. */
+  private static final int MAX_READS_AT_WORK_PER_TOKEN = 128;
+
   /** Who is calling, with which token, and from which address. */
   record Caller(Principal principal, String secretHash, String address) {}
 
   private final AtomicInteger working = new AtomicInteger();
+  private final Turns reads = new Turns(MAX_READS_AT_WORK_PER_TOKEN);
   private final LargeAnswers largeAnswers = new LargeAnswers();
   private final Supplier<Optional<String>> whyNotServing;
   private final TokenCheck tokens;
@@ -110,7 +114,7 @@ public final class Gateway {
       }
       authorise(endpoint, caller.principal(), request);
       authorised = true;
-      answer = endpoint.handle(caller.principal(), request);
+      answer = handle(endpoint, caller, request);
       if (!endpoint.permission().changes()) {
         tokens.requireNotRevoked(caller);
       }
@@ -133,6 +137,18 @@ public final class Gateway {
       audit.denied(entry(endpoint, caller, request, answer));
     }
     return answer;
+  }
+
+  private Message handle(Endpoint<?, ?> endpoint, Caller caller, Message request) {
+    if (workOf(endpoint) != OpenCall.Work.READ || endpoint.isLongPoll()) {
+      return endpoint.handle(caller.principal(), request);
+    }
+    Runnable endTurn = reads.await(caller.secretHash());
+    try {
+      return endpoint.handle(caller.principal(), request);
+    } finally {
+      endTurn.run();
+    }
   }
 
   /** A client that comes back before its turn is told to wait for the rest of it. */

@@ -2,10 +2,6 @@ package dev.hitless.controller.api;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -18,10 +14,8 @@ public final class LargeAnswers {
 
   private static final ScopedValue<Turn> CURRENT = ScopedValue.newInstance();
 
-  private final Semaphore all = new Semaphore(MAX_AT_ONCE, true);
-  private final Map<String, Queue> byToken = new ConcurrentHashMap<>();
-
-  private record Queue(Semaphore turns, int calls) {}
+  private final Turns all = new Turns(MAX_AT_ONCE);
+  private final Turns byToken = new Turns(MAX_AT_ONCE_PER_TOKEN);
 
   /** A handler calls this before it builds an answer that may be large, or unpacks much. */
   public static void awaitTurn() {
@@ -51,7 +45,6 @@ public final class LargeAnswers {
 
   private final class Turn {
     private final String token;
-    private boolean taken;
     private final List<Runnable> releases = new ArrayList<>();
 
     Turn(String token) {
@@ -59,33 +52,10 @@ public final class LargeAnswers {
     }
 
     void take() {
-      if (taken) {
-        return;
+      if (releases.isEmpty()) {
+        releases.add(byToken.await(token));
+        releases.add(all.await(""));
       }
-      Semaphore own =
-          byToken.merge(
-                  token,
-                  new Queue(new Semaphore(MAX_AT_ONCE_PER_TOKEN, true), 1),
-                  (old, _) -> new Queue(old.turns, old.calls + 1))
-              .turns;
-      releases.add(
-          () ->
-              byToken.computeIfPresent(
-                  token, (_, old) -> old.calls == 1 ? null : new Queue(old.turns, old.calls - 1)));
-      acquire(own);
-      acquire(all);
-      taken = true;
-    }
-
-    private void acquire(Semaphore turns) {
-      try {
-        if (!turns.tryAcquire(OpenCall.TRANSFER_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
-          throw ProblemException.askLater("too many large answers are being built");
-        }
-      } catch (InterruptedException _) {
-        throw ProblemException.askLater("the call was ended");
-      }
-      releases.add(turns::release);
     }
   }
 }

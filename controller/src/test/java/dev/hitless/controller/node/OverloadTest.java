@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hitless.controller.decider.Desk;
 import dev.hitless.trust.Identity;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Items;
@@ -18,6 +19,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -136,6 +138,27 @@ class OverloadTest {
 
     cluster.api(0).sendOnce("DELETE", "/v1/tokens/wallboard", "").ok();
     await().until(() -> attacker.count(":status", "401") == 4_000);
+  }
+
+  @Test
+  void tokensReadsReachTheDecidingThreadAFewAtATime() throws Exception {
+    RawHttp2 attacker = http2();
+    var held = new CompletableFuture<Boolean>();
+    var release = new CompletableFuture<Boolean>();
+    Desk desk = cluster.node(0).parts.desk();
+    CompletableFuture.runAsync(() -> desk.peek(_ -> held.complete(true) && release.join()));
+    try {
+      held.join();
+      for (int i = 0; i < 2_000; i++) {
+        attacker.get("/v1/tenants/wordy/commits/none", cluster.api(0).token());
+      }
+      attacker.awaitHeader(attacker.get("/livez", ""), ":status");
+      assertThat(metric("hitless_decider_backlog")).isBetween(128.0, 1_000.0);
+    } finally {
+      release.complete(true);
+    }
+    await()
+        .until(() -> attacker.count(":status", "404") + attacker.count(":status", "503") == 2_000);
   }
 
   @Test
@@ -263,7 +286,10 @@ class OverloadTest {
   }
 
   private double used(String budget) {
-    String name = "hitless_api_budget_used{budget=\"" + budget + "\"} ";
+    return metric("hitless_api_budget_used{budget=\"" + budget + "\"}");
+  }
+
+  private double metric(String name) {
     return cluster
         .api(0)
         .get("/metrics")

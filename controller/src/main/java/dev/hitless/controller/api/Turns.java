@@ -1,0 +1,49 @@
+package dev.hitless.controller.api;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** Lets each holder do so many things at a time. The rest wait in order, for a bounded time. */
+final class Turns {
+  private final int maxAtOnce;
+  private final Map<String, Queue> byHolder = new ConcurrentHashMap<>();
+
+  private record Queue(Semaphore turns, int calls) {}
+
+  Turns(int maxAtOnce) {
+    this.maxAtOnce = maxAtOnce;
+  }
+
+  /** Blocks. Returns what ends the turn, or throws the answer for the client. */
+  Runnable await(String holder) {
+    Semaphore turns =
+        byHolder.merge(
+                holder,
+                new Queue(new Semaphore(maxAtOnce, true), 1),
+                (old, _) -> new Queue(old.turns, old.calls + 1))
+            .turns;
+    if (!acquire(turns)) {
+      leave(holder);
+      throw ProblemException.askLater("too many other calls are ahead of this one");
+    }
+    return () -> {
+      turns.release();
+      leave(holder);
+    };
+  }
+
+  private static boolean acquire(Semaphore turns) {
+    try {
+      return turns.tryAcquire(OpenCall.TRANSFER_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      return false;
+    }
+  }
+
+  private void leave(String holder) {
+    byHolder.computeIfPresent(
+        holder, (_, old) -> old.calls == 1 ? null : new Queue(old.turns, old.calls - 1));
+  }
+}
