@@ -22,9 +22,11 @@ import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Version;
+import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Surveyed;
 import io.netty.channel.EventLoopGroup;
 import java.io.DataInputStream;
@@ -91,6 +93,22 @@ class OpenVswitchTest {
     assertThat(old.awaitFinished()).isTrue();
     assertThat(site.nextHello().ask(survey(1, CAPACITY)).join().getSurveyed()).isEqualTo(before);
     assertThat(peer.drifted).isNotDone();
+  }
+
+  @Test
+  void aBridgeKeepsItsDatapathIdWhenItsMacAddressChanges() throws Exception {
+    Host old = site.startAgent(ovs.openflow());
+    Claim before = site.nextHello().hello.getClaim();
+    var id = new DatapathId(before.getDatapathId());
+    ovs.vsctl("wait-until", "bridge", PrivateOvs.BRIDGE, "other-config:datapath-id=" + id);
+
+    ovs.vsctl("set", "bridge", PrivateOvs.BRIDGE, "other-config:hwaddr=02:00:00:00:00:07");
+    site.startAgent(ovs.openflow());
+
+    assertThat(old.awaitFinished()).isTrue();
+    Claim after = site.nextHello().hello.getClaim();
+    assertThat(after.getDatapathId()).isEqualTo(before.getDatapathId());
+    assertThat(after.getInstance()).isEqualTo(before.getInstance());
   }
 
   @Test

@@ -102,6 +102,7 @@ class IdentityTest extends ThreeSwitches {
 
     clone.connected = false;
     replace(CORE, binding(CORE).datapath().value());
+    assertThat(bench.ledger().distrusts(CORE)).isTrue();
     assertCommitsReach(bench.agent(CORE));
   }
 

@@ -252,8 +252,14 @@ final class Administration {
   }
 
   private Optional<Obstacle> replace(ReplaceHardware replace) {
-    return bindings.replace(
-        fabric.require(new SwitchId(replace.getSwitch())), new DatapathId(replace.getDatapathId()));
+    Fabric.Switch target = fabric.require(new SwitchId(replace.getSwitch()));
+    boolean wasDisputed = bindings.of(target.id()).disputed();
+    Optional<Obstacle> obstacle = bindings.replace(target, new DatapathId(replace.getDatapathId()));
+    if (obstacle.isEmpty() && wasDisputed) {
+      // The one that stays has missed whatever was written to the other.
+      distrust(List.of(target.id()));
+    }
+    return obstacle;
   }
 
   private void admit(SwitchesReady ready) {

@@ -80,7 +80,9 @@ public final class SwitchBindings {
     };
   }
 
-  /** An operator's word, which also ends a dispute and pardons the clones. */
+  /**
+   * An operator's word, which also ends a dispute and pardons the clones. A repeat does nothing.
+   */
   Optional<Obstacle> replace(Fabric.Switch target, DatapathId datapath) {
     SwitchId id = target.id();
     if (!target.datapath().equals(DatapathId.NONE) && !target.datapath().equals(datapath)) {
@@ -94,7 +96,10 @@ public final class SwitchBindings {
           "datapath %s is bound to %s. If that is wrong, give both their datapathId in the fabric"
               .formatted(datapath, other.get()));
     }
-    bindAfresh(id, datapath);
+    SwitchBinding old = of(id);
+    if (!old.datapath().equals(datapath) || old.disputed() || !old.clones().isEmpty()) {
+      bindAfresh(id, datapath);
+    }
     return Optional.empty();
   }
 

@@ -5,6 +5,7 @@ import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.RarePath;
@@ -26,6 +27,7 @@ public final class AgentProcess {
   private final Engine engine;
   private final SwitchNode site;
   private final int number;
+  private final SwitchId claimed;
   private final Trouble paused;
 
   /** If not, the run is too short for its slow cycle to begin, as with the period that ships. */
@@ -36,19 +38,25 @@ public final class AgentProcess {
   private long lastStream;
   private boolean alive = true;
 
-  AgentProcess(Cluster cluster, SwitchNode site, int number) {
+  AgentProcess(Cluster cluster, SwitchNode site, SwitchId claimed, int number) {
+    this.claimed = claimed;
     this.cluster = cluster;
     this.engine = cluster.engine();
     this.site = site;
     this.number = number;
     paused = new Trouble(engine);
     rereads = engine.dice().percent(50);
-    core = new Agent(site.id());
+    core = new Agent(claimed);
     connection = new SwitchConnection(cluster, this, site.roles());
   }
 
   SwitchNode site() {
     return site;
+  }
+
+  /** Whether its switch is not the one in the fabric that it names. */
+  boolean isImpostor() {
+    return cluster.site(claimed) != site;
   }
 
   public Trouble paused() {
@@ -183,8 +191,10 @@ public final class AgentProcess {
         engine.reach(RarePath.AGENT_DEMOTED);
         die();
       }
+      case Effect.Unfit _ when isImpostor() -> die();
       case Effect.Unfit(String whatToFix) ->
           throw new Violation(Check.CORE_KEEPS_RUNNING, this + " gave up: " + whatToFix);
+      case Effect.TurnedAway _ -> engine.note(this, effect::toString);
       case Effect.Serving _ -> engine.note(this, effect::toString);
       case Effect.Fact _ -> {}
     }
@@ -205,6 +215,6 @@ public final class AgentProcess {
 
   @Override
   public String toString() {
-    return site + ".a" + number;
+    return site + (isImpostor() ? ".impostor-of-" + claimed : ".a" + number);
   }
 }

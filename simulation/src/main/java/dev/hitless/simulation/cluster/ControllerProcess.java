@@ -14,6 +14,7 @@ import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Pipe;
 import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.simulation.engine.Violation;
+import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.Answer;
 import java.util.ArrayDeque;
@@ -167,7 +168,8 @@ public final class ControllerProcess {
       case Effect.TellPeer tell -> tell(tell);
       case Effect.Reply(var id, var answer) -> reply(id, answer);
       case Effect.Alarm(String message) -> engine.note(node, () -> "raises an alarm: " + message);
-      case Effect.AgentAccepted _, Effect.AgentTurnedAway _ -> {}
+      case Effect.AgentTurnedAway(_, TurnAway why) -> engine.coverage().add(why.getReason(), 1);
+      case Effect.AgentAccepted _ -> {}
       case Effect.Timed _, Effect.Moving _, Effect.RolledBack _ -> {}
     }
   }

@@ -9,6 +9,7 @@ import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.Epoch;
 import dev.hitless.simulation.cluster.Tripwire.Moment;
+import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Pipe;
 import dev.hitless.simulation.engine.RarePath;
@@ -129,7 +130,17 @@ final class SwitchConnection {
     cluster.tripwire().pass(moment, null, site);
   }
 
+  private static boolean onlyLooks(Effect.Request request) {
+    return switch (request) {
+      case Effect.Monitor _, Effect.ReadFlows _, Effect.ReadDisk _ -> true;
+      case Effect.RequestRole(Role role, _) -> role == Role.NO_CHANGE;
+      default -> false;
+    };
+  }
+
   private Event.Reply serve(Effect.Request request) {
+    Check.RIGHT_SWITCH.require(
+        !agent.isImpostor() || onlyLooks(request), () -> agent + " went on to " + request);
     try {
       return switch (request) {
         case Effect.Monitor() -> {

@@ -57,12 +57,14 @@ public final class SwitchNode {
   private FlowTables tables;
   private Roles<SwitchConnection> roles = new Roles<>();
   private Event.DiskRead disk = EMPTY_DISK;
+  private DatapathId datapath;
   private int agentsStarted;
 
   SwitchNode(Cluster cluster, Fabric.Switch plan) {
     this.cluster = cluster;
     this.engine = cluster.engine();
     this.plan = plan;
+    datapath = new DatapathId(SwitchIdentity.hashOf(plan.id()));
     host = new Host(engine, plan.id().value());
     frozen = new Trouble(engine);
     unattended = new Trouble(engine);
@@ -74,7 +76,7 @@ public final class SwitchNode {
   }
 
   public DatapathId datapath() {
-    return new DatapathId(SwitchIdentity.hashOf(id()));
+    return datapath;
   }
 
   public Host host() {
@@ -128,8 +130,25 @@ public final class SwitchNode {
   }
 
   public void startAgent() {
-    agents.add(new AgentProcess(cluster, this, ++agentsStarted));
+    agents.add(new AgentProcess(cluster, this, id(), ++agentsStarted));
     agents.getLast().start();
+  }
+
+  /** An agent that has another's certificate and this switch's address. It is never restarted. */
+  public AgentProcess startAgentOf(SwitchId claimed) {
+    var impostor = new AgentProcess(cluster, this, claimed, 0);
+    impostor.start();
+    return impostor;
+  }
+
+  /** A blank switch that is set up like this one, on a host of its own and with no cables. */
+  public SwitchNode twin() {
+    return new SwitchNode(cluster, plan);
+  }
+
+  public SwitchNode withNewDatapath() {
+    datapath = new DatapathId(engine.dice().anyLong() | 1);
+    return this;
   }
 
   public void killAgents() {

@@ -30,6 +30,8 @@ public enum Check {
   NUMBERS_ARE_USED_ONCE,
   /** When a restore ends its hold, every trusted switch holds the ledger's policies and no more. */
   RESTORE_IS_COMPLETE,
+  /** An agent whose switch is not the one that it names never takes it over, nor writes to it. */
+  RIGHT_SWITCH,
   /** No bundle overflows a table, and no switch is promised more than its capacity. */
   TABLE_BOUNDS,
   /** From an answer IN_FORCE on, every edge stamps that version or a later one. */

@@ -35,6 +35,12 @@ public enum Fault {
   BREAK_OPENFLOW,
   /** A stream stalls with orders in it, and the agent opens another. */
   REDIAL,
+  /** An agent is started with the address of another switch, which may just have rebooted. */
+  WRONG_BRIDGE,
+  /** A spare switch runs with a switch's certificate, whose own agent may be down. */
+  TWIN_SWITCH,
+  /** Other hardware takes a switch's place, and an operator says so a little later. */
+  REPLACE_SWITCH,
   FREEZE_SWITCH,
   /** The agent and its disk live on. */
   REBOOT_SWITCH,

@@ -47,6 +47,9 @@ record Strike(
       case BREAK_OPENFLOW ->
           target().agents().forEach(agent -> agent.reconnectLeavingBehind(micros));
       case REDIAL -> target().agents().forEach(agent -> agent.redial(controller, micros));
+      case WRONG_BRIDGE -> wrongBridge();
+      case TWIN_SWITCH -> impersonate(site.twin().withNewDatapath());
+      case REPLACE_SWITCH -> replaceHardware();
       case FREEZE_SWITCH -> target().frozen().lastFor(micros);
       case REBOOT_SWITCH -> target().reboot();
       case REBOOT_SWITCH_AND_LOSE_DISK -> killAgents().loseDisk().reboot();
@@ -105,6 +108,32 @@ record Strike(
                 site.frozen().lastFor(restoringMicros + 1);
               }
             });
+  }
+
+  private void wrongBridge() {
+    Dice dice = cluster.engine().dice();
+    SwitchNode bridge = dice.oneOf(cluster.sites().stream().filter(each -> each != site).toList());
+    if (dice.percent(40)) {
+      bridge.loseDisk().reboot();
+    }
+    impersonate(bridge);
+  }
+
+  /** Only if the fabric gives the datapath ids. Otherwise whoever comes first is believed. */
+  private void impersonate(SwitchNode on) {
+    if (administrator.givesDatapaths()) {
+      if (cluster.engine().dice().percent(50)) {
+        killAgents();
+      }
+      cluster.engine().after(micros, on.startAgentOf(site.id())::die);
+    }
+  }
+
+  private void replaceHardware() {
+    if (!administrator.givesDatapaths()) {
+      target().loseDisk().withNewDatapath().reboot();
+      cluster.engine().after(micros / 4, () -> administrator.keepReplaced(site));
+    }
   }
 
   private void retire() {

@@ -9,9 +9,11 @@ import dev.hitless.simulation.check.Referee;
 import dev.hitless.simulation.check.Rest;
 import dev.hitless.simulation.check.RestoreWatch;
 import dev.hitless.simulation.check.TenantHistory;
+import dev.hitless.simulation.cluster.AgentProcess;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
 import dev.hitless.simulation.cluster.ControllerProcess;
+import dev.hitless.simulation.cluster.Host;
 import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
@@ -41,6 +43,7 @@ record Finale(
     UPGRADE_AGENTS,
     REBOOT,
     RESTART_WITH_NO_CONTROLLER,
+    CLONE,
     FILL_A_TABLE,
     OUTRUN_COLLECTION,
     DEAD_SWITCH,
@@ -73,6 +76,7 @@ record Finale(
           hold(Rest.Demand.QUIET_HANDOVER, () -> cluster.sites().forEach(SwitchNode::startAgent));
       case REBOOT -> reboot(site);
       case RESTART_WITH_NO_CONTROLLER -> restartWithNoController(site);
+      case CLONE -> outlastClone(site);
       case FILL_A_TABLE -> fill(site, engine.dice().oneOf(referee.histories()));
       case OUTRUN_COLLECTION -> outrunCollection(engine.dice().oneOf(referee.histories()));
       case DEAD_SWITCH -> workAround(site);
@@ -131,6 +135,32 @@ record Finale(
 
   private static List<String> without(List<String> flows, List<String> others) {
     return flows.stream().filter(flow -> !others.contains(flow)).toList();
+  }
+
+  /**
+   * A blank switch with the same certificate and datapath id comes, at times to the one controller
+   * that the original doesn't reach. Then the original's agent is down for a while. The clone must
+   * come first: while the original is silent, nothing tells it from the original rebooted.
+   */
+  private void outlastClone(SwitchNode original) {
+    Engine engine = cluster.engine();
+    engine.runFor(AFTERMATH_MICROS);
+    SwitchNode clone = original.twin();
+    if (cluster.controllers().size() > 1 && engine.dice().percent(50)) {
+      ControllerNode only = engine.dice().oneOf(cluster.controllers());
+      for (ControllerNode each : cluster.controllers()) {
+        Host cutOff = each == only ? original.host() : clone.host();
+        cluster.network().cut(cutOff, each.host()).lastFor(3 * SECOND);
+        cluster.network().cut(each.host(), cutOff).lastFor(3 * SECOND);
+      }
+    }
+    AgentProcess impostor = clone.startAgentOf(original.id());
+    engine.runFor(2 * SECOND);
+    original.unattended().lastFor(3 * SECOND);
+    original.killAgents();
+    engine.runFor(3 * SECOND);
+    settling.await("beside a clone of " + original);
+    impostor.die();
   }
 
   /** No room has leaked: one rule too many is refused, and exactly what is free can be had. */

@@ -21,6 +21,7 @@ import dev.hitless.simulation.scenario.Scenario;
 import dev.hitless.simulation.workload.Administrator;
 import dev.hitless.simulation.workload.Operators;
 import dev.hitless.simulation.workload.Traffic;
+import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.ledger.Refusal;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -82,6 +83,13 @@ public final class Simulation {
     paths.expect(Fault.values());
     paths.expect(Tripwire.Moment.values());
     paths.expect(Finale.Kind.values());
+    paths.expect(
+        new TurnAway.Reason[] {
+          TurnAway.Reason.TABLES_OF_ANOTHER_SWITCH,
+          TurnAway.Reason.DATAPATH_TAKEN,
+          TurnAway.Reason.WRONG_DATAPATH,
+          TurnAway.Reason.CLONE
+        });
     for (Refusal.Reason reason : Refusal.Reason.values()) {
       // A quota lasts a day, and a run must settle.
       if (reason != Refusal.Reason.UNRECOGNIZED && reason != Refusal.Reason.QUOTA) {

@@ -24,6 +24,7 @@ import dev.hitless.wire.ledger.Resume;
 import dev.hitless.wire.ledger.Setting;
 import java.util.Collection;
 import java.util.List;
+import dev.hitless.wire.ledger.ReplaceHardware;
 
 /** Evicts switches, and makes the ledger's fabric one part or another of what is cabled. */
 public final class Administrator {
@@ -41,7 +42,31 @@ public final class Administrator {
     this.referee = referee;
     engine = cluster.engine();
     dice = engine.dice();
-    cabling = FabricSpecs.write(cluster.scenario().cabling());
+    FabricSpec.Builder spec = FabricSpecs.write(cluster.scenario().cabling()).toBuilder();
+    if (dice.percent(60)) {
+      for (SwitchSpec.Builder each : spec.getSwitchesBuilderList()) {
+        each.setDatapathId(cluster.site(new SwitchId(each.getId())).datapath().toString());
+      }
+    }
+    cabling = spec.build();
+  }
+
+  public boolean givesDatapaths() {
+    return cabling.getSwitches(0).hasDatapathId();
+  }
+
+  /** From now on, runs the command whenever the ledger binds that switch to other hardware. */
+  public void keepReplaced(SwitchNode site) {
+    engine.repeat(
+        () -> SECOND / 4,
+        () -> true,
+        () -> {
+          if (!referee.ledger().bindings().of(site.id()).allows(site.datapath())) {
+            var replace = ReplaceHardware.newBuilder().setSwitch(site.id().value());
+            replace.setDatapathId(site.datapath().value());
+            send(AdminRecord.newBuilder().setReplaceHardware(replace).build());
+          }
+        });
   }
 
   public void putFirstFabric() {
