@@ -5,6 +5,7 @@ import static java.util.Map.entry;
 import dev.hitless.agent.process.AgentCommand;
 import dev.hitless.cli.admin.AuditCommand;
 import dev.hitless.cli.admin.BackupCommand;
+import dev.hitless.cli.admin.CertificateCommand;
 import dev.hitless.cli.admin.ClusterCommand;
 import dev.hitless.cli.admin.RestoreCommand;
 import dev.hitless.cli.admin.TokenCommand;
@@ -71,6 +72,7 @@ public final class Hitless {
           entry("fabric", FabricCommand.class),
           entry("cluster", ClusterCommand.class),
           entry("token", TokenCommand.class),
+          entry("certificate", CertificateCommand.class),
           entry("audit", AuditCommand.class),
           entry("backup", BackupCommand.class),
           entry("restore", RestoreCommand.class),

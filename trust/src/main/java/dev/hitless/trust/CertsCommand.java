@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -58,12 +59,25 @@ public final class CertsCommand implements Callable<Integer> {
     }
   }
 
+  /** Their files are about to be overwritten, and with them the way to find these out. */
+  private List<String> serialsOfExisting() {
+    var lines = new ArrayList<String>();
+    for (String name : Stream.concat(controllers.stream(), agents.stream()).distinct().toList()) {
+      Path file = PemFiles.certificateFile(folder, name);
+      if (Files.exists(file)) {
+        lines.add("  " + SerialNumber.read(file) + "  the former certificate of " + name);
+      }
+    }
+    return lines;
+  }
+
   private void issue() {
     if (days < 1) {
       throw new IllegalArgumentException("--days must be at least 1");
     }
     boolean founded = !Files.exists(Authority.certificateFile(folder));
     Authority authority = Authority.in(folder, Duration.ofDays(days));
+    List<String> replaced = serialsOfExisting();
     controllers.forEach(name -> authority.issueController(name, hosts));
     authority.issueAgents(agents);
     if (newAdminToken) {
@@ -73,6 +87,11 @@ public final class CertsCommand implements Callable<Integer> {
     out.printf(
         "Issued certificates in %s: %d for controllers, %d for agents.%n",
         folder, controllers.size(), agents.size());
+    if (!replaced.isEmpty()) {
+      out.println(
+          "These stay valid until they expire, or until hitless certificate revoke SERIAL:");
+      replaced.forEach(out::println);
+    }
     if (founded || newAdminToken) {
       out.println("The admin token is in " + AdminToken.secretFile(folder) + ".");
       out.println(

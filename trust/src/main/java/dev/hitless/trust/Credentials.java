@@ -32,6 +32,7 @@ public final class Credentials {
 
   private final Path folder;
   private final RotatingKeys keys;
+  private final Revocations revocations = new Revocations();
 
   private Credentials(Path folder, Identity identity) {
     this.folder = folder;
@@ -64,7 +65,7 @@ public final class Credentials {
   }
 
   public X509ExtendedTrustManager trusting(Identity.Kind kind) {
-    return new KindTrust(folder, kind);
+    return new KindTrust(folder, kind, revocations);
   }
 
   /** For a gRPC client. The handshake fails unless the server is a controller. */
@@ -81,6 +82,15 @@ public final class Credentials {
         SslContextBuilder.forServer(keys)
             .trustManager(trusting(kind))
             .clientAuth(ClientAuth.REQUIRE));
+  }
+
+  /** Empty until its owner fills it. */
+  public Revocations revocations() {
+    return revocations;
+  }
+
+  public SerialNumber serial() {
+    return SerialNumber.of(keys.certificate());
   }
 
   public Instant expiry() {

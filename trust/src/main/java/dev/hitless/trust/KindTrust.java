@@ -5,9 +5,14 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.CRLReason;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateRevokedException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -20,8 +25,10 @@ import javax.net.ssl.X509TrustManager;
 final class KindTrust extends X509ExtendedTrustManager {
   private final Reloading<X509TrustManager> authorities;
   private final Identity.Kind kind;
+  private final Revocations revocations;
 
-  KindTrust(Path folder, Identity.Kind kind) {
+  KindTrust(Path folder, Identity.Kind kind, Revocations revocations) {
+    this.revocations = revocations;
     Path file = Authority.certificateFile(folder);
     authorities = new Reloading<>(List.of(file), () -> load(file));
     this.kind = kind;
@@ -42,22 +49,26 @@ final class KindTrust extends X509ExtendedTrustManager {
     }
   }
 
-  private void requireKind(X509Certificate leaf) throws CertificateException {
+  private void requireAcceptable(X509Certificate leaf) throws CertificateException {
     if (Identity.of(leaf).filter(identity -> identity.kind() == kind).isEmpty()) {
       throw new CertificateException(leaf.getSubjectX500Principal() + " is no " + kind);
+    }
+    if (revocations.refuses(SerialNumber.of(leaf))) {
+      throw new CertificateRevokedException(
+          Date.from(Instant.now()), CRLReason.UNSPECIFIED, leaf.getIssuerX500Principal(), Map.of());
     }
   }
 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
     authorities.get().checkClientTrusted(chain, type);
-    requireKind(chain[0]);
+    requireAcceptable(chain[0]);
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
     authorities.get().checkServerTrusted(chain, type);
-    requireKind(chain[0]);
+    requireAcceptable(chain[0]);
   }
 
   @Override

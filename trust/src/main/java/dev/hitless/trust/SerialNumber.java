@@ -1,6 +1,7 @@
 package dev.hitless.trust;
 
 import java.math.BigInteger;
+import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -18,6 +19,11 @@ public record SerialNumber(BigInteger value) {
           "a serial number is up to 40 hexadecimal digits, and \"%.60s\" is not".formatted(text));
     }
     return new SerialNumber(new BigInteger(digits, 16));
+  }
+
+  /** Of the certificate in a PEM file. */
+  public static SerialNumber read(Path file) {
+    return of(PemFiles.readCertificates(file).getFirst());
   }
 
   public static SerialNumber of(X509Certificate certificate) {

@@ -60,7 +60,9 @@ final class MembersPort implements AutoCloseable {
         NettyServerBuilder.forAddress(address)
             .channelFactory(
                 CertifiedConnection.listeners(
-                    EventLoopGroups.serverChannelType(loops), limits.connections()))
+                    EventLoopGroups.serverChannelType(loops),
+                    limits.connections(),
+                    credentials.revocations()))
             .bossEventLoopGroup(loops)
             .workerEventLoopGroup(loops)
             .sslContext(credentials.forAccepting(kind))

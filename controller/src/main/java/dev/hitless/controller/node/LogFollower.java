@@ -1,6 +1,7 @@
 package dev.hitless.controller.node;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.hitless.controller.access.RevokedCertificates;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.event.Event;
@@ -10,6 +11,7 @@ import dev.hitless.ledger.log.ReplicatedState;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
+import dev.hitless.trust.Revocations;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,12 +21,16 @@ import org.slf4j.Logger;
 final class LogFollower implements ReplicatedState {
   private final Decider decider;
   private final Tokens tokens;
+  private final Revocations revocations;
   private final Health health;
   private final Logger logger;
   private final CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
+  private boolean isCaughtUp;
   private long adminRevision;
 
-  LogFollower(Decider decider, Tokens tokens, Health health, Logger logger) {
+  LogFollower(
+      Decider decider, Tokens tokens, Revocations revocations, Health health, Logger logger) {
+    this.revocations = revocations;
     this.decider = decider;
     this.tokens = tokens;
     this.health = health;
@@ -51,15 +57,20 @@ final class LogFollower implements ReplicatedState {
 
   @Override
   public void caughtUp() {
-    caughtUp.complete(true);
+    isCaughtUp = true;
     followSettings();
+    caughtUp.complete(true);
   }
 
-  /** An old disk may hold tokens that have since been revoked, so none counts until caught up. */
+  /**
+   * An old disk may hold tokens that have since been revoked, so none counts until caught up. It
+   * may also lack revoked certificates, but the ports for agents and peers open only then.
+   */
   private void followSettings() {
     Ledger ledger = decider.core().ledger();
     adminRevision = ledger.adminRevision();
-    if (caughtUp.isDone()) {
+    if (isCaughtUp) {
+      revocations.follow(RevokedCertificates.serialsIn(ledger.settings()));
       tokens.follow(ledger.settings());
       announce(QuarantineText.alarms(ledger.quarantines()));
     }

@@ -25,6 +25,8 @@ import dev.hitless.policy.DigestKey;
 import dev.hitless.trust.AdminToken;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.Revocations;
+import io.micrometer.core.instrument.FunctionCounter;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -85,7 +87,7 @@ public final class Node implements AutoCloseable {
     audit = new AuditLog(settings.dataDirectory().resolve("audit"), name);
     var tokens = new Tokens(new AdminToken(settings.certificates()));
     var agents = new AgentPort(decider, scrapes.meters());
-    follower = new LogFollower(decider, tokens, health, logger);
+    follower = new LogFollower(decider, tokens, credentials.revocations(), health, logger);
     newcomerPorts =
         new NewcomerPorts(credentials, settings.listening().peers(), settings.listening().agents());
     var log =
@@ -106,6 +108,7 @@ public final class Node implements AutoCloseable {
             agents,
             new PeerPort(decider, credentials),
             new OwnPart(desk, log, audit, times, turnedAway),
+            credentials,
             health,
             times,
             settings.dataDirectory().resolve("backups"));
@@ -130,6 +133,10 @@ public final class Node implements AutoCloseable {
     scrapes.flag("is.leader", "It leads", () -> parts.log().status().leader().equals(self));
     scrapes.gauge(
         "agents.connected", "Agents that have said hello", () -> parts.agents().all().size());
+    FunctionCounter.builder(
+            "hitless.certificates.refused", own.revocations(), Revocations::refusedCount)
+        .description("Connections that were refused because their certificate is revoked")
+        .register(scrapes.meters());
     scrapes.gauge("audit.lost", "Audit entries that were not written", audit::lostCount);
     scrapes.gauge(
         "certificate.expiry.timestamp.seconds",

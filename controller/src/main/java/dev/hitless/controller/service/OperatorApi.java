@@ -115,6 +115,13 @@ public final class OperatorApi {
 
   private void addAccess() {
     var issuer = new TokenIssuer(parts.desk());
+    var certificates = new CertificateCalls(parts.desk(), parts.credentials());
+    add(OperatorGrpc.getRevokeCertificateMethod(), ADMINISTER, certificates::revoke);
+    add(OperatorGrpc.getListRevokedCertificatesMethod(), INSPECT, (_, _) -> certificates.list());
+    add(
+        OperatorGrpc.getReinstateCertificateMethod(),
+        ADMINISTER,
+        (_, request) -> certificates.reinstate(request.getId()));
     add(OperatorGrpc.getCreateTokenMethod(), ADMINISTER, issuer::create);
     add(OperatorGrpc.getListTokensMethod(), INSPECT, (_, _) -> issuer.list());
     add(

@@ -6,6 +6,7 @@ import dev.hitless.controller.link.PeerPort;
 import dev.hitless.controller.metrics.CommitTimes;
 import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.trust.Credentials;
 import java.nio.file.Path;
 
 /** The parts of a running controller that the API's calls work with. */
@@ -16,6 +17,7 @@ public record Parts(
     AgentPort agents,
     PeerPort peers,
     OwnPart own,
+    Credentials credentials,
     Health health,
     CommitTimes times,
     Path backups) {}

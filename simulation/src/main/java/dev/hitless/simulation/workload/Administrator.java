@@ -20,11 +20,11 @@ import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.ReleaseSwitches;
+import dev.hitless.wire.ledger.ReplaceHardware;
 import dev.hitless.wire.ledger.Resume;
 import dev.hitless.wire.ledger.Setting;
 import java.util.Collection;
 import java.util.List;
-import dev.hitless.wire.ledger.ReplaceHardware;
 
 /** Evicts switches, and makes the ledger's fabric one part or another of what is cabled. */
 public final class Administrator {

@@ -1,6 +1,8 @@
 package dev.hitless.trust.limit;
 
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.Revocations;
+import dev.hitless.trust.SerialNumber;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
@@ -8,21 +10,27 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslHandler;
+import javax.net.ssl.SSLSession;
 
-/** A connection with mutual TLS. After its handshake it counts for the certificate's holder. */
+/**
+ * A connection with mutual TLS. After its handshake it counts for the certificate's holder, and it
+ * ends when that certificate is revoked.
+ */
 public final class CertifiedConnection extends Connection {
+  private final Revocations revocations;
   private boolean awaitingHandshake;
 
-  private CertifiedConnection(Channel channel, ConnectionBudgets budgets) {
+  private CertifiedConnection(Channel channel, ConnectionBudgets budgets, Revocations revocations) {
     super(channel, budgets);
+    this.revocations = revocations;
   }
 
   /** Makes listening channels whose connections keep to the budgets. */
   public static ChannelFactory<ServerChannel> listeners(
-      Class<? extends ServerChannel> type, ConnectionBudgets budgets) {
+      Class<? extends ServerChannel> type, ConnectionBudgets budgets, Revocations revocations) {
     return () -> {
       ServerChannel listener = new ReflectiveChannelFactory<>(type).newChannel();
-      listener.pipeline().addLast(new Acceptor(budgets));
+      listener.pipeline().addLast(new Acceptor(budgets, revocations));
       return listener;
     };
   }
@@ -37,24 +45,37 @@ public final class CertifiedConnection extends Connection {
           .addListener(
               handshake -> {
                 if (handshake.isSuccess()) {
-                  Identity.ofPeer(tls.engine().getSession()).ifPresent(this::identify);
+                  admit(context.channel(), tls.engine().getSession());
                 }
               });
     }
     context.fireChannelRead(bytes);
   }
 
+  /** A resumed session shows its certificate to no trust manager, so this looks once more. */
+  private void admit(Channel channel, SSLSession session) {
+    Runnable end = this::abort;
+    if (revocations.watch(SerialNumber.ofPeer(session), end)) {
+      Identity.ofPeer(session).ifPresent(this::identify);
+    } else {
+      abort();
+    }
+    channel.closeFuture().addListener(_ -> revocations.forget(end));
+  }
+
   private static final class Acceptor extends ChannelInboundHandlerAdapter {
     private final ConnectionBudgets budgets;
+    private final Revocations revocations;
 
-    Acceptor(ConnectionBudgets budgets) {
+    Acceptor(ConnectionBudgets budgets, Revocations revocations) {
+      this.revocations = revocations;
       this.budgets = budgets;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       var channel = (Channel) accepted;
-      channel.pipeline().addFirst(new CertifiedConnection(channel, budgets));
+      channel.pipeline().addFirst(new CertifiedConnection(channel, budgets, revocations));
       context.fireChannelRead(channel);
     }
   }

@@ -2,6 +2,7 @@ package dev.hitless.ledger.log.transport;
 
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.Revocations;
 import dev.hitless.trust.limit.CertifiedConnection;
 import dev.hitless.trust.limit.ConnectionBudgets;
 import io.grpc.Server;
@@ -59,7 +60,7 @@ public final class Transport implements AutoCloseable {
   }
 
   /** The two ends of mutual TLS, each of which accepts only a controller at the other. */
-  public record Tls(SslContext server, SslContext client) {
+  public record Tls(SslContext server, SslContext client, Revocations revocations) {
     public static Tls of(Credentials credentials) throws SSLException {
       var keys = credentials.keys();
       var trust = credentials.trusting(Identity.Kind.CONTROLLER);
@@ -67,7 +68,8 @@ public final class Transport implements AutoCloseable {
       var client = SslContextBuilder.forClient().keyManager(keys);
       return new Tls(
           GrpcSslContexts.configure(server.trustManager(trust)).build(),
-          GrpcSslContexts.configure(client.trustManager(trust)).build());
+          GrpcSslContexts.configure(client.trustManager(trust)).build(),
+          credentials.revocations());
     }
   }
 
@@ -128,7 +130,8 @@ public final class Transport implements AutoCloseable {
                 CertifiedConnection.listeners(
                     NioServerSocketChannel.class,
                     ConnectionBudgets.of(
-                        MAX_CONNECTIONS, MAX_CONNECTIONS, MAX_CONNECTIONS_PER_MEMBER)))
+                        MAX_CONNECTIONS, MAX_CONNECTIONS, MAX_CONNECTIONS_PER_MEMBER),
+                    tls.map(Tls::revocations).orElseGet(Revocations::new)))
             .bossEventLoopGroup(network)
             .workerEventLoopGroup(network)
             .executor(handlers)

@@ -1,0 +1,72 @@
+package dev.hitless.cli.admin;
+
+import dev.hitless.cli.output.Table;
+import dev.hitless.cli.output.Words;
+import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.wire.api.ListRevokedCertificatesRequest;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.ReinstateCertificateRequest;
+import dev.hitless.wire.api.RevokeCertificateRequest;
+import dev.hitless.wire.api.RevokedCertificateList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "certificate",
+    description = "Revoke certificates of agents and controllers. To make them, see certs.",
+    footer = {
+      "  hitless switch show leaf-1       # shows the serial number that its agent uses",
+      "  hitless certificate revoke 12b54f2ddcd80beb169a578309ff8ec5 -m 'leaf-1, stolen'",
+      "  hitless certificate revoked",
+      "  hitless certificate reinstate 12b54f2ddcd80beb169a578309ff8ec5"
+    })
+public final class CertificateCommand extends OperatorCommand {
+  private static final String SERIAL = "As switch show or openssl x509 -serial prints it.";
+
+  @Command(
+      description = "End a certificate's connections to every controller, and refuse new ones.")
+  void revoke(
+      @Parameters(paramLabel = "SERIAL", description = SERIAL) String serial,
+      @Option(
+              names = {"-m", "--comment"},
+              defaultValue = "",
+              description = "Whose it is, and why.")
+          String comment) {
+    var request = RevokeCertificateRequest.newBuilder().setId(serial).setComment(comment);
+    print(
+        session().call(OperatorGrpc.getRevokeCertificateMethod(), request.build()),
+        () ->
+            "Certificate " + serial + " is revoked. If its holder is to go on, give it a new one.");
+  }
+
+  @Command(description = "List the revoked certificates.")
+  void revoked() {
+    RevokedCertificateList list =
+        session()
+            .call(
+                OperatorGrpc.getListRevokedCertificatesMethod(),
+                ListRevokedCertificatesRequest.getDefaultInstance());
+    print(
+        list,
+        () ->
+            Table.of(
+                "SERIAL REVOKED BY COMMENT",
+                list.getCertificatesList(),
+                each ->
+                    List.of(
+                        each.getSerial(),
+                        Words.time(each.getRevoked()),
+                        each.getRevokedBy(),
+                        each.getComment())));
+  }
+
+  @Command(description = "Take one off that list: it was revoked by mistake, or has expired.")
+  void reinstate(@Parameters(paramLabel = "SERIAL", description = SERIAL) String serial) {
+    var request = ReinstateCertificateRequest.newBuilder().setId(serial);
+    print(
+        session().call(OperatorGrpc.getReinstateCertificateMethod(), request.build()),
+        () -> "Certificate " + serial + " is no longer revoked.");
+  }
+}

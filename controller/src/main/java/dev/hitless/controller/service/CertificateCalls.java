@@ -1,0 +1,103 @@
+package dev.hitless.controller.service;
+
+import com.google.protobuf.util.Timestamps;
+import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.access.RevokedCertificates;
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.decider.Desk;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.RevokeCertificateRequest;
+import dev.hitless.wire.api.RevokedCertificate;
+import dev.hitless.wire.api.RevokedCertificateList;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Setting;
+import java.util.Optional;
+
+/** Revokes, lists and reinstates the certificates of agents and controllers. */
+final class CertificateCalls {
+  private static final int MAX_REVOKED = 10_000;
+  private static final int MAX_COMMENT_LENGTH = 200;
+
+  private final Desk desk;
+  private final Credentials own;
+
+  CertificateCalls(Desk desk, Credentials own) {
+    this.desk = desk;
+    this.own = own;
+  }
+
+  /** Asking again changes nothing. */
+  RevokedCertificate revoke(Principal caller, RevokeCertificateRequest request) {
+    SerialNumber serial = parse(request.getId());
+    Optional<RevokedCertificate> earlier = find(serial);
+    if (earlier.isPresent()) {
+      return earlier.get();
+    }
+    check(serial, request.getComment());
+    var revoked =
+        RevokedCertificate.newBuilder()
+            .setSerial(serial.toString())
+            .setComment(request.getComment())
+            .setRevokedBy(caller.name())
+            .setRevoked(Timestamps.now())
+            .build();
+    store(settingOf(serial).setValue(revoked.toByteString()));
+    return revoked;
+  }
+
+  private void check(SerialNumber serial, String comment) {
+    if (comment.length() > MAX_COMMENT_LENGTH) {
+      throw ProblemException.invalid("a comment has " + MAX_COMMENT_LENGTH + " characters at most");
+    } else if (serial.equals(own.serial())) {
+      throw new ProblemException(
+          Problem.Reason.CONFLICT,
+          "the controller that answers uses that certificate, and would cut itself off. Give it a"
+              + " new one first, or remove it from the cluster");
+    } else if (list().getCertificatesCount() >= MAX_REVOKED) {
+      throw ProblemException.invalid(
+          MAX_REVOKED
+              + " certificates are revoked. Take those that have expired off the list, with"
+              + " hitless certificate reinstate");
+    }
+  }
+
+  RevokedCertificateList list() {
+    return RevokedCertificateList.newBuilder()
+        .addAllCertificates(RevokedCertificates.in(desk.read(Ledger::settings)))
+        .build();
+  }
+
+  RevokedCertificate reinstate(String id) {
+    SerialNumber serial = parse(id);
+    RevokedCertificate revoked =
+        find(serial)
+            .orElseThrow(
+                () -> ProblemException.notFound("certificate " + serial + " is not revoked"));
+    store(settingOf(serial));
+    return revoked;
+  }
+
+  private Optional<RevokedCertificate> find(SerialNumber serial) {
+    return desk.read(ledger -> ledger.setting(RevokedCertificates.keyOf(serial)))
+        .map(RevokedCertificates::parse);
+  }
+
+  private static SerialNumber parse(String id) {
+    try {
+      return SerialNumber.parse(id);
+    } catch (IllegalArgumentException e) {
+      throw ProblemException.invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Setting.Builder settingOf(SerialNumber serial) {
+    return Setting.newBuilder().setKey(RevokedCertificates.keyOf(serial));
+  }
+
+  private void store(Setting.Builder setting) {
+    CoreAnswers.administer(desk, AdminRecord.newBuilder().setSetting(setting));
+  }
+}
