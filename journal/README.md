@@ -20,6 +20,8 @@ a commit of this repository. Read the first two entries first.
 ## The ledger
 
 - [The start gate](start-gate.md)
+- [How a ledger learns that it has gone back in time](ledger-marks.md)
+- [One switch is quarantined, and several hold the cluster](quarantine.md)
 - [How records get into the log](shared-log-entries.md)
 - [Election time-outs](election-time-outs.md)
 - [A follower committed a deposed leader's first entry](first-entry-committed.md)

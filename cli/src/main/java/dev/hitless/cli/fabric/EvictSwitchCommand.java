@@ -3,6 +3,7 @@ package dev.hitless.cli.fabric;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.EvictSwitchRequest;
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.SwitchStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -20,8 +21,8 @@ final class EvictSwitchCommand extends OperatorCommand implements Runnable {
   @Override
   public void run() {
     var request = EvictSwitchRequest.newBuilder().setId(id);
-    print(
-        session().call(OperatorGrpc.getEvictSwitchMethod(), request.build()),
-        () -> id + " is evicted. It catches up by itself if it returns.");
+    SwitchStatus status = session().call(OperatorGrpc.getEvictSwitchMethod(), request.build());
+    String when = status.hasQuarantine() ? "once it is released" : "if it returns";
+    print(status, () -> id + " is evicted. It catches up by itself " + when + ".");
   }
 }

@@ -161,7 +161,7 @@ public final class Quarantines {
   /**
    * The epoch that the ledger must skip to. It passes that of a released switch if a controller of
    * a lost history could have given it, so that the switch's fence never falls below such an epoch.
-   * Only one that no controller can have had is taken off the agent instead.
+   * Only one that is further ahead is taken off the agent instead.
    */
   Epoch leastEpoch(ReleaseSwitches release, Epoch current) {
     var named = Set.copyOf(release.getSwitchesList());
