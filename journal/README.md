@@ -53,6 +53,7 @@ a commit of this repository. Read the first two entries first.
 - [The gap in an agent upgrade](agent-upgrade-gap.md)
 - [Open vSwitch's flow cache lags behind a bundle](flow-cache-lag.md)
 - [The agent mends drift by itself](mending-by-the-agent.md)
+- [Learning of foreign writes: a flow monitor, and not polling](foreign-writes.md)
 - [How the built-in switch stores 50 million entries](switch-tables.md)
 - [Which thread forwards a frame](switch-threads.md)
 
