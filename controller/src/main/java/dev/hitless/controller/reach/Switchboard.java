@@ -217,7 +217,7 @@ public final class Switchboard {
     replica.afterRead(
         () -> {
           line.checksAwaited--;
-          if (line.checksAwaited == 0 && byStream.containsKey(line.stream)) {
+          if (line.checksAwaited == 0 && byStream.get(line.stream) == line) {
             line.finding = HelloCheck.examine(line.hello, replica.ledger());
             admit(line);
             surveyIfStale(line);
