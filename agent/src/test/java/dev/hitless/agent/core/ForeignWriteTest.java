@@ -157,7 +157,7 @@ class ForeignWriteTest {
     again.settle();
 
     assertThat(again.reports).anyMatch(Report::hasHello);
-    assertThat(rig.flows()).isEqualTo(newer);
+    assertThat(rig.flows()).as("what the other agent wrote").isEqualTo(newer);
   }
 
   private Flow ruleOf(int tenant) {

@@ -25,7 +25,6 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -130,7 +129,7 @@ class HostTest {
   @Test
   void anAddressThatCannotBeDialledKeepsItFromNoOtherController() throws Exception {
     var malformed = new ControllerAddress("127.0..1", 7101);
-    site.startAgent(openflow, Duration.ofHours(1), List.of(malformed, site.controller.address()));
+    site.startAgent(openflow, List.of(malformed, site.controller.address()));
 
     site.surveyed(1, 10);
   }

@@ -115,7 +115,7 @@ class OpenVswitchTest {
   void aWriteIsTrueOfPacketsWhenItIsConfirmedWhateverIsCached() throws Exception {
     ovs.addPorts(List.of(1, LINK), Map.of());
     ovs.vsctl("set", "Open_vSwitch", ".", "other_config:max-idle=600000");
-    site.startAgent(ovs.openflow(), Duration.ofHours(1));
+    site.startAgent(ovs.openflow());
     Peer peer = site.surveyed(1, CAPACITY);
     Slice slice = forwarding(0, CACHED_FLOWS).with(Slice.of(attachment(1, 20)));
     peer.ask(write(1, 7, settled(1, slice))).join();
@@ -140,7 +140,7 @@ class OpenVswitchTest {
   void noCachedDropOutlivesAPrepareAndNoCachedRuleACollection() throws Exception {
     ovs.addPorts(List.of(LINK), Map.of());
     ovs.vsctl("set", "Open_vSwitch", ".", "other_config:max-idle=600000");
-    site.startAgent(ovs.openflow(), Duration.ofHours(1));
+    site.startAgent(ovs.openflow());
     Peer peer = site.surveyed(1, CAPACITY);
     Slice old = forwarding(0, CACHED_FLOWS / 2);
     Slice next = forwarding(0, CACHED_FLOWS);
@@ -170,7 +170,7 @@ class OpenVswitchTest {
 
   @Test
   void anAgentWaitsForSavedFlowsAndBringsThemUpToDateBeforeItsHello() throws Exception {
-    site.startAgent(ovs.openflow(), Duration.ofDays(1));
+    site.startAgent(ovs.openflow());
     Peer peer = site.surveyed(1, CAPACITY);
     peer.ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
     Path saved = Files.write(folder.resolve("saved"), flows());
@@ -193,7 +193,7 @@ class OpenVswitchTest {
 
   @Test
   void theFloodingThatAnotherFailModeBringsIsUndone() throws Exception {
-    site.startAgent(ovs.openflow(), Duration.ofDays(1));
+    site.startAgent(ovs.openflow());
     site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
     Set<String> right = flows();
     ovs.vsctl("set-fail-mode", "br0", "standalone");
@@ -207,7 +207,7 @@ class OpenVswitchTest {
   void aSuccessorPurgesWhatItsPredecessorLeftInTheFlowCache() throws Exception {
     ovs.addPorts(List.of(LINK), Map.of());
     ovs.vsctl("set", "Open_vSwitch", ".", "other_config:max-idle=600000");
-    Host old = site.startAgent(ovs.openflow(), Duration.ofDays(1));
+    Host old = site.startAgent(ovs.openflow());
     site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
     SocketChannel link = connect(LINK);
     send(link, tagged(1, 0));
@@ -215,7 +215,7 @@ class OpenVswitchTest {
     old.stop(Site.ID);
     assertThat(ovs.appctl("dpctl/dump-flows")).contains("actions:");
 
-    site.startAgent(ovs.openflow(), Duration.ofDays(1));
+    site.startAgent(ovs.openflow());
     site.nextHello();
     assertThat(ovs.appctl("dpctl/dump-flows")).doesNotContain("actions:");
   }

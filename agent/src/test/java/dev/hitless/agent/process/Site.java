@@ -51,21 +51,18 @@ final class Site implements AutoCloseable {
   }
 
   Host startAgent(Endpoint openflow) {
-    return startAgent(openflow, Duration.ofMillis(500));
+    return startAgent(openflow, List.of(controller.address()));
   }
 
-  Host startAgent(Endpoint openflow, Duration rereadPeriod) {
-    return startAgent(openflow, rereadPeriod, List.of(controller.address()));
-  }
-
-  Host startAgent(Endpoint openflow, Duration rereadPeriod, List<ControllerAddress> controllers) {
+  /** Its slow cycle never comes round, so it must learn of foreign writes from its switch. */
+  Host startAgent(Endpoint openflow, List<ControllerAddress> controllers) {
     var assignment =
         new Assignment(
             new SwitchAddress(ID, openflow, Optional.empty()),
             new Controllers(controllers, false),
             Credentials.load(folder, Identity.agent(ID.value())).forDialingControllers(),
             new FenceFile(folder.resolve("disk")));
-    Host host = own(new Host(List.of(assignment), witness, rereadPeriod));
+    Host host = own(new Host(List.of(assignment), witness, Duration.ofDays(365)));
     host.start(ID);
     return host;
   }

@@ -21,7 +21,6 @@ import dev.hitless.softswitch.host.SwitchProcess;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +49,7 @@ class StrangerTest {
   StrangerTest(String kind, @TempDir Path folder) throws Exception {
     site = new Site(folder);
     openflow = kind.equals("ovs") ? site.own(PrivateOvs.start(folder)).openflow() : builtIn(folder);
-    site.startAgent(openflow, Duration.ofDays(1));
+    site.startAgent(openflow);
     peer = site.surveyed(1, CAPACITY);
     for (int tenant = 1; tenant <= 40; tenant++) {
       peer.ask(write(1, tenant, settled(1, forwarding(0, 5)))).join();

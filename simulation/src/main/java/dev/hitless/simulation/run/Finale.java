@@ -3,6 +3,8 @@ package dev.hitless.simulation.run;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.check.Referee;
@@ -44,6 +46,7 @@ record Finale(
     REBOOT,
     RESTART_WITH_NO_CONTROLLER,
     CLONE,
+    RESTORE_SWAPPED_ATTACHMENTS,
     FILL_A_TABLE,
     OUTRUN_COLLECTION,
     DEAD_SWITCH,
@@ -77,6 +80,7 @@ record Finale(
       case REBOOT -> reboot(site);
       case RESTART_WITH_NO_CONTROLLER -> restartWithNoController(site);
       case CLONE -> outlastClone(site);
+      case RESTORE_SWAPPED_ATTACHMENTS -> restoreSwappedAttachments(site);
       case FILL_A_TABLE -> fill(site, engine.dice().oneOf(referee.histories()));
       case OUTRUN_COLLECTION -> outrunCollection(engine.dice().oneOf(referee.histories()));
       case DEAD_SWITCH -> workAround(site);
@@ -131,6 +135,27 @@ record Finale(
         before.equals(after),
         () -> "2 s after a restart, %s lacks %s".formatted(site, without(before, after)));
     settling.await("after " + site + " restarted with no controller in reach");
+  }
+
+  /** A new agent finds an older state, in which each tenant has the place that is now another's. */
+  private void restoreSwappedAttachments(SwitchNode site) {
+    emptyEveryTenant();
+    attachEveryTenant(site, referee.histories());
+    List<Flow> saved = site.flows();
+    emptyEveryTenant();
+    attachEveryTenant(site, referee.histories().reversed());
+    site.killAgents();
+    site.stranger().restore(saved);
+    settling.await("after " + site + " went back to its saved flows");
+  }
+
+  private void attachEveryTenant(SwitchNode site, List<TenantHistory> tenants) {
+    for (int i = 0; i < tenants.size(); i++) {
+      var item = new Item(site.id(), new Attachment(1, 1 + i, Attachment.NO_MAC));
+      requireCollected(
+          operators.submit(
+              tenants.get(i), Amendment.replacingWith(List.of(item)), Stage.COLLECTED));
+    }
   }
 
   private static List<String> without(List<String> flows, List<String> others) {
