@@ -71,5 +71,7 @@ a commit of this repository. Read the first two entries first.
 - [How the lab injects faults and starts processes](lab.md)
 - [The lab must not blame the system for its own faults](observing-many-hosts.md)
 - [A paused Open vSwitch lost probes as it woke](paused-open-vswitch.md)
+- [Undoing what made the fault tests softer](strict-fault-tests.md)
+- [Cutting the power under a real process](power-loss.md)
 - [Judging real traffic](real-traffic.md)
 - [Fuzzing, and how long the fault tests let a commit take](fuzzing.md)

@@ -37,3 +37,18 @@ Ten switches, each paused once for 2.5 s, under 200 commits and 2,000 probes/s, 
 
 Cutting a link is now a flag, and the lab plugs into a rebooted switch again within 20 ms. That replaced the code that
 rewrote the neighbours' databases to get round their back-off of up to 8 s. Workloads without these faults, and `lab up`, keep direct links.
+
+## Undone
+
+Metering made the fault softer after a test had failed, and nobody else had checked that the test was wrong. `5be7a65` removes it, and
+a workload that only pauses has direct links again. **So a pause of Open vSwitch fails the run once more.** With the ten pauses above, on
+four shared cores:
+
+| | probes | lost and excused | lost with no excuse |
+|---|---|---|---|
+| 225 commits | 116,475 | 4,317 | **39** |
+| No commit until after the last pause | 90,344 | 2,366 | **17** |
+
+The reports give 20 of those in full. Each was sent within about 150 ms after a switch woke, was taken by its socket, and never arrived. In
+the second run no policy changed meanwhile, which points to the `dummy` ports' queues as before, and not to the controller. We did not
+count the drops inside Open vSwitch.
