@@ -28,6 +28,13 @@ groups:
         annotations:
           summary: "A switch has seen what the ledger has not. See: hitless switch list --quarantined"
           runbook: docs/runbook.md#hitlessswitchquarantined
+      - alert: HitlessClocksDiffer
+        expr: hitless_clock_skew_seconds > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The controllers' clocks differ. One that is outvoted has no shards."
+          runbook: docs/runbook.md#hitlessclocksdiffer
       - alert: HitlessAlarm
         expr: increase(hitless_alarms_total[15m]) > 0
         labels: {severity: warning}

@@ -43,7 +43,10 @@ public final class Authority {
   static final String SIGNATURE = "SHA256withECDSA";
 
   private static final Duration OWN_LIFETIME = Duration.ofDays(3650);
-  private static final Duration CLOCK_SKEW = Duration.ofHours(1);
+
+  /** So that a host whose clock is behind can still connect, and be told. */
+  private static final Duration CLOCK_SKEW = Duration.ofDays(7);
+
   private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
   private static final SecureRandom RANDOM = new SecureRandom();
 
