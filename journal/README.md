@@ -26,6 +26,9 @@ a commit of this repository. Read the first two entries first.
 - [Election time-outs](election-time-outs.md)
 - [A follower committed a deposed leader's first entry](first-entry-committed.md)
 - [Trimming within an hour](soak-and-retention.md)
+- [No one clock decides](time.md)
+- [A request id belongs to one change](reused-request-ids.md)
+- [A tenant's history is bounded in bytes](history-in-bytes.md)
 
 ## Speed
 

@@ -1,0 +1,28 @@
+# A tenant's history is bounded in bytes
+
+## The problem
+
+History was kept for 25 hours whatever its size, and a full disk stops a controller. One token sent empty commits with a 1 MB source.
+
+| commits | 250 | 500 | 1,000 | 2,000 | most seen |
+|---|---|---|---|---|---|
+| A controller's disk at `5f346d6`, MiB | 395 | 652 | 1,347 | 2,334 | 2,334 |
+| With 64 MiB of history (`c285f97`) | 262 | 317 | 484 | 500 | 537 |
+
+Both began at 22 MiB, on a shared machine. What is above the 64 MiB is the log, snapshots, and what RocksDB has not yet compacted,
+which all tenants share. So a test of 250 MB hardly shows the bound.
+
+## Choices
+
+None of the alternatives was built.
+
+- **Live versions** are rebuilt from the steps after them. Keeping those steps would let one silent edge grow a history for ever, or
+  have a busy tenant refused within minutes. A live version is stored whole instead, once its steps go.
+- **Request ids** can't be trimmed. No bound can both keep every id for a day and never refuse, so the default of 32 GiB is set by a rate,
+  about 2,500 commits a second all day, and not by a disk. A long id is hashed, so a flood gains nothing over honest use.
+- **A refusal promises** that the request never takes effect, and only a record can keep that promise. So `QUOTA` is recorded like any
+  other, and when refusals have filled their own room the answer is a 503. Closing the tenant for a day after each unrecorded refusal
+  would have kept the promise too, and locked out the commit that mends things.
+- **Tenants that don't exist** count against the token. One pool for all would let one token spoil everybody's refusals.
+
+With a history of 1 MB, one tenant's 40,000 small commits, sent at 2,000 a second, all committed.
