@@ -44,6 +44,7 @@ a commit of this repository. Read the first two entries first.
 ## Overload and recovery
 
 - [Letting in what can be done promptly](admitting-by-delay.md)
+- [Budgets at the edge: the largest holder makes way](budgets-at-the-edge.md)
 - [What happens when the machine is starved](starved-machine.md)
 - [Refilling many empty tables](refilling-tables.md)
 - [How often an agent dials a controller that is away](redialling.md)
@@ -65,6 +66,7 @@ a commit of this repository. Read the first two entries first.
 - [What an IP fragment means to a rule](fragments.md)
 - [Checking a newcomer's addresses, and letting a name move](adding-a-member.md)
 - [Compiling networks so that a small edit is a small change](network-compiler.md)
+- [When a revocation holds](revoking-tokens.md)
 - [Following our own documents](first-install.md)
 
 ## Testing

@@ -55,6 +55,13 @@ groups:
         annotations:
           summary: "Commits are being turned away with 503."
           runbook: docs/runbook.md#hitlessoverloaded
+      - alert: HitlessCallersCrowdedOut
+        expr: sum by (budget) (rate(hitless_api_evictions_total[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Calls or connections to the API are being ended to make room for others."
+          runbook: docs/runbook.md#hitlesscallerscrowdedout
       - alert: HitlessShardsKeepMoving
         expr: max(changes(hitless_epoch[30m])) > 20
         labels: {severity: warning}

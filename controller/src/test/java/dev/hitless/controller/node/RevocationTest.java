@@ -127,6 +127,26 @@ class RevocationTest {
     assertThat(admin.get("/v1/tenants/late").ok().get("version").asInt()).isOne();
   }
 
+  /** So it hears of no revocation. */
+  @Test
+  void controllerThatIsCutOffEndsItsWatchesAndTakesNoBody(@TempDir Path folder) throws Exception {
+    try (var pair = new TestCluster(folder, "c1", "c2");
+        RawHttp2 client = pair.rawApi(0)) {
+      String token = pair.issueToken("stranded", "ADMIN");
+      String cursor = pair.api(0).get("/v1/watch").ok().get("cursor").asText();
+      int watch = client.get("/v1/watch?timeoutMs=60000&cursor=" + cursor, token);
+      int commit = client.openGrpc(CALLS + "Commit", token);
+      client.awaitHeader(client.get("/v1/cluster", token), ":status");
+      pair.node(1).close();
+
+      await().atMost(45, TimeUnit.SECONDS).until(() -> client.header(watch, ":status").isPresent());
+      client.sendMessage(
+          commit, CommitRequest.newBuilder().setTenant("shop").build().toByteArray(), false);
+      assertThat(client.awaitHeader(commit, "grpc-status"))
+          .isEqualTo("" + Status.Code.UNAVAILABLE.value());
+    }
+  }
+
   private int follower() {
     return admin.get("/v1/cluster").ok().get("leader").asText().equals("c2") ? 2 : 1;
   }
