@@ -146,6 +146,7 @@ public final class ApiServer implements AutoCloseable {
         .service("/readyz", readiness)
         .service("/metrics", entrance.guardPage(metrics))
         .service("/openapi.json", entrance.guardPage(openApi))
+        .service("/v1", noSuchCall)
         .serviceUnder("/v1/", noSuchCall)
         .serviceUnder(
             "/", entrance.guardPage(FileService.of(ApiServer.class.getClassLoader(), WEB_PAGE)));

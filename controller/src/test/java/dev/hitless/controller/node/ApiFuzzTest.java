@@ -84,6 +84,7 @@ class ApiFuzzTest {
             "GET /v1/tenants?pageSize=1&pageToken=acme\n",
             "GET /v1/switches/leaf-1\n",
             "GET /v1/audit?limit=3\n",
+            "POST /v1?x\n",
             "PUT /v1/fabric\n" + TestCluster.FABRIC,
             "POST /v1/fabric/edits\n{\"putSwitches\": [{\"id\": \"new\", \"capacity\": 9}]}",
             "POST /v1/switches/dead/evict\n{}",
