@@ -71,7 +71,7 @@ class StrangerTest {
     for (FlowMod mod : List.of(FlowMod.modify(rules, List.of()), FlowMod.delete(FlowFilter.ALL))) {
       stranger.send(mod).join();
       assertThat(peer.ask(write(1, 7, settled(1, forwarding(0, 5)))).join().hasWritten()).isTrue();
-      assertThat(flows()).isEqualTo(right);
+      assertThat(flows()).as("once the write is confirmed").isEqualTo(right);
     }
     assertThat(peer.drifted).isDone();
   }
