@@ -298,7 +298,7 @@ final class Bench {
     }
   }
 
-  private void tellAll(Event event) {
+  void tellAll(Event event) {
     controllers.keySet().forEach(id -> tell(id, event));
   }
 
