@@ -15,6 +15,8 @@ a commit of this repository. Read the first two entries first.
 - [A busy tenant's commits share waves](waves.md)
 - [A takeover compares digests, and reads nothing back](takeover.md)
 - [What a new owner says is in force](in-force-after-a-takeover.md)
+- [A restore skips ahead, and is a versioned change](restore.md)
+- [Links stay closed until their far end is reconciled](distrusted-links.md)
 - [Who raises the format level](format-levels.md)
 
 ## The ledger

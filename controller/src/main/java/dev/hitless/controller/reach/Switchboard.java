@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * The streams from the agents. It puts the epoch on every order, and lets none out on a stream
@@ -68,7 +67,7 @@ public final class Switchboard {
     var hellos = new TreeMap<SwitchId, Hello>();
     for (Line line : lines.values()) {
       if (line.checksAwaited == 0
-          && Stream.concat(line.finding.stream(), quarantines.find(line.switchId).stream())
+          && line.finding.stream()
               .noneMatch(found -> found.getReason() == Quarantine.Reason.OTHER_CLUSTER)) {
         hellos.put(line.switchId, line.hello);
       }

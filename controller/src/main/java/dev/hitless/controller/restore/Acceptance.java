@@ -7,14 +7,12 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.ledger.AcceptLedger;
-import dev.hitless.wire.ledger.Quarantine;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -71,7 +69,7 @@ public final class Acceptance {
     this.margin = margin;
     recorded = seenBy(ledger);
     Seen limit = recorded.plus(MAX_MARGINS_AHEAD, margin);
-    hellos.forEach((id, hello) -> heard.put(id, seenBy(id, hello)));
+    hellos.forEach((id, hello) -> heard.put(id, seenBy(hello)));
     heard.values().removeIf(seen -> !limit.max(seen).equals(limit));
   }
 
@@ -85,18 +83,8 @@ public final class Acceptance {
     return new Seen(ledger.ownership().epoch().value(), version, number, ledger.surveyRevision());
   }
 
-  private Seen seenBy(SwitchId id, Hello hello) {
-    Quarantine earlier =
-        ledger.quarantines().current().getOrDefault(id, Quarantine.getDefaultInstance());
-    long epoch =
-        LongStream.of(
-                hello.getEpoch(),
-                hello.getMark().getEpoch(),
-                earlier.getEpoch(),
-                earlier.getMark().getEpoch())
-            .map(Acceptance::unsigned)
-            .max()
-            .orElseThrow();
+  private static Seen seenBy(Hello hello) {
+    long epoch = Math.max(unsigned(hello.getEpoch()), unsigned(hello.getMark().getEpoch()));
     Highest highest = hello.getHighest();
     return new Seen(
         epoch,
@@ -130,7 +118,7 @@ public final class Acceptance {
             .toList();
     if (!missing.isEmpty()) {
       return new Refuse(
-          "%d switches were not heard from, such as %s. Bring their agents back, or go on with their links closed: hitless restore --confirm --without-unreachable"
+          "the restore has not heard from %d of the switches: %s. Bring their agents back (hitless switch list), or go on with their links closed: hitless restore --confirm --without-unreachable"
               .formatted(missing.size(), missing.subList(0, Math.min(missing.size(), MAX_NAMED))));
     }
     boolean repeated =

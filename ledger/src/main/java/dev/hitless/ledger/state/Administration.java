@@ -169,7 +169,7 @@ final class Administration {
     Set<SwitchId> without = Tenant.idsOf(accept.getWithoutList());
     without.forEach(fabric::require);
     distrust(without);
-    quarantines.accept(new Epoch(accept.getEpoch()), timeMs);
+    quarantines.accept(new Epoch(accept.getEpoch()), distrusted, timeMs);
     skippedToVersion = new Version(accept.getVersion());
     skippedToNumber = new TenantNumber(accept.getTenantNumber());
     fabricRevision = accept.getRevision();

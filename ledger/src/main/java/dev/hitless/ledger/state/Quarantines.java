@@ -190,13 +190,15 @@ public final class Quarantines {
 
   /**
    * Begins a restore, by giving up whatever the switches saw before that epoch, which the ledger
-   * has skipped to. That also goes for switches that are heard from only later.
+   * has skipped to. That also goes for switches that are heard from only later. The others have
+   * just been heard, and that counts for more than a quarantine which the lost history may have
+   * ended.
    */
-  void accept(Epoch epoch, long timeMs) {
+  void accept(Epoch epoch, Set<SwitchId> leftOut, long timeMs) {
     var restoring = Hold.newBuilder().setCause(Hold.Cause.RESTORING).setTimeMs(timeMs);
     save(state.toBuilder().setHold(restoring).setAcceptedEpoch(epoch.value()));
     for (Quarantine each : List.copyOf(current.values())) {
-      if (isGivenUp(each)) {
+      if (isGivenUp(each) || !leftOut.contains(new SwitchId(each.getSwitch()))) {
         forget(new SwitchId(each.getSwitch()));
       } else {
         save(each.toBuilder().setReviewed(true).build());

@@ -9,6 +9,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.Quarantine;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,7 +71,8 @@ class QuarantinesTest {
     add(0, Quarantine.Reason.UNKNOWN_MARK, 20, fabric);
     add(1, Quarantine.Reason.EPOCH_AHEAD, Long.MIN_VALUE, fabric);
     add(2, Quarantine.Reason.OTHER_CLUSTER, 20, fabric);
-    quarantines.accept(new Epoch(10_020), 0);
+    add(3, Quarantine.Reason.EPOCH_AHEAD, Long.MIN_VALUE, fabric);
+    quarantines.accept(new Epoch(10_020), Set.of(id(0), id(1), id(2)), 0);
 
     assertThat(new Quarantines(store).current()).containsOnlyKeys(id(1), id(2));
   }

@@ -1,5 +1,6 @@
 package dev.hitless.simulation.check;
 
+import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.openflow.flow.Flow;
@@ -138,9 +139,11 @@ public final class Referee implements Observer {
       return;
     }
     int switchesBefore = ledger().fabric().switches().size();
-    time.recorded(record, ledger.apply(record), ledger());
+    Applied applied = ledger.apply(record);
+    time.recorded(record, applied, ledger());
     rest.recorded(record);
-    if (!restores.isHeld()) {
+    // A late copy of a quarantine that was right before the restore is no false alarm.
+    if (!restores.isHeld() && !(restores.hasGoneBack() && applied instanceof Applied.Stale)) {
       quarantines.recorded(record, ledger());
     }
     restores.recorded();

@@ -1,0 +1,54 @@
+# A restore skips ahead, and is a versioned change
+
+## The problem
+
+A review restored a backup on a running cluster, followed the runbook, and saw one tenant's packet delivered to another. Tenant
+numbers were a count, so a new tenant got the number of a lost one, which a silent switch still stamped. Versions were used again too.
+The restore also took every tenant that differed off all switches until repair put it back. All this was decided in the API layer,
+where the simulation couldn't run it.
+
+## Getting from rows that only the switches know to the ledger's
+
+| option | |
+|---|---|
+| Withdraw the tenant, then repair | What there was, at `5f346d6`. Nothing mixes, but packets are dropped |
+| Read the lost rules back into the ledger, and roll back by an ordinary commit | Not built. The ledger would have to hold policies that are invalid in its fabric, and two tenants that had swapped attachments would wait for each other for ever |
+| Bring the tenant back under a new number | Not built. It needs room for a whole copy, and the agent lets one attachment belong to one number |
+| **Let a write name versions that the agent is to keep** | Chosen. The agent gives each a row with what its packets see now, beside the ledger's policy. It is two fields of `Write`, and the tables have no new shape |
+
+
+
+One controller does it for all shards, while the hold keeps everything else still. As part of each owner's rollouts it would have let
+untouched tenants commit sooner, but every rule about commits would have had a second case. It records nothing about its steps. A
+successor lists the switches again, and a tenant that is half way back simply differs.
+
+Only tenants that differ, were unfinished, or lie on a switch that is left out get a new version at once. Renewing all would be simpler, but
+means three writes for each of millions of slices. The others skip at their next commit.
+
+If a write is declined, for room or because another tenant's lost rows hold an attachment, that tenant waits for the others. If a whole pass
+brings no tenant back, those that remain are removed from the switches that declined, which drops packets and mixes none.
+
+## How far to skip
+
+A million past the highest version, tenant number and revision that the ledger or a hello shows. A second restore of the same backup must also
+pass what the first gave out, perhaps only on switches that are now silent. Every restore raises the epoch by 10,000 on every switch that it hears, so the epoch
+counts the lost restores, and each adds a million. With no such witness the numbers repeat, and only the closed links protect. Deriving them from the
+backup's age would need none, but at 500 commits a second a month is most of a version's 31 bits.
+
+A forced start takes the same way, though it then needs a second command. Marks show lost commits only if a switch that saw them is
+heard, and a client may have seen a version that no switch did.
+
+## What was wrong at first
+
+The simulation found each of these within its first 1,000 restores.
+
+- I kept the backup's record of what was in force. But the lost history may have taken the tenant off an edge that is now silent, so no version
+  is known to be in force there. The owner's own memory of it had to go as well.
+- A lost mark was forgiven only while the switch's epoch was old too. A switch that had been surveyed and not yet written was quarantined at its next hello.
+- A record of the lost history that was still on its way applied to the restored ledger, and gave out a lost number. The ledger now takes no tenant's
+  record until the restore is over.
+- A quarantine in the backup, which the lost history had ended, made a healthy switch count as not heard from.
+
+## Not measured
+
+A restore at full size. The hold lasts for one listing of every switch, and then for at least one grace period for each 1,000 tenants that differ.
