@@ -16,7 +16,14 @@ where the simulation couldn't run it.
 | Bring the tenant back under a new number | Not built. It needs room for a whole copy, and the agent lets one attachment belong to one number |
 | **Let a write name versions that the agent is to keep** | Chosen. The agent gives each a row with what its packets see now, beside the ledger's policy. It is two fields of `Write`, and the tables have no new shape |
 
+Each row is one run on a lab of three switches, on four cores of a machine with a load average of about 70. Three tenants in four had
+changed since the backup, and probes went round all of them. A probe counts as mixed if its mark from the spine and its port disagree.
 
+| | tenants | probes after the confirmation | lost | mixed | from the confirmation to the end of the hold |
+|---|---|---|---|---|---|
+| `5f346d6` | 1,500 | 6,230 | 1,377 | 0 | 2.3 s, with repair still to come |
+| Now, with the restoring controller killed after 1.3 s | 1,500 | 10,612 | 0 | 0 | 9.0 s |
+| Now, on Open vSwitch | 100 | 6,228 | 0 | 0 | 2.3 s |
 
 One controller does it for all shards, while the hold keeps everything else still. As part of each owner's rollouts it would have let
 untouched tenants commit sooner, but every rule about commits would have had a second case. It records nothing about its steps. A
@@ -40,14 +47,15 @@ heard, and a client may have seen a version that no switch did.
 
 ## What was wrong at first
 
-The simulation found each of these within its first 1,000 restores.
+The simulation found each of these within 1,000 seeds, when every seed was made to end in a restore.
 
 - I kept the backup's record of what was in force. But the lost history may have taken the tenant off an edge that is now silent, so no version
   is known to be in force there. The owner's own memory of it had to go as well.
 - A lost mark was forgiven only while the switch's epoch was old too. A switch that had been surveyed and not yet written was quarantined at its next hello.
 - A record of the lost history that was still on its way applied to the restored ledger, and gave out a lost number. The ledger now takes no tenant's
   record until the restore is over.
-- A quarantine in the backup, which the lost history had ended, made a healthy switch count as not heard from.
+- A quarantine in the backup, which the lost history had ended, made a healthy switch count as not heard from. I then ignored quarantines
+  altogether, and lost the only record of the epoch of switches that had since lost their disks.
 
 ## Not measured
 

@@ -7,6 +7,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.ledger.AcceptLedger;
+import dev.hitless.wire.ledger.Quarantine;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,9 @@ public final class Acceptance {
 
   /** An agent that is more margins ahead than this is not believed, or it could use up a range. */
   private static final long MAX_MARGINS_AHEAD = 200;
+
+  /** The epoch may be further ahead, since releasing a quarantined switch can skip it too. */
+  private static final long MAX_EPOCHS_AHEAD = 20_000_000;
 
   /** Versions and tenant numbers must have this far to go afterwards. */
   private static final long MAX_SKIPPED_TO = Integer.MAX_VALUE - 100_000_000L;
@@ -62,15 +66,23 @@ public final class Acceptance {
   private final Ledger ledger;
   private final int margin;
   private final Seen recorded;
+  private final Seen limit;
   private final SortedMap<SwitchId, Seen> heard = new TreeMap<>();
 
   public Acceptance(Ledger ledger, Map<SwitchId, Hello> hellos, int margin) {
     this.ledger = ledger;
     this.margin = margin;
     recorded = seenBy(ledger);
-    Seen limit = recorded.plus(MAX_MARGINS_AHEAD, margin);
+    limit =
+        recorded
+            .plus(MAX_MARGINS_AHEAD, margin)
+            .max(new Seen(recorded.epoch() + MAX_EPOCHS_AHEAD, 0, 0, 0));
     hellos.forEach((id, hello) -> heard.put(id, seenBy(hello)));
-    heard.values().removeIf(seen -> !limit.max(seen).equals(limit));
+    heard.values().removeIf(seen -> !isBelieved(seen));
+  }
+
+  private boolean isBelieved(Seen seen) {
+    return limit.max(seen).equals(limit);
   }
 
   private static Seen seenBy(Ledger ledger) {
@@ -133,9 +145,18 @@ public final class Acceptance {
    * if this backup has been restored before, which the switches' epoch shows.
    */
   private Decision skip(List<String> without) {
-    Seen highest = heard.values().stream().reduce(recorded, Seen::max);
+    // A quarantine remembers the epoch of a switch that has since fallen silent or lost its disk.
+    Stream<Seen> remembered =
+        ledger.quarantines().current().values().stream()
+            .filter(each -> each.getReason() != Quarantine.Reason.OTHER_CLUSTER)
+            .map(each -> new Seen(unsigned(each.getEpoch()), 0, 0, 0))
+            .filter(this::isBelieved);
+    Seen highest = Stream.concat(heard.values().stream(), remembered).reduce(recorded, Seen::max);
     long lostRestores = (highest.epoch() - recorded.epoch() + EPOCH_MARGIN / 2) / EPOCH_MARGIN;
-    Seen target = highest.plus(1, margin).max(recorded.plus(1 + lostRestores, margin));
+    Seen target =
+        highest
+            .plus(1, margin)
+            .max(recorded.plus(Math.min(1 + lostRestores, MAX_MARGINS_AHEAD), margin));
     if (Math.max(target.revision(), Math.max(target.version(), target.tenant())) > MAX_SKIPPED_TO) {
       return new Refuse(
           "this cluster has too few versions or tenant numbers left to skip. Found a new one, and commit the policies to it");
