@@ -38,7 +38,8 @@ so a takeover and an agent's restart still write nothing.
   ledger it now asks every agent again before it writes. Without that, 9 of 200 seeds fail (`mark-not-asked-for-again`).
 - **A switch whose own mark is good is not safe to write to.** The old ledger may abort a wave that the lost history
   committed, and undo it on a transit switch while an edge that is yet to say hello stamps it. So nothing is written while
-  the agents are gathering.
+  the agents are gathering. At first that held for a controller that restarts alone too, whose repairs then waited 3 s
+  for a dead agent. Now the heartbeat of one that has heard the agents ends the wait.
 - **A lost change of the fabric writes no slice**, yet leaves agents ignoring surveys of a lower revision. So a survey that
   brings a new revision leaves a mark too.
 - **The lab took the mark's entry for a tenant's flow**, by the address that it writes, and every run failed until `4e8f3f1`.

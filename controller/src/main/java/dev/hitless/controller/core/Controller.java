@@ -192,7 +192,12 @@ public final class Controller {
   private void onMessage(ControllerId from, PeerMessage message) {
     var id = new CallId(message.getCallId());
     switch (message.getKindCase()) {
-      case HEARTBEAT -> steward.onHeartbeat(from, message.getHeartbeat());
+      case HEARTBEAT -> {
+        steward.onHeartbeat(from, message.getHeartbeat());
+        if (message.getHeartbeat().getVouchesForLedger()) {
+          switches.onVouched();
+        }
+      }
       case CALL -> rollouts.take(new Caller(from, message.getIncarnation(), id), message.getCall());
       case ANSWER -> {
         if (message.getIncarnation() == replica.incarnation()) {

@@ -132,6 +132,7 @@ public final class Steward {
             .setClockWrong(clocks.isWrong())
             .setWilling(
                 replica.hasJoined() && replica.isInTouch() && around.nowMs() >= unwillingUntilMs)
+            .setVouchesForLedger(around.switches().vouchesForLedger())
             .setSwitches(around.switches().reachableCount())
             .build();
     liveness.heard(self, heartbeat, around.nowMs());

@@ -31,6 +31,10 @@ final class Gathering {
             || nowMs - lastArrivalMs > QUIET_MS + 2 * lagMs;
   }
 
+  void end() {
+    over = true;
+  }
+
   boolean isOver() {
     return over;
   }

@@ -51,6 +51,11 @@ public final class QuarantineKeeper {
     return Optional.ofNullable(quarantines().current().getOrDefault(id, unrecorded.get(id)));
   }
 
+  /** Whether there is no hold, and no finding that may yet bring one. */
+  boolean isSettled() {
+    return !held && unrecorded.isEmpty();
+  }
+
   int count() {
     return quarantines().current().size() + unrecorded.size();
   }

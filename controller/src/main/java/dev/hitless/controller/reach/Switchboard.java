@@ -37,7 +37,11 @@ public final class Switchboard {
   private final Map<SwitchId, Line> lines = new LinkedHashMap<>();
   private final Map<StreamId, Line> byStream = new HashMap<>();
   private final QuarantineKeeper quarantines;
-  private Gathering gathering = new Gathering(Integer.MAX_VALUE);
+  private final Gathering gathering = new Gathering(Integer.MAX_VALUE);
+
+  /** The same wait, for writes. It begins again after a silence of the ledger. */
+  private Gathering doubt = new Gathering(Integer.MAX_VALUE);
+
   private long lastLedgerNewsMs;
   private int openLines;
   private int unanswered;
@@ -79,7 +83,24 @@ public final class Switchboard {
     return quarantines.isHeld() ? 0 : openLines;
   }
 
-  /** Whether agents are still being heard, any of which may show that the ledger is behind. */
+  /** Whether an agent that is yet to be heard may show that the ledger is behind. */
+  public boolean doubtsLedger() {
+    return !doubt.isOver();
+  }
+
+  public boolean vouchesForLedger() {
+    return replica.isInTouch() && !doubtsLedger() && quarantines.isSettled();
+  }
+
+  /** Another controller has heard the agents, so this one needn't wait for a dead one. */
+  public void onVouched() {
+    if (doubtsLedger() && replica.isInTouch()) {
+      doubt.end();
+      changes++;
+    }
+  }
+
+  /** Whether this controller has just started, and agents are still arriving. */
   public boolean isGathering() {
     return !gathering.isOver();
   }
@@ -175,7 +196,7 @@ public final class Switchboard {
    */
   public void onLedgerNews() {
     if (out.nowMs() - lastLedgerNewsMs > MAX_LEDGER_SILENCE_MS + replica.lagMs() && openLines > 0) {
-      gathering = isGathering() ? gathering : new Gathering(openLines + quarantines.count());
+      doubt = doubtsLedger() ? doubt : new Gathering(openLines + quarantines.count());
       lines.values().stream().filter(line -> line.open).forEach(this::askAgain);
     }
     lastLedgerNewsMs = out.nowMs();
@@ -280,16 +301,16 @@ public final class Switchboard {
   }
 
   public void flush() {
-    if (isGathering() && replica.isInTouch()) {
-      gathering.observe(
-          openLines + quarantines.count(),
-          replica.ledger().fabric().switches().size(),
-          out.nowMs(),
-          replica.lagMs());
-      changes += isGathering() ? 0 : 1;
+    if ((isGathering() || doubtsLedger()) && replica.isInTouch()) {
+      boolean doubted = doubtsLedger();
+      int heard = openLines + quarantines.count();
+      int switches = replica.ledger().fabric().switches().size();
+      gathering.observe(heard, switches, out.nowMs(), replica.lagMs());
+      doubt.observe(heard, switches, out.nowMs(), replica.lagMs());
+      changes += doubted == doubtsLedger() ? 0 : 1;
     }
     // A quarantine alone may close links, so it waits to see whether a hold comes instead.
-    if (!isGathering() || quarantines.isHeld()) {
+    if (!doubtsLedger() || quarantines.isHeld()) {
       quarantines.flush();
     }
     if (!quarantines.isHeld()) {

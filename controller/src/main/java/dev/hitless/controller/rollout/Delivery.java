@@ -93,7 +93,7 @@ final class Delivery {
 
   /** Rule 11: one write per slice is in flight, and each is computed as it is sent. */
   void send() {
-    if (around.switches().isGathering()) {
+    if (around.switches().doubtsLedger()) {
       return;
     }
     for (Target target : targets.values()) {

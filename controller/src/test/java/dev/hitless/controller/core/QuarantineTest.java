@@ -2,6 +2,7 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
@@ -140,6 +141,19 @@ class QuarantineTest extends ThreeSwitches {
     assertThat(change(WEST).getUndecided().getMessage()).isNotEmpty();
     bench.runUntil(() -> quarantines().isHeld());
     bench.agents.values().forEach(agent -> assertThat(agent.writes).isEmpty());
+  }
+
+  @Test
+  void aControllerThatRestartsAloneWaitsForNoDeadAgentBeforeItRepairs() {
+    bench.disconnect(EAST);
+    ControllerId restarted = owner();
+    bench.restart(restarted);
+    List.of(WEST, CORE).forEach(this::redial);
+    bench.runUntil(() -> owner().equals(restarted));
+
+    bench.agent(CORE).slices.clear();
+    redial(CORE);
+    assertThat(bench.agent(CORE).slices).isNotEmpty();
   }
 
   @Test
