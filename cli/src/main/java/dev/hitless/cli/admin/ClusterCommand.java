@@ -37,6 +37,7 @@ import picocli.CommandLine.Parameters;
           + " --agent-address c4:7101",
       "  hitless cluster remove c3",
       "  hitless cluster handover c1",
+      "  hitless cluster hold",
       "  hitless cluster resume",
       "  hitless cluster force-start --controller c1:7100",
       "  hitless cluster raise-level",
