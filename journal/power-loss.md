@@ -45,9 +45,17 @@ Ratis has no hook at a new segment. Syncing the directory at every append would 
 lists the directory wherever something is about to be promised, and syncs it if the names have changed. Names alone aren't
 enough, since a segment that is cut away and begun again has the same name, so a change of term forces a sync too.
 
+`LogBenchmark latency` shows no cost above its noise. These are the p50 and p99 of an append in ms, one run each on four cores of a shared machine:
+
+| | leader, 20/s | follower, 20/s | leader, 500/s | follower, 500/s |
+|---|---|---|---|---|
+| before | 3.9, 7.3 | 6.2, 14.1 | 3.6, 10.8 | 5.5, 17.1 |
+| after | 3.5, 9.0 | 5.3, 12.1 | 3.7, 10.8 | 5.3, 19.9 |
+
 ## Limits
 
-- It drops *all* that wasn't synced. It never keeps a part, and never tears a block.
+- It drops *all* that wasn't synced. It never keeps a part, and never tears a block. We tore a last entry by hand instead: **that
+  controller refuses to start**, since Ratis can't tell it from damage. This is not mended.
 - Ratis truncates a closed segment, and then renames it. From reading, a loss of power between that and our sync of the directory
   leaves a log that Ratis refuses. That controller would say that its disk is damaged, and be refilled from the others. We haven't provoked it.
 - The record grows with all that is synced until the next loss of power, so only a workload with `powerLoss` gets these disks.
