@@ -57,6 +57,7 @@ a commit of this repository. Read the first two entries first.
 
 - [Laying slices out as flows, so that the tables are the agent's memory](flow-layout.md)
 - [The gap in an agent upgrade](agent-upgrade-gap.md)
+- [Telling a switch from a wrong bridge, a spare and a clone](switch-identity.md)
 - [Open vSwitch's flow cache lags behind a bundle](flow-cache-lag.md)
 - [The agent mends drift by itself](mending-by-the-agent.md)
 - [Learning of foreign writes: a flow monitor, and not polling](foreign-writes.md)

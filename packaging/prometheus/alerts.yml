@@ -35,6 +35,19 @@ groups:
         annotations:
           summary: "The controllers' clocks differ. One that is outvoted has no shards."
           runbook: docs/runbook.md#hitlessclocksdiffer
+      - alert: HitlessAgentTurnedAway
+        expr: max(hitless_agents_turned_away) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "An agent's switch is not the one that it names. See: hitless switch turned-away"
+          runbook: docs/runbook.md#hitlessagentturnedaway
+      - alert: HitlessRevokedCertificateInUse
+        expr: increase(hitless_certificates_refused_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing a revoked certificate"
+          runbook: docs/runbook.md#hitlessrevokedcertificateinuse
       - alert: HitlessAlarm
         expr: increase(hitless_alarms_total[15m]) > 0
         labels: {severity: warning}
