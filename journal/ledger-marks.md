@@ -45,6 +45,15 @@ so a takeover and an agent's restart still write nothing.
 - **The lab took the mark's entry for a tenant's flow**, by the address that it writes, and every run failed until `4e8f3f1`.
   We had run the simulation and not the lab.
 
+## On a running cluster
+
+With Open vSwitch, old disks held the cluster although every agent's folder had been emptied too. Empty disks did so once
+the fabric was given. Back on the right disks it took commits, and the deny and the later tenant were there throughout.
+
+`ChaosIT` failed at `a7f2d3c` on four cores of a shared machine: 55 probes were dropped, and the ten listed ones just
+after the excuse of a rebooted switch had ended. Its logs were not kept, so we don't know whether the wait for dead agents
+was the cause; the test had also [failed before](../docs/runs.md) there were marks. It passed once that wait was mended, at `809f87a`.
+
 ## What it can't do
 
 A ledger learns only from switches that it hears. If every switch that saw the lost commits is silent, commits go on and
