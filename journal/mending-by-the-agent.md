@@ -13,3 +13,5 @@ If the switch refuses the mending, the agent takes the switch's word and tells t
 `--repair-rate`: it costs the controllers nothing, and goes a thirty-third of one switch at a time, behind that switch's commits.
 
 **What remains.** A new agent learns from the tables, damage and all, so it needs a controller. Only then does a cut still prolong the excuse.
+
+Since then the agent [learns of drift at once](foreign-writes.md), and mends it ahead of commits.
