@@ -82,6 +82,7 @@ final class BackupRestore {
     }
     commitFor(2 * SECOND);
     silent.clear();
+    repeatLostReleases();
     commitFor(SECOND);
     finale.settling().await("after a restore");
     finale.administrator().putWholeFabric();
@@ -101,6 +102,17 @@ final class BackupRestore {
                         .site(id)
                         .storedEpoch()
                         .isBefore(ledger.quarantines().acceptedEpoch()));
+  }
+
+  /** A switch that was left out keeps the backup's quarantine. Any new one fails the run. */
+  private void repeatLostReleases() {
+    engine.repeat(
+        () -> SECOND,
+        () -> !referee.ledger().quarantines().current().isEmpty(),
+        () ->
+            finale
+                .administrator()
+                .release(referee.ledger().quarantines().current().keySet(), false));
   }
 
   private void restore(boolean acceptedBeforeFaults) {
