@@ -38,7 +38,7 @@ brings no tenant back, those that remain are removed from the switches that decl
 ## How far to skip
 
 A million past the highest version, tenant number and revision that the ledger or a hello shows. A second restore of the same backup must also
-pass what the first gave out, perhaps only on switches that are now silent. Every restore raises the epoch by 10,000 on every switch that it hears, so the epoch
+pass what the first gave out, perhaps only on switches that are now silent. Every restore raises the epoch by five million on every switch that it hears, so the epoch
 counts the lost restores, and each adds a million. With no such witness the numbers repeat, and only the closed links protect. Deriving them from the
 backup's age would need none, but at 500 commits a second a month is most of a version's 31 bits.
 
@@ -56,6 +56,8 @@ The simulation found each of these within 1,000 seeds, when every seed was made 
   record until the restore is over.
 - A quarantine in the backup, which the lost history had ended, made a healthy switch count as not heard from. I then ignored quarantines
   altogether, and lost the only record of the epoch of switches that had since lost their disks.
+- The epoch's margin was 10,000, but the release of a quarantined switch can skip two million. When every switch that had seen such an epoch was silent or
+  had lost its disk, the restore chose a lower one.
 
 ## Not measured
 

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -21,15 +22,13 @@ import java.util.stream.Stream;
  * epoch, version, tenant number or revision of a lost history is used again.
  */
 public final class Acceptance {
-  private static final long EPOCH_MARGIN = 10_000;
+  /** Above the two million by which the release of a quarantined switch can skip the epoch. */
+  private static final long EPOCH_MARGIN = 5_000_000;
 
   /** An agent that is more margins ahead than this is not believed, or it could use up a range. */
-  private static final long MAX_MARGINS_AHEAD = 200;
+  private static final long MAX_MARGINS_AHEAD = 50;
 
-  /** The epoch may be further ahead, since releasing a quarantined switch can skip it too. */
-  private static final long MAX_EPOCHS_AHEAD = 20_000_000;
-
-  /** Versions and tenant numbers must have this far to go afterwards. */
+  /** The API shows all four in 31 bits, and they must have some way to go afterwards. */
   private static final long MAX_SKIPPED_TO = Integer.MAX_VALUE - 100_000_000L;
 
   private static final int MAX_NAMED = 20;
@@ -73,10 +72,7 @@ public final class Acceptance {
     this.ledger = ledger;
     this.margin = margin;
     recorded = seenBy(ledger);
-    limit =
-        recorded
-            .plus(MAX_MARGINS_AHEAD, margin)
-            .max(new Seen(recorded.epoch() + MAX_EPOCHS_AHEAD, 0, 0, 0));
+    limit = recorded.plus(MAX_MARGINS_AHEAD, margin);
     hellos.forEach((id, hello) -> heard.put(id, seenBy(hello)));
     heard.values().removeIf(seen -> !isBelieved(seen));
   }
@@ -153,13 +149,11 @@ public final class Acceptance {
             .filter(this::isBelieved);
     Seen highest = Stream.concat(heard.values().stream(), remembered).reduce(recorded, Seen::max);
     long lostRestores = (highest.epoch() - recorded.epoch() + EPOCH_MARGIN / 2) / EPOCH_MARGIN;
-    Seen target =
-        highest
-            .plus(1, margin)
-            .max(recorded.plus(Math.min(1 + lostRestores, MAX_MARGINS_AHEAD), margin));
-    if (Math.max(target.revision(), Math.max(target.version(), target.tenant())) > MAX_SKIPPED_TO) {
+    Seen target = highest.plus(1, margin).max(recorded.plus(1 + lostRestores, margin));
+    if (LongStream.of(target.epoch(), target.version(), target.tenant(), target.revision())
+        .anyMatch(each -> each > MAX_SKIPPED_TO)) {
       return new Refuse(
-          "this cluster has too few versions or tenant numbers left to skip. Found a new one, and commit the policies to it");
+          "this cluster has too few epochs, versions or tenant numbers left to skip. Found a new one, and commit the policies to it");
     }
     return new Skip(
         AcceptLedger.newBuilder()
