@@ -13,7 +13,8 @@ confirmation is the same policy. And a second commit with a confirm window did n
 | Once the first has an outcome | Not built. The first may wait an hour for a switch |
 | **Record which change the id belongs to, and then answer** (`76195ea`) | Chosen. It costs a record only when two changes collide |
 
-The fingerprint leaves out the comment and the source. They describe a change, and a retry by hand often lacks its `-m`.
+The fingerprint leaves out the comment, since a retry by hand often lacks its `-m`. At first it left out the source too. But two network
+files can compile to the same rules, and the second was then told of a success while the first stayed stored, to be compiled the next time.
 
 ## A command that is run again
 
@@ -24,5 +25,5 @@ have been then, and lets the fingerprint judge.
 
 ## What went wrong
 
-- The lab asked after a commit with its id alone, which is now another change, and was broken until `5be9e5a`. It sends the whole change again.
+- The lab asked after a commit with its id alone, which is now another change, and was broken until `5be9e5a`. That sent the whole change again, which added load to every benchmark, so a lookup can now wait for a state.
 - Seed 94 put a binding and its commit in one record, and the outcomes were reported in the wrong order. The ledger was mended.

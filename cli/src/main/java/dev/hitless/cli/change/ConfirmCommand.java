@@ -48,7 +48,12 @@ public final class ConfirmCommand extends OperatorCommand implements Runnable {
         this,
         options,
         request,
-        made -> Optional.of(request.clone().setBaseVersion(past.versionBefore(made))));
+        made ->
+            Optional.of(
+                request
+                    .clone()
+                    .setBaseVersion(past.versionBefore(made))
+                    .setSource(session().summary(tenant, made).getSource())));
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
@@ -41,12 +42,13 @@ final class CommitCalls {
             .setKind(request.getValidateOnly() ? Call.Kind.VALIDATE : Call.Kind.COMMIT)
             .setTimeoutMs(timeoutMs(request))
             .setTokenKey(caller.tokenKey())
+            .setProvenance(Provenance.newBuilder().setAuthor(caller.name()))
             .setWait(Stage.IN_FORCE);
     try {
       Change change =
           PolicyReader.read(request.getPut(), request.getDelete(), request.getReplace());
       call.setFingerprint(Fingerprints.of(request, change));
-      describe(call, caller, request, change);
+      describe(call, request, change);
     } catch (InvalidPolicyException e) {
       call.setMalformed(e.reason());
       if (call.getFingerprint().isEmpty()) {
@@ -78,9 +80,8 @@ final class CommitCalls {
     return asked == 0 ? DEFAULT_TIMEOUT_MS : (int) Math.min(asked, LONGEST_TIMEOUT_MS);
   }
 
-  private static void describe(
-      Call.Builder call, Principal caller, CommitRequest request, Change change) {
-    call.setWait(stage(request));
+  private static void describe(Call.Builder call, CommitRequest request, Change change) {
+    call.setWait(stage(request.getWait()));
     require(
         request.getComment().length() <= LONGEST_COMMENT,
         "comment may have " + LONGEST_COMMENT + " characters at most");
@@ -101,15 +102,13 @@ final class CommitCalls {
       call.setBaseVersion(request.getBaseVersion());
     }
     call.setConfirmWithinMs(Integer.toUnsignedLong(request.getConfirmWithinMs()))
-        .setProvenance(
-            Provenance.newBuilder()
-                .setAuthor(caller.name())
-                .setComment(request.getComment())
-                .setSource(request.getSource()));
+        .getProvenanceBuilder()
+        .setComment(request.getComment())
+        .setSource(request.getSource());
   }
 
-  private static Stage stage(CommitRequest request) {
-    return switch (request.getWait()) {
+  static Stage stage(CommitState wait) {
+    return switch (wait) {
       case COMMITTED -> Stage.COMMITTED;
       case IN_FORCE, STATE_UNSPECIFIED -> Stage.IN_FORCE;
       case COLLECTED -> Stage.COLLECTED;

@@ -21,8 +21,9 @@ import java.util.stream.Stream;
 
 /**
  * Tells one change from another by a SHA-256 of what it asks for: its edits or the version to go
- * back to, its base version and its confirm window. How it is spelled, ordered, described (comment
- * and source) or waited for makes no difference, and nor does who sends it.
+ * back to, its base version, its confirm window and its source, which is what gets compiled the
+ * next time. How it is spelled, ordered, commented or waited for makes no difference, nor who sends
+ * it.
  */
 final class Fingerprints {
   private static final byte WELL_FORMED = 0;
@@ -66,6 +67,7 @@ final class Fingerprints {
     var terms =
         CommitRequest.newBuilder()
             .setReplace(request.getReplace())
+            .setSourceBytes(request.getSourceBytes())
             .setConfirmWithinMs(request.getConfirmWithinMs());
     if (request.hasBaseVersion()) {
       terms.setBaseVersion(request.getBaseVersion());

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.util.JsonFormat;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.peer.Call;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,17 @@ class CommitCallsTest {
     assertThat(CommitCalls.of(Principal.FIRST_ADMIN, request).getTimeoutMs()).isEqualTo(givenMs);
   }
 
+  /** Its refusal may count against the token, and must not against a pool that all share. */
+  @Test
+  void aMalformedChangeNamesItsAuthorToo() {
+    var request = CommitRequest.newBuilder().setTenant("acme").setRollbackTo(1).setReplace(true);
+
+    Call call = CommitCalls.of(Principal.FIRST_ADMIN, request.build());
+
+    assertThat(call.getMalformed()).isNotEmpty();
+    assertThat(call.getProvenance().getAuthor()).isEqualTo("admin");
+  }
+
   private static final String WEB =
       "{switch: 'a', priority: 1, match: {ipDst: '10.0.0.1'}, action: {drop: true}}";
   private static final String WEB_SPELLED_OUT =
@@ -31,15 +43,14 @@ class CommitCallsTest {
   private static final String BAD = "{switch: 'a', priority: 0, action: {drop: true}}";
 
   @Test
-  void spellingOrderWaitingAndDescriptionMakeNoOtherChange() {
+  void spellingOrderWaitingAndCommentMakeNoOtherChange() {
     assertThat(
             fingerprints(
                 "put: {rules: [%s, %s]}".formatted(WEB, REST),
                 "put: {rules: [%s, %s, %s]}, delete: {}".formatted(REST, WEB_SPELLED_OUT, REST),
                 "put: {rules: [%s, %s]}, delete: {rules: [%s]}".formatted(WEB, REST, REST),
                 "put: {rules: [%s, %s]}, wait: 'COLLECTED', timeoutMs: 5".formatted(WEB, REST),
-                "put: {rules: [%s, %s]}, wait: 'VALIDATED', comment: 'x', source: 'y'"
-                    .formatted(WEB, REST)))
+                "put: {rules: [%s, %s]}, wait: 'VALIDATED', comment: 'x'".formatted(WEB, REST)))
         .hasSize(1);
     assertThat(
             fingerprints(
@@ -63,6 +74,8 @@ class CommitCallsTest {
       "rollbackTo: 0",
       "rollbackTo: 1",
       "confirmWithinMs: 1",
+      "source: 'one network file'",
+      "source: 'another that compiles to the same rules'",
       "put: {rules: [%s]}".formatted(WEB),
       "put: {rules: [%s]}".formatted(WEB.replace("'a'", "'b'")),
       "put: {rules: [%s]}".formatted(WEB.replace("drop: true", "output: 1")),
