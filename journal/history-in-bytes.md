@@ -18,11 +18,13 @@ None of the alternatives was built.
 
 - **Live versions** are rebuilt from the steps after them. Keeping those steps would let one silent edge grow a history for ever, or
   have a busy tenant refused within minutes. A live version is stored whole instead, once its steps go.
-- **Request ids** can't be trimmed. No bound can both keep every id for a day and never refuse, so the default of 32 GiB is set by a rate,
-  about 2,500 commits a second all day, and not by a disk. A long id is hashed, so a flood gains nothing over honest use.
+- **Request ids** can't be trimmed. No bound can both keep every id for a day and never refuse, so the default is a compromise. It was first 32 GiB,
+  for 2,500 commits a second all day, which with room for snapshots is a disk of 100 GB and so bounded nothing. It is 2 GiB: one tenant may have
+  nearly a third of the whole fabric's peak, all day. A long id is hashed, so a flood gains nothing over honest use.
 - **A refusal promises** that the request never takes effect, and only a record can keep that promise. So `QUOTA` is recorded like any
   other, and when refusals have filled their own room the answer is a 503. Closing the tenant for a day after each unrecorded refusal
   would have kept the promise too, and locked out the commit that mends things.
-- **Tenants that don't exist** count against the token. One pool for all would let one token spoil everybody's refusals.
+- **Tenants that don't exist** count against the token. One pool for all would let one token spoil everybody's refusals. A malformed
+  change at first named no author, and so did share one pool.
 
 With a history of 1 MB, one tenant's 40,000 small commits, sent at 2,000 a second, all committed.

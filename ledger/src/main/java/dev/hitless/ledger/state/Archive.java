@@ -27,14 +27,14 @@ import java.util.function.Function;
 public final class Archive {
   /**
    * The promised day, and an hour of slack. The history has room for the largest change twice, and
-   * the ids of commits for about 2,500 a second all day.
+   * the ids of commits for about 150 a second all day.
    */
   public static final Retention USUAL_RETENTION =
       Retention.newBuilder()
           .setMs(25 * 3_600_000L)
           .setVersions(100)
           .setHistoryBytes(64L << 20)
-          .setCommitIdBytes(32L << 30)
+          .setCommitIdBytes(2L << 30)
           .setRefusalBytes(256L << 20)
           .build();
 
