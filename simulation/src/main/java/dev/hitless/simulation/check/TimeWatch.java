@@ -12,20 +12,29 @@ import dev.hitless.simulation.engine.Engine;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.peer.Call;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Holds deadlines, confirm windows and the ledger's age to the true time, which no core knows. */
+/**
+ * Holds deadlines, windows, request ids and the ledger's age to the true time, which no core knows.
+ */
 final class TimeWatch {
   /** Each controller that passes a deadline on rounds it to a millisecond. */
   private static final long ROUNDING_MS = 4;
 
   private record Asked(Call call, long atMs) {}
 
+  private record RequestId(TenantId tenant, String value) {}
+
   private final Engine engine;
   private final Map<ByteString, Asked> asked = new HashMap<>();
   private final Map<TenantId, Long> begunMs = new HashMap<>();
   private final Map<String, Long> windowEndsMs = new HashMap<>();
+  private final List<RequestId> recordedIds = new ArrayList<>();
+  private @Nullable Ledger recordedIn;
   private long maxSkewMs;
 
   TimeWatch(Engine engine) {
@@ -46,11 +55,30 @@ final class TimeWatch {
   void recorded(LedgerRecord record, Applied applied, Ledger ledger) {
     Check.NOTHING_ENDS_EARLY.require(
         ledger.ageMs() <= nowMs(), () -> "the ledger is " + ledger.ageMs() + " ms old");
+    requireRemembered(ledger);
     if (applied instanceof Applied.Advanced(TenantId tenant, var outcomes)) {
       if (record.getTenant().hasBegin()) {
         begunMs.put(tenant, nowMs());
       }
       outcomes.forEach((requestId, outcome) -> judge(tenant, requestId, outcome));
+      outcomes.keySet().forEach(requestId -> recordedIds.add(new RequestId(tenant, requestId)));
+    }
+  }
+
+  /**
+   * No run lasts a day. A clock that is ahead would take the oldest id, and one that is behind the
+   * newest. A ledger that is restored or rolled back is another one.
+   */
+  private void requireRemembered(Ledger ledger) {
+    if (!ledger.equals(recordedIn)) {
+      recordedIn = ledger;
+      recordedIds.clear();
+    } else if (!recordedIds.isEmpty()) {
+      for (RequestId id : List.of(recordedIds.getFirst(), recordedIds.getLast())) {
+        Check.NOTHING_ENDS_EARLY.require(
+            ledger.archive().recorded(id.tenant(), id.value()).isPresent(),
+            () -> "the ledger forgot request id " + id.value());
+      }
     }
   }
 

@@ -42,7 +42,9 @@ public enum Check {
   READS_ARE_LINEARIZABLE,
   /** A request id goes to one change, which alone gets its outcome. Any other is told so. */
   ONE_CHANGE_PER_REQUEST_ID,
-  /** No deadline or confirm window ends early, and the ledger ages no faster than time passes. */
+  /**
+   * No deadline, confirm window or request id ends early, and the ledger ages no faster than time.
+   */
   NOTHING_ENDS_EARLY,
   /** What was committed is valid, and what was refused had a cause. */
   RIGHT_VERDICT,
