@@ -2,6 +2,7 @@ package dev.hitless.client;
 
 import com.google.protobuf.MessageLite;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.GetCommitRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -62,6 +63,24 @@ public final class HitlessClient implements AutoCloseable {
             : request;
     return submit(OperatorGrpc.getCommitMethod(), named, Timing.of(named, patience), _ -> false)
         .handle((status, failure) -> outcomeOf(named, status, failure));
+  }
+
+  /**
+   * Waits for a commit to get further, as sending it again would, but without its change. A request
+   * id that nobody has used is refused with NOT_FOUND. The future never fails.
+   */
+  public CompletableFuture<Outcome> await(String tenant, String requestId, CommitState state) {
+    var commit =
+        CommitRequest.newBuilder().setTenant(tenant).setRequestId(requestId).setWait(state).build();
+    var lookup =
+        GetCommitRequest.newBuilder()
+            .setTenant(tenant)
+            .setRequestId(requestId)
+            .setWait(state)
+            .build();
+    Timing timing = Timing.of(commit, Timing.timeoutOf(commit).plus(COMMIT_PATIENCE));
+    return submit(OperatorGrpc.getGetCommitMethod(), lookup, timing, _ -> false)
+        .handle((status, failure) -> outcomeOf(commit, status, failure));
   }
 
   /**

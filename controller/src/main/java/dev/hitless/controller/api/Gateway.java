@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import dev.hitless.controller.access.AuditLog;
+import dev.hitless.controller.access.Permission;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.wire.api.AuditEntry;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.GetCommitRequest;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.Problem.Reason;
 import io.micrometer.core.instrument.Counter;
@@ -140,7 +143,7 @@ public final class Gateway {
   }
 
   private Message handle(Endpoint<?, ?> endpoint, Caller caller, Message request) {
-    if (workOf(endpoint) != OpenCall.Work.READ || endpoint.isLongPoll()) {
+    if (workOf(endpoint) != OpenCall.Work.READ || endpoint.isLongPoll() || awaitsCommit(request)) {
       return endpoint.handle(caller.principal(), request);
     }
     Runnable endTurn = reads.await(caller.secretHash());
@@ -190,7 +193,17 @@ public final class Gateway {
     String tenant = text(request, "tenant");
     if (!principal.may(endpoint.permission(), tenant)) {
       throw forbidden(endpoint, principal, tenant);
+    } else if (awaitsCommit(request) && !principal.may(Permission.CHANGE_TENANT, tenant)) {
+      throw new ProblemException(
+          Reason.FORBIDDEN,
+          principal + " may not wait for a commit. Leave wait out, or use an operator's token");
     }
+  }
+
+  /** Such a lookup takes the room of a commit while it waits, so it is treated like one. */
+  private static boolean awaitsCommit(Message request) {
+    return request instanceof GetCommitRequest lookup
+        && lookup.getWait() != CommitState.STATE_UNSPECIFIED;
   }
 
   static ProblemException forbidden(Endpoint<?, ?> endpoint, Principal principal, String tenant) {

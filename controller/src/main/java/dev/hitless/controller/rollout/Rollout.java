@@ -131,10 +131,8 @@ final class Rollout {
 
   /** Every reason for which a caller is told to come back later. */
   private Optional<Answer> objectionTo(Call call, boolean isNew, Throttle throttle) {
-    int most = around.tuning().mostCallsPerTenant();
-    if (waiters.size() >= 4 * most || (isNew && backlog.size() >= most)) {
-      return Optional.of(
-          Answers.undecided("too many commits are under way for tenant " + tenant.id()));
+    if (hasTooManyWaiters() || (isNew && backlog.size() >= around.tuning().mostCallsPerTenant())) {
+      return Optional.of(tooManyCommits());
     } else if (!isNew) {
       return Optional.empty();
     } else if (around.switches().quarantines().isHeld()) {
@@ -152,17 +150,30 @@ final class Rollout {
         : Optional.of(Answers.undecided("too many commits are under way", delayMs.getAsInt()));
   }
 
-  /** Answers a lookup or a status call. The ledger must have been read since it arrived. */
+  private boolean hasTooManyWaiters() {
+    return waiters.size() >= 4 * around.tuning().mostCallsPerTenant();
+  }
+
+  private Answer tooManyCommits() {
+    return Answers.undecided("too many commits are under way for tenant " + tenant.id());
+  }
+
+  /** Answers a lookup or a status call. A linearizable one needs a read of the ledger first. */
   void describe(Caller caller, Call call) {
+    if (waiters.includes(caller)) {
+      return;
+    }
     follow();
     String requestId = call.getRequestId();
     Optional<Outcome> outcome =
-        call.getKind() == Call.Kind.LOOKUP
+        call.getKind() != Call.Kind.STATUS
             ? around.ledger().archive().outcome(tenant.id(), requestId)
             : Optional.of(Outcome.newBuilder().setVersion(tenant.version().value()).build())
                 .filter(current -> current.getVersion() > 0);
     Optional<Wave> wave = tenant.open().filter(open -> open.includes(requestId));
-    if (outcome.isPresent()) {
+    if (call.getKind() == Call.Kind.AWAIT && hasTooManyWaiters()) {
+      around.post().answer(caller, tooManyCommits());
+    } else if (outcome.isPresent()) {
       waiters.add(caller, call, outcome);
     } else if (wave.isPresent() || backlog.find(requestId).isPresent()) {
       List<SwitchId> pending =

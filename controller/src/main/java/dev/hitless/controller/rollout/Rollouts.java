@@ -61,6 +61,10 @@ public final class Rollouts {
       }
     } else if (call.getKind() == Call.Kind.COMMIT) {
       change(id, rollout -> rollout.commit(caller, call, throttle));
+    } else if (call.getKind() == Call.Kind.AWAIT
+        && around.ledger().archive().outcome(id, call.getRequestId()).isPresent()) {
+      // An outcome never changes, so only its absence needs a read.
+      read(id, caller, call);
     } else if (reading < most) {
       reading++;
       around

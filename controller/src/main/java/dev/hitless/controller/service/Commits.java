@@ -51,10 +51,12 @@ final class Commits {
   }
 
   CommitStatus get(GetCommitRequest request) {
-    Call call =
-        CommitCalls.about(request.getTenant(), request.getRequestId())
-            .setKind(Call.Kind.LOOKUP)
-            .build();
+    Call.Builder lookup =
+        CommitCalls.about(request.getTenant(), request.getRequestId()).setKind(Call.Kind.LOOKUP);
+    if (request.getWait() != CommitState.STATE_UNSPECIFIED) {
+      lookup.setKind(Call.Kind.AWAIT).setWait(CommitCalls.stage(request.getWait()));
+    }
+    Call call = lookup.build();
     return committed(call, ask(desk, call));
   }
 

@@ -75,6 +75,20 @@ class CommitApiTest {
   }
 
   @Test
+  void whoeverMayCommitCanWaitForAStateByTheRequestIdAlone() {
+    one.commit("awaited", "{'put': " + drops("leaf-1", 1, 2) + "}").ok();
+    one.commit("awaited", "{'requestId': 'r', 'replace': true, 'wait': 'COMMITTED'}").ok();
+    String commits = "/v1/tenants/awaited/commits/";
+
+    assertThat(other.get(commits + "r?wait=COLLECTED").ok().get("state").asText())
+        .isEqualTo("COLLECTED");
+    other.get(commits + "unused?wait=IN_FORCE").problem(404, "NOT_FOUND");
+    Rest viewer = other.as(cluster.issueToken("onlooker", "VIEWER"));
+    viewer.get(commits + "r?wait=COLLECTED").problem(403, "FORBIDDEN");
+    viewer.get(commits + "r").ok();
+  }
+
+  @Test
   void noClientCanPoseAsAnAutomaticRollback() {
     one.commit("posing", "{'requestId': 'unconfirmed-1-1'}").problem(400, "INVALID");
     one.commit("posing", "{'requestId': 'unconfirmed-1'}").ok();

@@ -101,10 +101,20 @@ final class Submission {
         unparsed == null
             ? context.client().commit(request)
             : context.json().send(line.tenant(), requestId, request.getWait(), unparsed);
-    answer.thenAccept(outcome -> onAnswer(request, outcome));
+    answer.thenAccept(outcome -> onAnswer(outcome, () -> ask(request)));
   }
 
-  private synchronized void onAnswer(CommitRequest request, Outcome outcome) {
+  /** Once it is committed the request id says it all, and a large change needn't travel again. */
+  private void await(CommitState state) {
+    if (!over) {
+      context
+          .client()
+          .await(line.tenant(), requestId, state)
+          .thenAccept(outcome -> onAnswer(outcome, () -> await(state)));
+    }
+  }
+
+  private synchronized void onAnswer(Outcome outcome, Runnable askAgain) {
     double nowMs = nowMs();
     if (over) {
       return;
@@ -122,9 +132,9 @@ final class Submission {
         end();
       }
       case REFUSED -> end();
-      case IN_FORCE -> ask(again(request, CommitState.COLLECTED));
-      case COMMITTED -> AFTER_A_BREATH.execute(() -> ask(again(request, CommitState.IN_FORCE)));
-      case UNKNOWN, NOT_FOUND -> AFTER_A_BREATH.execute(() -> ask(request));
+      case IN_FORCE -> await(CommitState.COLLECTED);
+      case COMMITTED -> AFTER_A_BREATH.execute(() -> await(CommitState.IN_FORCE));
+      case UNKNOWN, NOT_FOUND -> AFTER_A_BREATH.execute(askAgain);
     }
   }
 
@@ -145,11 +155,6 @@ final class Submission {
                     kind,
                     Answers.version(outcome),
                     Answers.describe(outcome)));
-  }
-
-  /** The change travels again, or it would be another one. The time to wait is the usual. */
-  private static CommitRequest again(CommitRequest request, CommitState wait) {
-    return request.toBuilder().clearTimeoutMs().setWait(wait).build();
   }
 
   private double nowMs() {
