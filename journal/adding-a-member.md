@@ -24,6 +24,9 @@ changed where the asker dialled the member, and answered that all was well.
 
 The check is made from one controller. It can't show that the others, or the agents, reach the same addresses.
 
+The check must also dial exactly as the members do. At first it didn't, and passed a peer address of IPv6 that they couldn't dial,
+because gRPC wants its brackets escaped. All three now get their target from `HostAndPort`.
+
 ## Whose address wins
 
 Each member carries the index of the log at which it was added, and the highest for a name wins. Flags count as 0 and win a tie, so

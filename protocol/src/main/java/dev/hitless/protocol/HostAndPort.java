@@ -3,6 +3,8 @@ package dev.hitless.protocol;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 
 /** Reads the addresses of controllers as strictly as gRPC does when it dials them. */
 public final class HostAndPort {
@@ -27,6 +29,11 @@ public final class HostAndPort {
     } catch (URISyntaxException _) {
       throw malformed(text);
     }
+  }
+
+  /** What gRPC is given to dial. That is a URI, in whose path the brackets of IPv6 are escaped. */
+  public static String asGrpcTarget(String text) {
+    return "dns:///" + URLEncoder.encode(text, StandardCharsets.UTF_8);
   }
 
   private static IllegalArgumentException malformed(String text) {

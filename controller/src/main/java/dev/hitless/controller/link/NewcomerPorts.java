@@ -111,9 +111,8 @@ public final class NewcomerPorts implements OtherPorts {
   }
 
   private boolean answers(String address, PortIdentity expected) {
-    InetSocketAddress parts = HostAndPort.parse(address);
     ManagedChannel channel =
-        NettyChannelBuilder.forAddress(parts.getHostString(), parts.getPort())
+        NettyChannelBuilder.forTarget(HostAndPort.asGrpcTarget(address))
             .sslContext(credentials.forDialingControllers())
             .proxyDetector(_ -> null)
             .build();

@@ -6,6 +6,7 @@ import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Event;
 import dev.hitless.ledger.log.Member;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.protocol.HostAndPort;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.wire.peer.Heartbeat;
@@ -110,7 +111,7 @@ public final class PeerPort implements AutoCloseable {
 
   private ManagedChannel dial(String address) {
     EventLoopGroup loops = Objects.requireNonNull(port).loops();
-    return NettyChannelBuilder.forTarget("dns:///" + address)
+    return NettyChannelBuilder.forTarget(HostAndPort.asGrpcTarget(address))
         .eventLoopGroup(loops)
         .channelType(EventLoopGroups.socketChannelType(loops))
         .sslContext(dialing)

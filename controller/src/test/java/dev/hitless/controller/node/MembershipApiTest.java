@@ -88,6 +88,25 @@ class MembershipApiTest {
   }
 
   @Test
+  void controllerIsDialledAtAddressesOfIpv6() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1")) {
+      Rest api = cluster.api(0);
+      ControllerAddresses c2 = cluster.startJoiner(folder, "c2");
+
+      add(api, "c2", asIpv6(c2.ledger()), asIpv6(c2.peer()), asIpv6(c2.agents().orElseThrow()))
+          .ok();
+
+      await().atMost(TestCluster.PATIENCE).until(() -> shardsOfSecond(api.get("/v1/cluster")) > 0);
+      await().atMost(TestCluster.PATIENCE).until(cluster.node(0).parts.peers()::isMeshed);
+    }
+  }
+
+  /** The same address, mapped, so that the machine needs no IPv6. */
+  private static String asIpv6(String address) {
+    return "[::ffff:" + address.replace(":", "]:");
+  }
+
+  @Test
   void removedNameReturnsAtNewAddressesThoughTheOthersWereStartedWithTheOld() throws Exception {
     try (var cluster = new TestCluster(folder, "c1", "c2", "c3")) {
       cluster.node(2).close();

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.log.transport;
 
+import dev.hitless.protocol.HostAndPort;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.Revocations;
@@ -198,7 +199,7 @@ public final class Transport implements AutoCloseable {
   private Link dial(String address) throws IOException {
     try {
       var builder =
-          NettyChannelBuilder.forTarget("dns:///" + address)
+          NettyChannelBuilder.forTarget(HostAndPort.asGrpcTarget(address))
               .channelType(NioSocketChannel.class)
               .eventLoopGroup(network)
               .directExecutor()
