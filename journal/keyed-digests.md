@@ -40,6 +40,14 @@ slice's next write.
 **A wrong guess:** that the cookie needed no verifying at all. Without it, a slice that lost a rule while no agent ran passed for a
 whole one with other contents. The survey still found it, but its repair was not counted as one, and a test said so.
 
+## The agent's fingerprints
+
+An agent skips decoding a tenant's entries if the sum of their fingerprints is as it was. That hash was public too, so a tenant could
+have chosen rules whose loss or return by a foreign write went unmended. A secret starting value would not have been enough: three
+bits of one word and two of the next cancelled whatever came before, as `FlowDumpTest` shows. It is now SipHash, under a key of the process's own.
+That takes 190 to 340 ns for an entry, against 32 to 45 (three rounds each, at a load average of 55). By arithmetic, re-reading 40 million rules
+every five minutes then takes under a twentieth of a core in all.
+
 ## The check
 
 The simulation's tenants forge rules against the old sum (`Forgery`), and `digest-without-a-key` plants that sum again. It was caught by 48 of 200

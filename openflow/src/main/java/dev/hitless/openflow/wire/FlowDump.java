@@ -1,23 +1,33 @@
 package dev.hitless.openflow.wire;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowSink;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 
 /**
- * Flow entries as a switch sent them. Taking an entry's fingerprint costs a small fraction of
- * decoding it, so a reader can pass over what it has seen before.
+ * Flow entries as a switch sent them. Taking an entry's fingerprint costs less than decoding it, so
+ * a reader can pass over what it has seen before.
  */
 public final class FlowDump {
   /** A fingerprint covers all of an entry but its age and counters, in this switch's encoding. */
   public interface Skimmer {
     void accept(int table, long cookie, long fingerprint);
   }
+
+  /**
+   * Tenants choose the entries, so the key is secret: a foreign write that left the sum of their
+   * fingerprints as it was would go unmended. No fingerprint leaves the process.
+   */
+  private static final HashFunction FINGERPRINT =
+      Hashing.sipHash24(new SecureRandom().nextLong(), new SecureRandom().nextLong());
 
   private final List<ByteBuf> parts = new ArrayList<>();
 
@@ -43,7 +53,7 @@ public final class FlowDump {
 
   public void skim(Skimmer skimmer) {
     for (ByteBuf part : parts) {
-      FlowStatsCodec.skimEntries(part.duplicate(), skimmer);
+      FlowStatsCodec.skimEntries(part.duplicate(), FINGERPRINT, skimmer);
     }
   }
 

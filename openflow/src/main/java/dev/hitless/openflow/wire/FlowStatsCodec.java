@@ -1,5 +1,7 @@
 package dev.hitless.openflow.wire;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hasher;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowSink;
@@ -70,22 +72,16 @@ public final class FlowStatsCodec {
     return start;
   }
 
-  static void skimEntries(ByteBuf in, FlowDump.Skimmer skimmer) {
+  static void skimEntries(ByteBuf in, HashFunction hash, FlowDump.Skimmer skimmer) {
     while (in.isReadable()) {
       int start = skipEntry(in);
       int table = in.getUnsignedByte(start + TABLE_AT);
       long cookie = in.getLong(start + COOKIE_AT);
-      long hash = mix(mix(mix(table) ^ cookie) ^ in.getLong(start + PRIORITY_AT));
-      for (int at = start + MATCH_AT; at < in.readerIndex(); at += Long.BYTES) {
-        hash = mix(hash ^ in.getLong(at));
-      }
-      skimmer.accept(table, cookie, mix(hash));
+      Hasher hasher = hash.newHasher().putInt(table).putLong(cookie);
+      hasher.putLong(in.getLong(start + PRIORITY_AT));
+      hasher.putBytes(in.nioBuffer(start + MATCH_AT, in.readerIndex() - start - MATCH_AT));
+      skimmer.accept(table, cookie, hasher.hash().asLong());
     }
-  }
-
-  private static long mix(long word) {
-    long product = (word ^ word >>> 29) * 0x9e3779b97f4a7c15L + 1;
-    return product ^ product >>> 32;
   }
 
   static void readEntries(ByteBuf in, LongPredicate wantedCookie, FlowSink sink) {

@@ -45,6 +45,19 @@ class FlowDumpTest {
     assertThat(withEachBitFlipped(32, 48)).containsOnly(fingerprint(entry));
   }
 
+  /** These bits cancel in a chain of shifts and multiplications, whatever it starts from. */
+  @Test
+  void aChangeToOneWordIsNotUndoneByOneToTheNext() {
+    int at = entry.readableBytes() - 2 * Long.BYTES;
+    ByteBuf forged =
+        entry
+            .copy()
+            .setLong(at, entry.getLong(at) ^ (1L << 63 | 1L << 34 | 1L << 5))
+            .setLong(at + Long.BYTES, entry.getLong(at + Long.BYTES) ^ (1L << 63 | 1L << 31));
+
+    assertThat(fingerprint(forged)).isNotEqualTo(fingerprint(entry));
+  }
+
   private List<Long> withEachBitFlipped(int fromByte, int untilByte) {
     var fingerprints = new ArrayList<Long>();
     for (int bit = fromByte * Byte.SIZE; bit < untilByte * Byte.SIZE; bit++) {
