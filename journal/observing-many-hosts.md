@@ -20,7 +20,10 @@ The checker compares two of a switch's times with the driver's: when a probe end
 A reading was taken between question and answer, which bounds the clock's offset on both sides with no guess about the network. Bounds
 carry over to the next reading, widened by the 500 parts in a million that NTP may slew, so one slow answer costs nothing. Reports wait
 for the next reading, and if that contradicts the last, the clock was set, and those reports get both ranges. A probe gets its latest
-possible time, and a change its whole range. A step that is smaller than a reading's round trip can pass unseen until the bounds have widened.
+possible time, and a change its whole range, both up to the report's arrival. A step that is smaller than a reading's round trip can pass unseen until the bounds have widened.
+
+An agent's log keeps its host's times, but its lines stay in their order, so that a clock that is set back neither hides a stale write nor makes
+one up. Between the logs of two processes, as in an upgrade, only the times tell.
 
 Without this, `SeveralHostsIT`, whose two hosts are 3 s wrong, reports 584 committed rules removed.
 

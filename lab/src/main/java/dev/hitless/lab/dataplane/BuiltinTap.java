@@ -135,7 +135,7 @@ final class BuiltinTap implements Tap {
 
     @Override
     public void onChange(Change change) {
-      feed.onChange(change);
+      feed.onChange(change, WallClock.nanos());
     }
 
     @Override

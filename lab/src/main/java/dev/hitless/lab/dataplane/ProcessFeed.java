@@ -49,8 +49,11 @@ final class ProcessFeed {
                 trace.endedAt(Math.min(nowNanos, trace.timeNanos() - offset.minNanos()))));
   }
 
-  /** A change gets the whole range of times, and stays behind its switch's last one. */
-  synchronized void onChange(Change change) {
+  /**
+   * A change gets the whole range of times up to its report, and stays behind its switch's last
+   * one.
+   */
+  synchronized void onChange(Change change, long nowNanos) {
     pass(
         offset -> {
           long earliest =
@@ -58,7 +61,8 @@ final class ProcessFeed {
                   change.switchId(),
                   change.timeNanos() - offset.maxNanos(),
                   (last, next) -> Math.max(last + 1, next));
-          long spread = Math.max(0, change.timeNanos() - offset.minNanos() - earliest);
+          long latest = Math.min(nowNanos, change.timeNanos() - offset.minNanos());
+          long spread = Math.max(0, latest - earliest);
           listener.onChange(
               new Change(change.switchId(), earliest, spread, change.removed(), change.added()));
         });

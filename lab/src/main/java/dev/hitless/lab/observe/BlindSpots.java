@@ -53,18 +53,23 @@ public record BlindSpots(long fromNanos, long untilNanos, List<Event> excuses) {
                 .formatted(missing.size(), missing.stream().limit(MAX_NAMED).toList()));
   }
 
+  /** A process goes on answering for as long as any of its switches is up. */
   private boolean isUnexplained(Gap gap) {
+    return gap.switchIds().stream().anyMatch(id -> isUnexplained(gap, id));
+  }
+
+  private boolean isUnexplained(Gap gap, String switchId) {
     List<Outage> outages =
         excuses.stream()
             .filter(Outage.class::isInstance)
             .map(Outage.class::cast)
             .filter(outage -> outage.kind() != Outage.Kind.LINK_CUT)
-            .filter(outage -> gap.switchIds().contains(outage.switchId()))
+            .filter(outage -> outage.switchId().equals(switchId))
             .filter(outage -> outage.fromNanos() < gap.untilNanos())
             .filter(outage -> outage.untilNanos() > gap.fromNanos())
             .sorted(Comparator.comparingLong(Outage::fromNanos))
             .toList();
-    if (gap.broken() && outages.isEmpty()) {
+    if (gap.broken() && outages.stream().noneMatch(each -> each.kind() == Outage.Kind.REBOOTED)) {
       return true;
     }
     long explainedUntil = Math.max(gap.fromNanos(), fromNanos);

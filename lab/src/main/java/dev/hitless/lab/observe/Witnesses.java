@@ -5,8 +5,10 @@ import dev.hitless.lab.LabException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -36,7 +38,8 @@ public record Witnesses(
     try (Stream<Path> files = Files.isDirectory(dir) ? Files.list(dir) : Stream.empty()) {
       for (Path file : files.sorted().toList()) {
         try (Stream<String> lines = Files.lines(file)) {
-          lines.forEach(line -> witnesses.take(List.of(line.split(" ", -1)), history));
+          var lastNanos = new HashMap<String, Long>();
+          lines.forEach(line -> witnesses.take(List.of(line.split(" ", -1)), lastNanos, history));
         }
       }
     } catch (IOException | NumberFormatException | IndexOutOfBoundsException e) {
@@ -45,9 +48,11 @@ public record Witnesses(
     return witnesses;
   }
 
-  private void take(List<String> words, Consumer<Event> history) {
-    long nanos = 1000 * Long.parseLong(words.get(0));
+  /** A switch's lines stay in the order of their file, even if that host's clock was set back. */
+  private void take(List<String> words, Map<String, Long> lastNanos, Consumer<Event> history) {
     String id = words.get(1);
+    long nanos =
+        lastNanos.merge(id, 1000 * number(words, 0), (last, next) -> Math.max(last + 1, next));
     switches.add(id);
     switch (words.get(2)) {
       case "serving" -> {

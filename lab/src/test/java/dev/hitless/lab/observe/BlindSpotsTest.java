@@ -45,6 +45,23 @@ class BlindSpotsTest {
   }
 
   @Test
+  void aPauseDoesNotExplainABrokenConnection() {
+    assertThat(given(outage("leaf", Outage.Kind.PAUSED, 20, 27)).ofSwitches(gap(20, 21, true)))
+        .isPresent();
+  }
+
+  @Test
+  void aFaultOfOneSwitchDoesNotExplainTheSilenceOfThoseThatShareItsProcess() {
+    var both =
+        List.of(new Gap("tcp:d:1", List.of("leaf", "spine"), 20 * SECOND, 50 * SECOND, true));
+    Outage leaf = outage("leaf", Outage.Kind.REBOOTED, 20, 55);
+
+    assertThat(given(leaf).ofSwitches(both)).isPresent();
+    assertThat(given(leaf, outage("spine", Outage.Kind.REBOOTED, 20, 55)).ofSwitches(both))
+        .isEmpty();
+  }
+
+  @Test
   void whatHappensBeforeTheClockStartsIsNone() {
     assertThat(given().ofSwitches(gap(0, 9, true))).isEmpty();
   }
