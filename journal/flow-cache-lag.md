@@ -66,3 +66,7 @@ dumped the cache, on three cores that builds were using too.
 The counts are small, so the choice rests also on the reason: `dpctl/del-flows` empties the datapath without asking the revalidators.
 The first purge hands the packet counts to the tables. The last forgets flows that were cached in between, which would otherwise
 not be cached again. The kernel's datapath was again not available.
+
+The flush costs a bridge's neighbours little that the purge didn't. In `scripts/measure-cache-throughput`, five rounds on three cores at a load
+average of 35, the datapath carried a median of 579,000 packets/s untouched, 444,000 (397,000 to 477,000) with 20 purges a second, and
+430,000 (363,000 to 453,000) with 20 of the whole cure.

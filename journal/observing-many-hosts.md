@@ -50,3 +50,7 @@ In the first run the doubt about a report's time was at most 6 to 14 ms on nine 
 **The refusals are the system's, and are not mended.** The ten that were printed say `SWITCH_UNREACHABLE`, and fall in the agents' upgrade, in
 which five processes on a host took 25 s each to take over. The six handovers that we looked at left their switch without an agent for 20 to 680 ms.
 Nine of the ten were of wide tenants. Our guess is that a wide commit waits for a moment at which all its switches are reachable at once, and that none comes.
+
+To see that ordinary faults leave no blind spot, we gave `steady --scale 0.004 --seconds 45 --seed 5` pauses of 12 and 10 s and two reboots, one of
+them during a pause. Nothing was unobserved, but **the run failed, with 201 probes dropped**: the whole lab shared three cores of a
+machine with a load average of 66, and a rebooted switch took 6.7 s to start and refill, where 5 s are excused. It was not run again.
