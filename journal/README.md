@@ -81,5 +81,6 @@ a commit of this repository. Read the first two entries first.
 - [A paused Open vSwitch lost probes as it woke](paused-open-vswitch.md)
 - [Undoing what made the fault tests softer](strict-fault-tests.md)
 - [Cutting the power under a real process](power-loss.md)
+- [A torn last entry stopped a controller from starting](torn-log.md)
 - [Judging real traffic](real-traffic.md)
 - [Fuzzing, and how long the fault tests let a commit take](fuzzing.md)

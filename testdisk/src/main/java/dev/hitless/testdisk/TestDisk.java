@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * <p>It needs a C compiler and no privilege. One process at a time may use it.
  *
  * @param root what the process takes for its disk
- * @param work a folder outside that, for the record of the syncs, which grows with what is synced
+ * @param work a folder beside that, for the record of the syncs, which grows with what is synced
  */
 public record TestDisk(Path root, Path work) {
   private static final String LIBRARY = "librecord-syncs.so";
@@ -78,12 +78,18 @@ public record TestDisk(Path root, Path work) {
     }
   }
 
-  /** Drops all that was not synced, and ends any delay. The process must be dead. */
+  /**
+   * Drops all that was not synced, but for a torn scrap of each append, and ends any delay. The
+   * process must be dead.
+   */
   public void losePower() {
     try {
       if (isRecording()) {
+        Path synced = work.resolve("rebuilt");
+        syncs().rebuild(synced);
+        TornWrites.add(root, synced);
         delete(root);
-        syncs().rebuild(root);
+        Files.move(synced, root);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("can't cut the power of the test disk " + root, e);

@@ -45,6 +45,8 @@ class TestDiskTest {
           sync('old'); write(open('old', O_WRONLY), b'h'); sync('old')        | old=has
           sync('old'); put('old', 'hed', 3); sync('old')                      | old=washed
           sync('old'); ftruncate(open('old', O_WRONLY), 1); sync('old')       | old=w
+          put('old', 'hing', 3)                                               | old=washi
+          put('old', '_never_made durable', 3)                                | old=was_never_
           truncate('old', 0)                                                  | old=was
           put('new', 'x'); sync('new')                                        | old=was
           put('new', 'x'); sync('.')                                          | new= old=was

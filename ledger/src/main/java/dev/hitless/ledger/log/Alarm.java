@@ -56,7 +56,8 @@ final class Alarm {
     }
     return """
     the ledger's disk is full or damaged: %s. If it is full, make room and start this controller \
-    again. Otherwise empty %s and start it again: it will copy the ledger from the others."""
+    again. Otherwise, if all the others are well, move %s aside and start it again: it will copy \
+    the ledger from them. If they are not, delete nothing, and see docs/ledger.md."""
         .formatted(cause.getMessage(), directory);
   }
 

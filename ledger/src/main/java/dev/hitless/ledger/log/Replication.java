@@ -2,6 +2,7 @@ package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.log.transport.Transport;
 import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -88,6 +89,12 @@ final class Replication {
   void start() throws LogFailure {
     try {
       openDisk();
+    } catch (OverlappingFileLockException e) {
+      throw abandon(
+          "another controller is running on "
+              + settings.directory()
+              + ". Stop it, or use another folder",
+          e);
     } catch (IOException | RuntimeException e) {
       throw abandon(alarm.describeDisk(e), e);
     }
@@ -112,6 +119,7 @@ final class Replication {
 
   private void openDisk() throws IOException {
     Watchdog.requireRoom(settings);
+    TornTail.dropIn(RatisSettings.logFolder(settings));
     folder.syncLeftovers();
     raft.server().start();
     folder.syncWithParents();
@@ -130,7 +138,7 @@ final class Replication {
       throw abandon(
           """
           the disk in %s says that %s is the only voter, but its members are given as %s. If the \
-          cluster has more voters by now, this disk is old: empty it. If not, give only %2$s as a member."""
+          cluster has more voters by now, this disk is old: move it aside. If not, give only %2$s as a member."""
               .formatted(settings.directory(), settings.name(), named),
           null);
     }

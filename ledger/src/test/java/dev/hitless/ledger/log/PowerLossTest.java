@@ -14,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A cluster runs in another process, on one test disk, and writes down each record that it is told
- * is committed. All its members then lose power together, and are started again here.
+ * is committed. A write whose sync hangs is left torn. All its members then lose power together,
+ * and are started again here.
  */
 class PowerLossTest {
   /** What the cluster does before it loses power. */
