@@ -29,6 +29,7 @@ public final class Replica {
   private static final long READ_AGAIN_MS = 1_000;
   private static final long PROBE_EVERY_MS = 500;
   private static final long OUT_OF_TOUCH_MS = 2_500;
+  private static final long REOPENING_MS = 1_000;
 
   /** A record on its way, proposed again and again until it shows up in the log. */
   public final class Proposal {
@@ -78,6 +79,7 @@ public final class Replica {
   private long readId;
   private long readBegunMs;
   private long readSentMs;
+  private long lastOutOfTouchMs;
   private OptionalLong freshAsOfMs = OptionalLong.empty();
 
   public Replica(ControllerId self, long incarnation, Retention retention, Outbox out) {
@@ -132,6 +134,11 @@ public final class Replica {
   public boolean isInTouch() {
     return freshAsOfMs.isPresent()
         && out.nowMs() - freshAsOfMs.getAsLong() < OUT_OF_TOUCH_MS + 2 * lagMs();
+  }
+
+  /** Out of touch now, or so lately that the agents are still being heard again. */
+  public boolean wasJustOutOfTouch() {
+    return !isInTouch() || out.nowMs() - lastOutOfTouchMs < REOPENING_MS + lagMs();
   }
 
   public void onLagged(long waitedMs) {
@@ -198,6 +205,7 @@ public final class Replica {
     List<Runnable> finished = readers;
     if (id == readId && finished != null) {
       readers = null;
+      lastOutOfTouchMs = isInTouch() ? lastOutOfTouchMs : out.nowMs();
       freshAsOfMs = OptionalLong.of(readSentMs);
       finished.forEach(Runnable::run);
     }

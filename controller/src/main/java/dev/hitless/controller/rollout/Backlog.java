@@ -36,6 +36,13 @@ final class Backlog {
   private static final long LEAST_ROOM_POLL_MS = 10;
   private static final long MOST_ROOM_POLL_MS = 100;
   private static final long LONGEST_TURN_WAIT_MS = 2_000;
+  private static final Refusal NO_MAJORITY =
+      Refusal.newBuilder()
+          .setReason(Refusal.Reason.TIMED_OUT)
+          .setMessage(
+              "the deadline passed while the tenant's controller could not reach a majority of"
+                  + " the controllers. Send it again with a new request id, and see: hitless status")
+          .build();
 
   private final Surroundings around;
   private final Timer timer;
@@ -138,7 +145,8 @@ final class Backlog {
     }
   }
 
-  void refuse(TenantRecord.Builder record, Tenant tenant, String requestId, Refusal refusal) {
+  void refuse(TenantRecord.Builder record, Tenant tenant, String requestId, Refusal found) {
+    Refusal refusal = isForWantOfMajority(found) ? NO_MAJORITY : found;
     String stays =
         tenant.version().equals(Version.NONE)
             ? ". Nothing has changed."
@@ -163,6 +171,13 @@ final class Backlog {
             .setAccount(account)
             .setRefusal(refusal.toBuilder().setMessage(why + stays)));
     around.out().count(Counters.Name.COMMITS_REFUSED);
+  }
+
+  /** Without the ledger no switch counts as reachable, and no change gets its turn. */
+  private boolean isForWantOfMajority(Refusal refusal) {
+    return (refusal.getReason() == Refusal.Reason.SWITCH_UNREACHABLE
+            || refusal.getReason() == Refusal.Reason.TIMED_OUT)
+        && around.replica().wasJustOutOfTouch();
   }
 
   /** Drops the requests whose refusals there was no room for, and gives what to answer them. */

@@ -7,6 +7,7 @@ import dev.hitless.policy.Change;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +27,23 @@ class SilentSwitchTest extends ThreeSwitches {
         .isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
     assertThat(bench.await(stuck).getRefused().getMessage())
         .contains("core", "Version 2 stays in force");
+  }
+
+  @Test
+  void noSwitchIsBlamedForALedgerWithoutAMajority() {
+    bench.disconnect(CORE);
+    Call.Builder late = call(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE);
+    submit(late);
+    bench.run(20);
+
+    // Its agent is back in good time, and nothing may be sent to it before the ledger is read.
+    bench.connect(CORE);
+    bench.standStill(5_000);
+    bench.run(100);
+
+    Refusal refusal = bench.await(submit(late)).getRefused();
+    assertThat(refusal.getReason()).isEqualTo(Refusal.Reason.TIMED_OUT);
+    assertThat(refusal.getMessage()).contains("majority", "Version 1 stays in force");
   }
 
   @Test
