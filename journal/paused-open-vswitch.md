@@ -21,7 +21,7 @@ so that it gave a probe up in the microsecond that it sent it.
 | veth ports and the `netdev` datapath | Not built: it needs root, and moves the overrun to the next switch's socket |
 | **The lab queues for the frozen switch, and lets the queue in slowly** | Built |
 
-## The choice
+## The first choice
 
 When a workload pauses or reboots a switch or cuts a link, the lab carries the frames between Open vSwitches (`Cables`). For a frozen
 switch it leaves 32 frames in the sockets, queues the rest, and lets those in at 500 a second once the switch runs (`Inlet`).
@@ -41,7 +41,7 @@ rewrote the neighbours' databases to get round their back-off of up to 8 s. Work
 ## Undone
 
 Metering made the fault softer after a test had failed, and nobody else had checked that the test was wrong. `5be7a65` removes it, and
-a workload that only pauses has direct links again. **So a pause of Open vSwitch fails the run once more.** With the ten pauses above, on
+a workload that only pauses has direct links again. So a pause of Open vSwitch failed the run once more. With the ten pauses above, on
 four shared cores:
 
 | | probes | lost and excused | lost with no excuse |
@@ -52,3 +52,29 @@ four shared cores:
 The reports give 20 of those in full. Each was sent within about 150 ms after a switch woke, was taken by its socket, and never arrived. In
 the second run no policy changed meanwhile, which points to the `dummy` ports' queues as before, and not to the controller. We did not
 count the drops inside Open vSwitch.
+
+## The second reading
+
+**The test was wrong: its cabling lost frames between switches that were all running.** We ran the ten pauses again, and compared
+what each port says it sent with what its peer received. 4,833 frames had passed a switch's tables and vanished in a link, against
+4,552 lost probes (a probe that is denied further on is no loss). The counters can't tell during from after a pause, but the runs without commits,
+above and below, can: no version is collected in them, and only the cabling differs.
+
+The metering was wrong as well. New frames overtook the old, and the old trickled in for seconds. `Inlet` is now flow control instead:
+
+- Nothing is dropped unless the switch is frozen. Then each port keeps its first 384 frames, the ones most likely to outlive their version.
+- No frame overtakes another at its port, and nothing waits for a timer.
+- Frames from links carry a version, and go in at once. The edge ports take turns, so that their backlogs don't overrun the uplinks together.
+
+No check, excuse, limit or workload changed. One run each, on six cores of a busy machine:
+
+| cabling | probes | lost and excused | lost with no excuse |
+|---|---|---|---|
+| Direct links | 109,411 | 4,510 | **42** |
+| All ports take turns, with 512 frames each | 112,502 | 1,939 | **74** |
+| Only the edge ports take turns, with 384 | 112,580 | 3,645 | **0** |
+| The same, with no commit until after the last pause | 90,314 | 1,488 | **0** |
+
+The second row was our mistake, and shows that nothing is hidden. Stamped frames waited behind the edge ports' backlog, and the ten that
+were printed had been sent about 600 ms before their version was reported collected. A machine too slow to work off a link's backlog within the grace period
+will fail in the same way. Three or more links whose backlogs all leave by one port could still overrun it.

@@ -17,8 +17,18 @@ import java.util.function.Function;
  */
 public final class Cables implements AutoCloseable {
   private final Map<Port, Plug> plugs = new ConcurrentHashMap<>();
-
+  private final Map<String, Inlet> inlets = new ConcurrentHashMap<>();
   private final Set<Port> cutEnds = ConcurrentHashMap.newKeySet();
+
+  /** Makes probes go in through each switch's {@link Inlet}. */
+  public Tap inFrontOf(Tap tap) {
+    var edges = (OvsTap) tap;
+    return tap.sendingBy(
+        (switchId, port, frame) ->
+            edges.plug(switchId, port) instanceof Plug plug
+                && plug.isConnected()
+                && inlet(switchId).queue(plug, frame));
+  }
 
   @Override
   public void close() {
@@ -45,9 +55,16 @@ public final class Cables implements AutoCloseable {
     cutEnds.remove(otherEnd);
   }
 
+  Inlet inlet(String switchId) {
+    return inlets.computeIfAbsent(switchId, _ -> new Inlet());
+  }
+
   private void carry(byte[] frame, Port from, Port to) {
-    if (!cutEnds.contains(from) && !cutEnds.contains(to) && plugs.get(to) instanceof Plug plug) {
-      plug.send(frame);
+    if (!cutEnds.contains(from)
+        && !cutEnds.contains(to)
+        && plugs.get(to) instanceof Plug plug
+        && inlet(to.switchId()).admits(plug)) {
+      plug.sendHoweverFarBehind(frame);
     }
   }
 }

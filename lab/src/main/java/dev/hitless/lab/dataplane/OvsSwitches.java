@@ -82,17 +82,19 @@ final class OvsSwitches implements Switches {
 
   @Override
   public void pause(Collection<String> switchIds) {
-
+    setFrozen(switchIds, true);
     each(switchIds, id -> pid(id).orElseThrow().pause());
   }
 
   @Override
   public void resume(Collection<String> switchIds) {
+    setFrozen(switchIds, false);
     each(switchIds, id -> pid(id).orElseThrow().resume());
   }
 
   @Override
   public void powerOff(Collection<String> switchIds) {
+    setFrozen(switchIds, false);
     each(
         switchIds,
         id -> {
@@ -149,6 +151,10 @@ final class OvsSwitches implements Switches {
 
   private Endpoint.Unix socket(Fabric.Port port) {
     return PrivateOvs.port(folder(port.switchId()), port.number());
+  }
+
+  private void setFrozen(Collection<String> switchIds, boolean frozen) {
+    cables.ifPresent(own -> switchIds.forEach(id -> own.inlet(id).setFrozen(frozen)));
   }
 
   private Cables cables() {

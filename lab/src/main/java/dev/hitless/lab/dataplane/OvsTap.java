@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Plays the hosts at every edge port of Open vSwitches, and sees only the probes that arrive. */
 final class OvsTap implements Tap {
@@ -35,7 +36,11 @@ final class OvsTap implements Tap {
 
   @Override
   public boolean send(String switchId, int port, byte[] frame) {
-    return plugs.get(new Port(switchId, port)) instanceof Plug plug && plug.send(frame);
+    return plug(switchId, port) instanceof Plug plug && plug.send(frame);
+  }
+
+  @Nullable Plug plug(String switchId, int port) {
+    return plugs.get(new Port(switchId, port));
   }
 
   @Override

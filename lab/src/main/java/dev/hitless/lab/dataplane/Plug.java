@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.LengthFieldPrepender;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The lab's connection to one port of an Open vSwitch. It dials again until it is closed. */
-final class Plug implements AutoCloseable {
+final class Plug implements Inlet.Socket, AutoCloseable {
   private static final int LENGTH_BYTES = 2;
   private static final int LONGEST_FRAME = 0xffff;
   private static final int RETRY_MS = 20;
@@ -23,6 +24,7 @@ final class Plug implements AutoCloseable {
   private final Endpoint socket;
   private final Consumer<byte[]> receiver;
   private volatile @Nullable Channel channel;
+  private volatile @Nullable Channel shrunk;
   private volatile boolean closed;
 
   Plug(Endpoint socket, Consumer<byte[]> receiver) {
@@ -42,6 +44,30 @@ final class Plug implements AutoCloseable {
       return true;
     }
     return false;
+  }
+
+  void sendHoweverFarBehind(byte[] frame) {
+    if (channel instanceof Channel open) {
+      open.writeAndFlush(Unpooled.wrappedBuffer(frame));
+    }
+  }
+
+  @Override
+  public void write(byte[] frame, Runnable then) {
+    if (channel instanceof Channel open) {
+      open.eventLoop().execute(() -> write(open, frame, then));
+    } else {
+      Loops.SHARED.execute(then);
+    }
+  }
+
+  /** The smallest buffer holds about six frames, so a write ends only as the switch reads. */
+  private void write(Channel open, byte[] frame, Runnable then) {
+    if (!open.equals(shrunk) && open.isActive()) {
+      open.config().setOption(ChannelOption.SO_SNDBUF, 1);
+      shrunk = open;
+    }
+    open.writeAndFlush(Unpooled.wrappedBuffer(frame)).addListener(_ -> then.run());
   }
 
   @Override

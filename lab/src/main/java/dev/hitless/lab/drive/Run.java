@@ -123,7 +123,7 @@ public final class Run {
               new Submission.Context(
                   cluster.client(), new JsonCommits(setup.lab()), recorder, activity, startNanos),
               setup.mostUnanswered());
-      Tap tap = observer.tap();
+      Tap tap = setup.faults().inFrontOf(observer.tap());
       Parallel.run(() -> prober.run(tap), () -> play(commits, startNanos, observer));
       var span = new Span(startWallNanos, WallClock.nanos());
       Coverage coverage = observer.tap().coverage();

@@ -1,5 +1,6 @@
 package dev.hitless.lab.fault;
 
+import dev.hitless.lab.dataplane.Tap;
 import dev.hitless.lab.observe.Observer;
 import dev.hitless.lab.workload.Workload;
 import dev.hitless.lab.workload.Workload.Scheduled;
@@ -14,6 +15,11 @@ public sealed interface Faults permits Injector, Faults.Declared {
   List<Scheduled> schedule();
 
   void beforeClockStarts();
+
+  /** The way for probes into switches that these faults may freeze. */
+  default Tap inFrontOf(Tap tap) {
+    return tap;
+  }
 
   /** Returns once the last scheduled fault is over. */
   void run(long startNanos, Observer observer, Supplier<String> leader);

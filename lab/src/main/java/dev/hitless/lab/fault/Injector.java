@@ -3,6 +3,7 @@ package dev.hitless.lab.fault;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
+import dev.hitless.lab.dataplane.Tap;
 import dev.hitless.lab.deploy.Lab;
 import dev.hitless.lab.fault.FaultLog.Occurrence;
 import dev.hitless.lab.observe.Observer;
@@ -36,6 +37,11 @@ public record Injector(
     if (schedule.stream().anyMatch(Injector::needsOldDisk)) {
       lab.controllers().keepOldDisks();
     }
+  }
+
+  @Override
+  public Tap inFrontOf(Tap tap) {
+    return network.cables().map(cables -> cables.inFrontOf(tap)).orElse(tap);
   }
 
   @Override

@@ -142,7 +142,9 @@ public final class Network implements Routes, AutoCloseable {
   }
 
   private static boolean stopsFrames(Fault fault) {
-    return fault instanceof Fault.CutLink || fault instanceof Fault.RebootSwitches;
+    return fault instanceof Fault.CutLink
+        || fault instanceof Fault.PauseSwitches
+        || fault instanceof Fault.RebootSwitches;
   }
 
   private static InetSocketAddress local(int port) {
