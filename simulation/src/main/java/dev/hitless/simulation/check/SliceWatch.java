@@ -36,6 +36,7 @@ final class SliceWatch {
   private int mayLackThrough = -1;
   private boolean blank;
   private boolean corrupted;
+  private boolean stampIsForeign;
 
   SliceWatch(Engine engine, Scenario scenario, SwitchId on, TenantHistory tenant) {
     this.engine = engine;
@@ -62,22 +63,27 @@ final class SliceWatch {
     // Only the switch knew the rows of a lost history.
     mayLackThrough = restoring ? tenant.highestBeforeRestore() : mayLackThrough;
     corrupted &= remembered;
+    stampIsForeign &= remembered;
   }
 
   /** A stamp that a stranger has put back obliges no other switch. */
   private void noteStamping(long nowMicros) {
-    if (!corrupted) {
+    if (!stampIsForeign) {
       stampedUntilMicros.put(holding.stamp(), nowMicros);
     }
   }
 
   void corrupt(List<Flow> removed, List<Flow> added) {
+    noteStamping(engine.nowMicros());
+    int stampBefore = holding.stamp();
     holding.change(removed, added);
+    stampIsForeign |= holding.stamp() != stampBefore;
     corrupted = true;
   }
 
   void noteMended() {
     corrupted = false;
+    stampIsForeign = false;
   }
 
   boolean isCorrupted() {
@@ -152,7 +158,7 @@ final class SliceWatch {
   /** Whether a packet that entered here under that version since that time must still be served. */
   boolean stampedSince(int version, long sinceMicros) {
     return version > evictedThrough
-        && ((holding.stamp() == version && !corrupted)
+        && ((holding.stamp() == version && !stampIsForeign)
             || stampedUntilMicros.getOrDefault(version, Long.MIN_VALUE) > sinceMicros);
   }
 
@@ -270,7 +276,7 @@ final class SliceWatch {
   /** Once it has settled, nothing that happened before excuses it any more. */
   void endExcuses() {
     blank = false;
-    corrupted = false;
+    noteMended();
   }
 
   @Override

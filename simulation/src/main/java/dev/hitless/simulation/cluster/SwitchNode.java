@@ -51,8 +51,8 @@ public final class SwitchNode {
   /** The master, once its agent knows the tables and so answers for mending them. */
   private @Nullable SwitchConnection keeper;
 
-  /** A stranger may have taken room that the agent counts on. */
-  private boolean tamperedWith;
+  /** Until they are gone, these may take room that the agent counts on. */
+  private final Set<Flow> strangersFlows = new HashSet<>();
 
   private FlowTables tables;
   private Roles<SwitchConnection> roles = new Roles<>();
@@ -188,6 +188,7 @@ public final class SwitchNode {
   public void reboot() {
     engine.note(this, () -> "reboots with empty tables");
     tables = new FlowTables(plan.capacity());
+    strangersFlows.clear();
     roles = new Roles<>();
     monitors.clear();
     disown(keeper);
@@ -217,7 +218,8 @@ public final class SwitchNode {
   void applyAsAStranger(List<FlowMod> mods) {
     try {
       TableChange change = tables.apply(mods);
-      tamperedWith = true;
+      change.removed().forEach(strangersFlows::remove);
+      strangersFlows.addAll(change.added());
       cluster.observer().corrupted(id(), change.removed(), change.added());
       if (keeper == null) {
         cluster.observer().mendingExcused(id());
@@ -231,11 +233,12 @@ public final class SwitchNode {
   void apply(SwitchConnection author, List<FlowMod> bundle) {
     try {
       TableChange change = tables.apply(bundle);
+      change.removed().forEach(strangersFlows::remove);
       cluster.observer().bundleApplied(id(), bundle, change.removed(), change.added());
       tellMonitors(author, change);
     } catch (OpenFlowException refusal) {
       boolean full = refusal.error().equals(OpenFlowError.TABLE_FULL);
-      if (full && tamperedWith) {
+      if (full && !strangersFlows.isEmpty()) {
         throw refusal;
       }
       throw new Violation(
