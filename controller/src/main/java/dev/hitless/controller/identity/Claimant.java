@@ -69,6 +69,11 @@ final class Claimant {
         Refusals.against(this, ledger));
   }
 
+  /** When it was last judged. */
+  boolean wasBound() {
+    return judgedOn != null && judgedOn.binding().instance() == claim.getInstance();
+  }
+
   /** Whatever was begun for it before comes to nothing. */
   int nextRound() {
     return ++round;

@@ -132,6 +132,7 @@ public final class Claimants {
 
   private void judge(Claimant claimant) {
     int round = claimant.nextRound();
+    boolean wasBound = claimant.wasBound();
     Claimant.Grounds grounds = claimant.groundsIn(around.ledger());
     claimant.judgedOn = grounds;
     SwitchBinding binding = grounds.binding();
@@ -147,6 +148,9 @@ public final class Claimants {
       admit(claimant);
     } else if (isBound) {
       succeedPredecessor(claimant, round);
+    } else if (wasBound && binding.instance() != 0) {
+      // It lost its place by being silent, and must not win it back while its successor starts.
+      close(claimant);
     } else {
       suspend(claimant);
       challenge(claimant, round, binding);

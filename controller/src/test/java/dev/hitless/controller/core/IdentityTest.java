@@ -88,6 +88,21 @@ class IdentityTest extends ThreeSwitches {
   }
 
   @Test
+  void aStreamThatARebootLeftOpenDoesNotWinTheBindingBack() {
+    bench.agent(CORE).connected = false;
+    bench.records.clear();
+    FakeAgent rebooted = newcomer(CORE);
+
+    claim(rebooted, List.of(C3));
+    bench.run(1_500);
+    assertThat(binding(CORE).instance()).isEqualTo(2);
+    sayHello(rebooted);
+
+    assertThat(rebooted.surveys).isPositive();
+    assertThat(bench.records).filteredOn(LedgerRecord::hasBindings).hasSize(1);
+  }
+
+  @Test
   void whenTheOriginalComesBackToFindACloneInItsPlaceNeitherIsWrittenTo() {
     bench.disconnect(CORE);
     FakeAgent clone = newcomer(CORE);
