@@ -106,6 +106,13 @@ public final class Device implements AutoCloseable {
     return datapath;
   }
 
+  /** Whether any connection has taken the master's role since the switch started. */
+  public CompletableFuture<Boolean> hasHadMaster() {
+    return client
+        .requestRole(Role.NO_CHANGE, 0)
+        .thenApply(state -> state.generation() != RoleState.NO_GENERATION);
+  }
+
   /** Has the switch keep its present datapath id, where it might otherwise choose another. */
   public void pinDatapathId() {
     vendor.pin(datapath);

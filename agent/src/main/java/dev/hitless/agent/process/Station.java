@@ -87,12 +87,17 @@ final class Station {
       var fresh = new Session(assignment, facilities, loop, agent, device);
       session = fresh;
       fresh.ended().thenAccept(end -> ended(fresh, end));
-      // One that has served takes the switch from nobody, and has its tables to mend.
-      long waitMs = hasServed ? 0 : LINK_WAIT_MS;
-      var linked = fresh.links().tried().orTimeout(waitMs, TimeUnit.MILLISECONDS);
-      CompletableFuture.allOf(linked, facilities.rehearsed())
+      // With nobody to take the switch from, every wait would only leave it untended for longer.
+      var mayDemote = hasServed ? CompletableFuture.completedFuture(false) : device.hasHadMaster();
+      mayDemote
+          .thenCompose(may -> may ? readyToSucceed(fresh) : CompletableFuture.completedFuture(null))
           .whenCompleteAsync((_, _) -> turnstile.enter(() -> takeOver(fresh)), loop);
     }
+  }
+
+  private CompletableFuture<Void> readyToSucceed(Session fresh) {
+    var linked = fresh.links().tried().orTimeout(LINK_WAIT_MS, TimeUnit.MILLISECONDS);
+    return CompletableFuture.allOf(linked, facilities.rehearsed());
   }
 
   private CompletableFuture<Void> takeOver(Session fresh) {

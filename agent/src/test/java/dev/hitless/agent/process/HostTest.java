@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.Examples;
+import dev.hitless.agent.device.Device;
+import dev.hitless.agent.device.SwitchAddress;
 import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.agent.process.FakeController.Peer;
 import dev.hitless.openflow.connection.Endpoint;
@@ -17,6 +19,8 @@ import dev.hitless.policy.Slice;
 import dev.hitless.softswitch.host.SwitchProcess;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Surveyed;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
@@ -26,6 +30,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +93,30 @@ class HostTest {
 
     assertThat(site.nextHello().ask(survey(1, CAPACITY)).join().getSurveyed()).isEqualTo(held);
     assertThat(site.witnessed()).contains("repaired 6");
+  }
+
+  /** On such a switch an agent waits for no paused controller, since it demotes nobody. */
+  @Test
+  void aSwitchThatHasJustStartedIsKnownToHaveHadNoMaster() throws Exception {
+    assertThat(hasHadMaster()).isFalse();
+    Host agent = site.startAgent(openflow);
+    site.nextHello();
+    assertThat(hasHadMaster()).isTrue();
+
+    agent.stop(Site.ID);
+    switches.execute(new Command.OnSwitch(Command.SwitchVerb.POWER_OFF, Site.ID.value())).join();
+    switches.execute(new Command.OnSwitch(Command.SwitchVerb.POWER_ON, Site.ID.value())).join();
+    assertThat(hasHadMaster()).isFalse();
+  }
+
+  private boolean hasHadMaster() {
+    var loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    var address = new SwitchAddress(Site.ID, openflow, Optional.empty());
+    try (Device device = Device.connect(loops, address).join()) {
+      return device.hasHadMaster().join();
+    } finally {
+      loops.shutdownGracefully();
+    }
   }
 
   @Test
