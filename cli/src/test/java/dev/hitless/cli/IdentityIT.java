@@ -59,7 +59,7 @@ class IdentityIT {
     assertThat(lab.rules("leaf-2", commitOn("leaf-2"))).hasSize(1);
     assertThat(lab.rules("leaf-1", commitOn("leaf-1"))).hasSize(1);
     supervisor.kill("misled");
-    eventually().until(() -> !lab.run("switch turned-away").succeeded().contains("leaf-1"));
+    eventually().until(() -> !lab.run("switch turned-away").succeeded().contains("leaf-"));
   }
 
   @Test
