@@ -67,17 +67,12 @@ final class Admission {
         : new Stop(unreachableObstacle(unreachable, around.switches().quarantines()), unreachable);
   }
 
-  /** The token has been revoked, or is newer than this copy of the ledger. */
-  boolean lacksToken(Call call) {
-    return !call.getTokenKey().isEmpty() && around.ledger().setting(call.getTokenKey()).isEmpty();
-  }
-
   private Judgement validate(Request request, Tenant tenant, Policy base) {
     Call call = request.call();
     if (!call.getMalformed().isEmpty()) {
       return new Stop(Obstacle.lasting(Refusal.Reason.INVALID, call.getMalformed()));
     }
-    if (lacksToken(call)) {
+    if (around.ledger().lacksToken(call.getTokenKey())) {
       return new Stop(
           Obstacle.lasting(
               Refusal.Reason.CANCELLED,

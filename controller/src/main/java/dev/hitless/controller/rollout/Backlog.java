@@ -120,12 +120,6 @@ final class Backlog {
     return requests.keySet().stream().anyMatch(id -> !wave.includes(id));
   }
 
-  boolean hasRevokedIn(Wave wave) {
-    return wave.steps().stream()
-        .map(step -> requests.get(step.getRequestId()))
-        .anyMatch(request -> request != null && admission.lacksToken(request.call()));
-  }
-
   /** Refuses the requests whose time is up, other than those that the open wave decides. */
   void expire(Tenant tenant, TenantRecord.Builder record) {
     for (Request request : requests.values()) {
@@ -321,6 +315,7 @@ final class Backlog {
     return Step.newBuilder()
         .setRequestId(request.id())
         .setFingerprint(call.getFingerprint())
+        .setTokenKey(call.getTokenKey())
         .setDeadlineMs(around.replica().clocks().toAgreedMs(request.deadlineMs()))
         .setDifference(PackedChanges.pack(difference))
         .setProvenance(provenance)

@@ -299,7 +299,7 @@ final class Rollout {
       wave.steps().stream()
           .filter(step -> deadlineOf(wave, step).map(timer::reached).orElse(false))
           .forEach(step -> backlog.refuse(record, tenant, step.getRequestId(), refusal));
-    } else if (backlog.hasRevokedIn(wave)) {
+    } else if (around.ledger().hasRevokedToken(wave)) {
       record.setAbort(Abort.getDefaultInstance());
     } else if (needed.stream().allMatch(id -> delivery.hasPrepared(id, wave))) {
       record.setCommit(Commit.getDefaultInstance());

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.event.CallId;
+import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Change;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Setting;
+import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,9 +46,31 @@ class RevokedTokenTest extends ThreeSwitches {
     assertCancelled(waiting);
   }
 
+  @Test
+  void commitThatANewOwnerInheritsIsNotMade() {
+    bench.agent(CORE).connected = false;
+    ControllerId first = owner();
+    bench.call(first, withToken(3).setTimeoutMs(60_000));
+    bench.runUntil(() -> acme().open().isPresent());
+    bench.disconnect(CORE);
+    bench.kill(first);
+    bench.runUntil(() -> !owner().equals(first));
+    bench.restart(first);
+    bench.run(1_000);
+    assertThat(acme().open()).isPresent();
+    set(Setting.newBuilder().setKey(KEY));
+    bench.connect(CORE);
+    bench.runUntil(() -> acme().open().isEmpty());
+    assertSettles();
+    assertThat(acme().version().value()).isEqualTo(2);
+  }
+
   private CallId submitWithToken(int priority) {
-    return submit(
-        call(new Change.Builder().put(CORE, rule(priority)), Stage.IN_FORCE).setTokenKey(KEY));
+    return submit(withToken(priority));
+  }
+
+  private Call.Builder withToken(int priority) {
+    return call(new Change.Builder().put(CORE, rule(priority)), Stage.IN_FORCE).setTokenKey(KEY);
   }
 
   private void set(Setting.Builder setting) {

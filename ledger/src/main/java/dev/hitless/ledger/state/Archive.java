@@ -140,7 +140,7 @@ public final class Archive {
   }
 
   void add(TenantNumber tenant, Version version, Step step, long timeMs) {
-    var kept = step.toBuilder().setTimeMs(timeMs).clearFingerprint();
+    var kept = step.toBuilder().setTimeMs(timeMs).clearFingerprint().clearTokenKey();
     if (isFirst(version, step)) {
       // It would be a second copy of nearly every rule in the fabric, and can be worked out.
       kept.clearDifference();

@@ -159,6 +159,10 @@ public final class Ledger {
         || record.getReadRevision() != tenant.revision()) {
       return new Applied.Stale();
     }
+    // Its author may not have applied the revocation yet.
+    if (record.hasCommit() && tenant.open().filter(this::hasRevokedToken).isPresent()) {
+      return new Applied.Stale();
+    }
     long ageMs = age.ms();
     var transition = new Transition(this, tenants, envelope, ageMs);
     Tenant next = transition.apply(tenant, record);
@@ -346,6 +350,15 @@ public final class Ledger {
 
   public Optional<ByteString> setting(String key) {
     return Optional.ofNullable(administration.settings().get(key));
+  }
+
+  /** The token has been revoked, or is newer than this copy of the ledger. */
+  public boolean lacksToken(String tokenKey) {
+    return !tokenKey.isEmpty() && setting(tokenKey).isEmpty();
+  }
+
+  public boolean hasRevokedToken(Wave wave) {
+    return wave.steps().stream().anyMatch(step -> lacksToken(step.getTokenKey()));
   }
 
   public SortedMap<String, ByteString> settings() {

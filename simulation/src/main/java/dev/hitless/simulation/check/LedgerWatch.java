@@ -20,6 +20,7 @@ import dev.hitless.simulation.reference.Intent;
 import dev.hitless.simulation.reference.Item;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Outcome;
+import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.TenantRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -116,6 +117,7 @@ final class LedgerWatch {
       engine.reach(RarePath.REQUEST_ID_BOUND);
       return;
     }
+    requireTokenFits(history.tokenKeyOf(requestId), requestId, outcome);
     if (outcome.hasRefusal()) {
       history.refuse(requestId, outcome.getRefusal());
       return;
@@ -135,6 +137,15 @@ final class LedgerWatch {
         engine.reach(RarePath.ATTACHMENT_CHANGED_HANDS);
       }
     }
+  }
+
+  private void requireTokenFits(String tokenKey, String requestId, Outcome outcome) {
+    boolean revoked = !tokenKey.isEmpty() && ledger.setting(tokenKey).isEmpty();
+    Check.REVOKED_TOKEN_COMMITS_NOTHING.require(
+        revoked
+            ? outcome.hasRefusal()
+            : outcome.getRefusal().getReason() != Refusal.Reason.CANCELLED,
+        () -> requestId + (revoked ? " committed after its token had gone" : " was cancelled"));
   }
 
   private static void requireValid(TenantHistory history, Fabric fabric) {

@@ -203,6 +203,11 @@ public final class TenantHistory {
     return request == null ? 0 : request.call().getTimeoutMs();
   }
 
+  String tokenKeyOf(String requestId) {
+    Request request = submitted.get(firstChanges.get(requestId));
+    return request == null ? "" : request.call().getTokenKey();
+  }
+
   /** 0 unless the request has committed. */
   int versionOf(String requestId) {
     return committed.getOrDefault(requestId, 0);

@@ -42,6 +42,8 @@ public enum Check {
   READS_ARE_LINEARIZABLE,
   /** A request id goes to one change, which alone gets its outcome. Any other is told so. */
   ONE_CHANGE_PER_REQUEST_ID,
+  /** A commit is cancelled only if its token is revoked, and none is made after that. */
+  REVOKED_TOKEN_COMMITS_NOTHING,
   /**
    * No deadline, confirm window or request id ends early, and the ledger ages no faster than time.
    */

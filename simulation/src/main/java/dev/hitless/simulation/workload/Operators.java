@@ -36,6 +36,7 @@ public final class Operators {
   private final Dice dice;
   private final List<Amendments.Kind> kinds;
   private final int hastyPercent;
+  private final Tokens tokens;
 
   public Operators(Cluster cluster, Referee referee) {
     this.cluster = cluster;
@@ -44,10 +45,12 @@ public final class Operators {
     dice = engine.dice();
     kinds = dice.lopsided(List.of(Amendments.Kind.values()));
     hastyPercent = dice.oneOf(0, 10, 50);
+    tokens = new Tokens(cluster);
   }
 
   public void start() {
     Scenario scenario = cluster.scenario();
+    tokens.start();
     for (int left = scenario.commits(); left > 0; ) {
       int burst = Math.min(left, dice.percent(90) ? 1 : dice.oneOf(2, 3, 5, 10, 45));
       left -= burst;
@@ -90,6 +93,7 @@ public final class Operators {
     Amendment amendment =
         amendments(tenant).draw(dice.oneOf(choice), cluster.anyTroubledSwitch().id());
     Call.Builder call = commit(tenant, amendment).setWait(dice.oneOf(STAGES));
+    call.setTokenKey(tokens.anyKey());
     if (dice.percent(hastyPercent)) {
       call.setTimeoutMs((int) dice.spread(1, 1_500));
     }
