@@ -13,10 +13,18 @@ public record ConnectionBudgets(Budget anonymous, Budget identified) {
           ? unix.getMaxFileDescriptorCount()
           : Long.MAX_VALUE;
 
-  /** The anonymous get a fifth of the process's files at most, since the ledger needs some. */
+  /** What all ports' limits leave enough of for 2,400 agents and the ledger, which dies without. */
+  private static final long FILES_FOR_FULL_LIMITS = 32_768;
+
   public static ConnectionBudgets of(int maxAnonymous, int maxIdentified, int maxPerCaller) {
-    long anonymous = Math.min(maxAnonymous, MAX_OPEN_FILES / 5);
+    long anonymous = withinFileLimit(maxAnonymous);
     return new ConnectionBudgets(
         new Budget(anonymous, anonymous * 5 / 6), new Budget(maxIdentified, maxPerCaller));
+  }
+
+  /** A limit on connections, lowered in proportion if the process may open few files. */
+  public static int withinFileLimit(int connections) {
+    long files = Math.min(MAX_OPEN_FILES, FILES_FOR_FULL_LIMITS);
+    return (int) (connections * files / FILES_FOR_FULL_LIMITS);
   }
 }
