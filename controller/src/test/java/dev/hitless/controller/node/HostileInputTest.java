@@ -177,8 +177,10 @@ class HostileInputTest {
       assertThat(reply.status()).as("%s: %s", request, reply).isIn(200, 400, 404, 409, 422, 503);
       assertThat(reply.text()).as("%s", request).doesNotContain("this controller failed");
       assertThat(reply.status() == 200 || reply.json().has("reason")).as("%s", reply).isTrue();
+      // Under a hold, the commits that follow would all be turned away unread.
+      if (request.path().startsWith("/v1/cluster/hold") && reply.status() == 200) {
+        api.send("POST", "/v1/cluster/resume", "{}").ok();
+      }
     }
-    // One of them may have held the cluster, as an administrator is entitled to.
-    api.sendOnce("POST", "/v1/cluster/resume", "{}");
   }
 }
