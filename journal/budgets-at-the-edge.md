@@ -39,20 +39,27 @@ gRPC calls are now framed by `GrpcFront`. The library unpacked a message on the 
 - **That a reset ends only its stream.** The error handler wrote an answer to a stream that had been reset, and the failed write closed the whole connection.
   That was so before, for JSON over HTTP/2. The test of rapid resets found it.
 - **That the server bounds what it queues for a client that never reads.** It doesn't, for pongs, refusals or pipelined answers. They now count for their connection.
+- **That only callers with no token could use up the open files.** With 2,048 allowed, a viewer's 1,827 connections stopped a controller: its ledger
+  could not list a folder. The limits on all connections without a certificate now shrink with the process's limit.
+- **That a read is short.** One that waits for a silent switch kept its turn for seconds, and 128 of them held up all of that token's other reads. A turn now ends after a second.
+
+A viewer's watches with `timeoutMs=0` take no turns. With 15,000 open, another token's slowest commit took 1.43 s and the slowest `/livez` 0.98 s, and all were answered 200.
 
 ## Not settled: what it costs a flood of commits
 
-`flood` at scale 0.002, 12,600 commits, on three cores of a shared machine. Every commit of every run committed, with no violation. Times are in seconds.
+`flood` at scale 0.002, 12,600 commits, on three cores of a shared machine. No run had a violation, and in all but one every commit committed. Times are in seconds.
 
 | build | load average | all, p50 | all, p99 | bystanders, p50 |
 |---|---|---|---|---|
 | before | 73 | 8.0 | 17.8 | 0.5 |
+| the commit before the budgets (`325c8c6^`) | 56 | 14.7 | 30.1 | 6.8 |
+| the budgets alone (`325c8c6`). **This run failed**: 14 commits timed out | 61 | 15.2 | 26.2 | 8.0 |
 | with the budgets (`4f99873`) | 64 | 10.6 | 21.2 | 3.5 |
 | the same | 106 | 15.1 | 24.9 | 6.9 |
 | the same, but asking for waits of up to 10 s as before | 84 | 15.8 | 28.7 | 3.2 |
 
-The one run before the change is the best, and the runs differ too much to say why. The API now asks for a wait of a second at
-most, so clients come back before their turns, and `Throttle` books work for each such return. This needs a quiet machine.
+The two runs without the budgets differ by more than the budgets could explain, so these runs show no cost, and rule out none. The API now asks for a wait of a second at
+most, so clients come back before their turns, and `Throttle` books work for each such return. That can only stretch a wait to the full second. This needs a quiet machine.
 
 ## Dependencies
 

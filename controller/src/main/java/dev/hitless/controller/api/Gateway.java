@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -37,6 +38,9 @@ public final class Gateway {
 
   /** Each read takes some of the deciding thread's time, which commits need. */
   private static final int MAX_READS_AT_WORK_PER_TOKEN = 128;
+
+  /** A read that takes longer waits for a silent switch or controller, and lets others pass. */
+  private static final long MAX_READ_TURN_MS = 1000;
 
   /** Who is calling, with which token, and from which address. */
   record Caller(Principal principal, String secretHash, String address) {}
@@ -147,10 +151,12 @@ public final class Gateway {
       return endpoint.handle(caller.principal(), request);
     }
     Runnable endTurn = reads.await(caller.secretHash());
+    var turnOver = new CompletableFuture<Boolean>();
+    turnOver.completeOnTimeout(true, MAX_READ_TURN_MS, TimeUnit.MILLISECONDS).thenRun(endTurn);
     try {
       return endpoint.handle(caller.principal(), request);
     } finally {
-      endTurn.run();
+      turnOver.complete(true);
     }
   }
 

@@ -143,12 +143,8 @@ class OverloadTest {
   @Test
   void tokensReadsReachTheDecidingThreadAFewAtATime() throws Exception {
     RawHttp2 attacker = http2();
-    var held = new CompletableFuture<Boolean>();
-    var release = new CompletableFuture<Boolean>();
-    Desk desk = cluster.node(0).parts.desk();
-    CompletableFuture.runAsync(() -> desk.peek(_ -> held.complete(true) && release.join()));
+    CompletableFuture<Boolean> release = holdDecidingThread();
     try {
-      held.join();
       for (int i = 0; i < 2_000; i++) {
         attacker.get("/v1/tenants/wordy/commits/none", cluster.api(0).token());
       }
@@ -159,6 +155,34 @@ class OverloadTest {
     }
     await()
         .until(() -> attacker.count(":status", "404") + attacker.count(":status", "503") == 2_000);
+  }
+
+  @Test
+  void readsThatWaitLongDoNotHoldUpTheirTokensOtherReads() throws Exception {
+    RawHttp2 tool = http2();
+    String token = cluster.api(0).token();
+    CompletableFuture<Boolean> release = holdDecidingThread();
+    try {
+      for (int i = 0; i < 128; i++) {
+        tool.get("/v1/tenants/wordy/commits/none", token);
+      }
+      await().until(() -> metric("hitless_decider_backlog") >= 128);
+      int needsNoLedger = tool.get("/v1/tenants/not!a!name/commits/none", token);
+      assertThat(tool.awaitHeader(needsNoLedger, ":status")).isEqualTo("400");
+      assertThat(tool.count(":status", "503")).isZero();
+    } finally {
+      release.complete(true);
+    }
+  }
+
+  /** Until the result is completed. */
+  private CompletableFuture<Boolean> holdDecidingThread() {
+    var held = new CompletableFuture<Boolean>();
+    var release = new CompletableFuture<Boolean>();
+    Desk desk = cluster.node(0).parts.desk();
+    CompletableFuture.runAsync(() -> desk.peek(_ -> held.complete(true) && release.join()));
+    held.join();
+    return release;
   }
 
   @Test
