@@ -28,3 +28,11 @@ None of the alternatives was built.
   change at first named no author, and so did share one pool.
 
 With a history of 1 MB, one tenant's 40,000 small commits, sent at 2,000 a second, all committed.
+
+## What it costs
+
+The same 40,000 commits went to `5f346d6` and to `9357115`, once each, with the whole lab on four cores of a shared machine. Both were
+overloaded, with a median of 5.1 s and 6.2 s and a p99 of 14 s and 27 s. The three controllers took 203 s and 223 s of CPU, of which the JIT compiler had 93 s and 96 s.
+The deciding threads took 12.2 s and 16.8 s, and the API's handlers 7.9 s and 16.6 s. A third run, with a profiler on and the lab asking by id, had a median of 14 s.
+Of its 4,682 samples, 74 were in fingerprints, 31 in looking for a request id in the open wave, 18 in the history's budget, 18 in
+comparing clocks, 11 in charging request ids, and 3 each in quotas and marks. None of them was changed, and the rest of the rise is not explained.

@@ -36,3 +36,5 @@ back 1.1 to 1.2 s after the mend. Of 288 confirm windows of 4 s none ended early
 - The first form of `NOTHING_ENDS_EARLY` kept one window for each tenant. Seed 149 failed it, with the refused rollback of version 9
   held against the window of version 10. It now keeps one for each version.
 - Certificates were dated back an hour, so a clock that is a day behind would have found new ones not yet valid. They are now dated back a week.
+- `clock-trims-request-ids` was caught only when a client happened to ask for a forgotten id. `NOTHING_ENDS_EARLY` now looks after every record,
+  yet only 5 seeds of 600 catch it: a record carries the agreed time, so a wrong clock reaches the ledger only while there is none.
