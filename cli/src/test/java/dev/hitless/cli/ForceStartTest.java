@@ -23,11 +23,11 @@ class ForceStartTest {
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
 
   @Test
-  void bothStartOnceOneIsToldThatTheRiskIsAccepted(@TempDir Path folder) throws Exception {
+  void bothStartOnceOneIsToldAndTheHoldDoesNotWaitForThatOne(@TempDir Path folder)
+      throws Exception {
     List<NodeSettings> founders = PrivateCluster.in(folder, List.of("c1", "c2", "c3"));
     try (var told = new Node(founders.get(0), failures::add);
         var other = new Node(founders.get(1), failures::add)) {
-      told.joinWhenCaughtUp();
       other.joinWhenCaughtUp();
 
       await()
@@ -40,17 +40,15 @@ class ForceStartTest {
 
       await()
           .atMost(PATIENCE)
-          .until(
-              () ->
-                  forceStart(founders.getFirst(), true).code() == 0
-                      && told.isReady()
-                      && other.isReady());
+          .until(() -> forceStart(founders.getFirst(), true).code() == 0 && other.isReady());
       await()
           .atMost(PATIENCE)
           .untilAsserted(
               () ->
                   assertThat(cluster(founders.get(1), "status").out())
                       .contains("started by force"));
+      told.joinWhenCaughtUp();
+      await().atMost(PATIENCE).until(told::isReady);
       assertThat(failures).isEmpty();
     }
   }

@@ -49,11 +49,6 @@ public final class Desk {
     }
   }
 
-  /** Sends an event that has no answer. */
-  public void tell(Event event) {
-    decider.post(event);
-  }
-
   /** Sees everything that was committed before the call. */
   public <T> T read(Function<Ledger, T> query) {
     return query(log::read, core -> query.apply(core.ledger()));

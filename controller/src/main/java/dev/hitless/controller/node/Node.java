@@ -8,6 +8,7 @@ import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.event.Event;
 import dev.hitless.controller.link.AgentPort;
 import dev.hitless.controller.link.NewcomerPorts;
 import dev.hitless.controller.link.PeerPort;
@@ -201,6 +202,9 @@ public final class Node implements AutoCloseable {
     }
     parts.agents().listen(settings.listening().agents(), credentials);
     every(AgentPort.PART_PERIOD, parts.agents()::checkPart);
+    if (parts.log().wasStartedByForce()) {
+      decider.post(new Event.StartedByForce());
+    }
     decider.connect(new Dispatch(decider, parts, audit, scrapes.meters(), logger));
     health.started();
     joined = true;

@@ -2,7 +2,6 @@ package dev.hitless.controller.service;
 
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
-import dev.hitless.controller.event.Event;
 import dev.hitless.controller.link.ControllerAddresses;
 import dev.hitless.ledger.log.LogStatus;
 import dev.hitless.ledger.log.MemberStatus;
@@ -150,7 +149,6 @@ final class Cluster {
     if (waitingFor.isEmpty()) {
       message = parts.self() + " is not waiting to start. Nothing was done.";
     } else if (request.getAcceptRisk()) {
-      parts.desk().tell(new Event.StartedByForce());
       parts.log().overrideGate();
       message = parts.self() + " will start with a bare majority. " + ReplicatedLog.OVERRIDE_RISK;
     } else {

@@ -77,7 +77,7 @@ final class GateOpener implements Runnable {
     }
     Answer own = RollCall.forGate(rollCall.own());
     List<Answer> others = answers.stream().map(RollCall::forGate).toList();
-    standing.updateGate(gate -> gate.onRollCall(own, others, electionsOver));
+    standing.onRollCall(own, others, electionsOver);
   }
 
   /** An old disk doesn't know the voters that were added since. */

@@ -144,6 +144,11 @@ public final class ReplicatedLog implements AutoCloseable {
     parts.standing.updateGate(StartGate::override);
   }
 
+  /** Whether this member took part in a cold start whose gate somebody had overridden. */
+  public boolean wasStartedByForce() {
+    return parts.standing.wasStartedByForce();
+  }
+
   /** No call reaches the state after this returns. Not to be called on the deciding thread. */
   @Override
   public void close() {

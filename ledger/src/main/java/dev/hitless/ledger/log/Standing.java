@@ -1,8 +1,10 @@
 package dev.hitless.ledger.log;
 
+import dev.hitless.ledger.gate.Answer;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.gate.StartGate;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -21,6 +23,7 @@ final class Standing {
   private volatile boolean diskHangs;
   private volatile long asideUntilNanos = System.nanoTime();
   private volatile long heardNanos = System.nanoTime();
+  private boolean startedByForce;
   private long committedSequence;
   private long changes;
 
@@ -51,6 +54,18 @@ final class Standing {
       admission.complete(gate.phase());
       signal();
     }
+  }
+
+  /** Every member of a forced start knows of it, so that no one member need live to tell. */
+  synchronized void onRollCall(Answer own, List<Answer> others, boolean electionsOver) {
+    updateGate(before -> before.onRollCall(own, others, electionsOver));
+    startedByForce |=
+        gate.phase() == Phase.COLD_START
+            && (gate.overridden() || others.stream().anyMatch(Answer::overridden));
+  }
+
+  synchronized boolean wasStartedByForce() {
+    return startedByForce;
   }
 
   void setRestored(boolean stateIsLoaded) {
