@@ -59,3 +59,8 @@ was the cause; the test had also [failed before](../docs/runs.md) there were mar
 A ledger learns only from switches that it hears. If every switch that saw the lost commits is silent, commits go on and
 may use their versions and tenant numbers again, and silence closes no link. The switch is cut off when it returns. If
 you know that the disks are old, `hitless cluster hold` and `hitless restore` skip those numbers.
+
+A second reading turned this into a leak on a running cluster, by following the alarm's advice. Of a lost tenant's three switches one was
+silent, so two were quarantined and there was no hold. Their release opened the spine's links, a new tenant got the lost number, and the
+silent leaf's packets came out at its host. Such a release is now refused while a switch with open links is silent. Skipping numbers at the
+release would come too late, since commits go on during a quarantine.

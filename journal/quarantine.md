@@ -42,6 +42,9 @@ ledger keeps the ended quarantine, one for each switch, since a paused controlle
 Seed 211: a release on a switch that had rebooted wrote the mark into blank tables. The next agent took that entry for
 somebody else's and gave up. The mark now counts as an agent's signature.
 
+Seed 5251: the old ledger had a switch in quarantine for its epoch, so its unknown mark was no news, and neither closed its links nor
+counted towards a hold. A graver reason now replaces a lesser one.
+
 Three other failures were of the new trial itself. Seed 145 demanded that a switch remember an epoch that its agent's disk
 and the ledger had both lost; the check now drops just those epochs. Seed 183 judged an old lookup against the lost
 history. Seed 203 made the leader the controller that lags through a forced start, which can't lose a record. It did show

@@ -59,6 +59,16 @@ The simulation found each of these within 1,000 seeds, when every seed was made 
 - The epoch's margin was 10,000, but the release of a quarantined switch can skip two million. When every switch that had seen such an epoch was silent or
   had lost its disk, the restore chose a lower one.
 
+## What a second reading found
+
+- **A second restore opened links that the first had closed.** If a switch that the first left out is heard in the second, its open rows
+  serve the first restore's versions until its tenants are back. The simulation had kept such switches silent throughout. A hello now lists the
+  open links, and after a lost restore a switch that a neighbour shuts out is left out again. Its epoch would not do as evidence,
+  since a switch takes the new epoch before it is reconciled.
+- **Only the controller that was told knew of a forced start**, and the others took commits until it had loaded the ledger. Now every member that
+  passes the gate in that start proposes the hold as it joins. One that lived on passes no gate, so in that short time only the marks protect.
+- **A released agent said that it had seen revision 2⁶⁴ − 1**, so a later restore did not believe it and named it as not heard from.
+
 ## Not measured
 
 A restore at full size. The hold lasts for one listing of every switch, and then for at least one grace period for each 1,000 tenants that differ.

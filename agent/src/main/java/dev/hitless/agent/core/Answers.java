@@ -27,14 +27,15 @@ import java.util.Optional;
 final class Answers {
   private Answers() {}
 
-  static Report hello(Claim claim, Epoch epoch, Mark mark, Highest highest) {
+  static Report hello(Claim claim, Epoch epoch, Tables tables, Upkeep upkeep) {
     var hello =
         Hello.newBuilder()
-            .setHighest(highest)
+            .setHighest(highest(tables, upkeep.settings()))
+            .addAllLinkPorts(upkeep.linkPorts())
             .setSwitch(claim.getSwitch())
             .setClaim(claim)
             .setEpoch(epoch.value())
-            .setMark(mark);
+            .setMark(tables.mark());
     return Report.newBuilder()
         .setHello(hello.setLevel(FormatLevel.SUPPORTED).setRelease(Release.NAME))
         .build();
@@ -44,11 +45,11 @@ final class Answers {
     return Report.newBuilder().setFenced(Fenced.newBuilder().setEpoch(epoch.value()).setMark(mark));
   }
 
-  static Highest highest(Tables tables, Optional<Settings> settings) {
+  private static Highest highest(Tables tables, Optional<Settings> settings) {
     return Highest.newBuilder()
         .setVersion(tables.highestVersion())
         .setTenant(tables.highestTenant())
-        .setRevision(settings.map(Settings::revision).orElse(0L))
+        .setRevision(Math.max(0, settings.map(Settings::revision).orElse(0L)))
         .build();
   }
 

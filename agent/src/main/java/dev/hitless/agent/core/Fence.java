@@ -4,7 +4,6 @@ import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
-import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
@@ -80,9 +79,7 @@ final class Fence {
   private void greet(Inbox inbox) {
     if (!inbox.isGreeted()) {
       inbox.greet();
-      Highest highest = Answers.highest(tables, upkeep.settings());
-      streams.send(
-          inbox, List.of(Answers.hello(identification.claim(), epoch, tables.mark(), highest)));
+      streams.send(inbox, List.of(Answers.hello(identification.claim(), epoch, tables, upkeep)));
     }
   }
 

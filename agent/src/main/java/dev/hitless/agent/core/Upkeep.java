@@ -67,6 +67,10 @@ final class Upkeep {
     return Optional.ofNullable(settings);
   }
 
+  List<Integer> linkPorts() {
+    return Fixtures.linkPortsAmong(fixtures());
+  }
+
   int ruleLimit() {
     return ruleLimit;
   }

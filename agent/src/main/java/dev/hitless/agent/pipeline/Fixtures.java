@@ -36,6 +36,17 @@ public final class Fixtures {
         || (flow.priority() > 0 && CONSTANT.contains(flow));
   }
 
+  public static List<Integer> linkPortsAmong(List<Flow> fixtures) {
+    return fixtures.stream()
+        .filter(flow -> flow.equals(link(inPortOf(flow))))
+        .map(Fixtures::inPortOf)
+        .toList();
+  }
+
+  private static int inPortOf(Flow flow) {
+    return (int) flow.match().value(Field.IN_PORT);
+  }
+
   private static Flow link(int port) {
     return fixture(
         Layout.PORTS, 1, Match.ANY.with(Field.IN_PORT, port), new GotoTable(Layout.VERSIONS));

@@ -77,6 +77,32 @@ class MarkTest {
   }
 
   @Test
+  void aReleasedSwitchClaimsNoRevisionThatARestoreWouldDisbelieve() {
+    Rig.Running agent = rig.serving();
+    Order.Builder release = release(1, 5);
+    release.getReleaseBuilder().setMark(MarkEntry.among(rig.flows()));
+    agent.send(1, release);
+    agent.settle();
+    agent.reports.clear();
+    agent.tell(new Event.StreamOpened(1, "c1"));
+    agent.ask(Examples.survey(5, Rig.CAPACITY));
+
+    assertThat(agent.reports.getFirst().hasHello()).isTrue();
+    assertThat(agent.reports.getFirst().getHello().getHighest().getRevision()).isZero();
+  }
+
+  @Test
+  void aNewAgentSaysWhichLinksItFoundOpen() {
+    rig.serving();
+    Rig.Running next = rig.starting();
+    next.ask(Examples.survey(1, Rig.CAPACITY));
+
+    assertThat(next.reports.getFirst().getHello().getLinkPortsList())
+        .isNotEmpty()
+        .hasSameElementsAs(Examples.survey(1, Rig.CAPACITY).getSurvey().getLinkPortsList());
+  }
+
+  @Test
   void aLateReleaseIsDeclined() {
     rig.storedEpoch = 7;
 

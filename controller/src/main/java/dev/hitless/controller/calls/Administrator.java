@@ -104,8 +104,12 @@ public final class Administrator {
     } else if (proposal == null && around.replica().hasJoined()) {
       if (first != null && first.change().hasAcceptLedger()) {
         accept(first);
+      } else if (first != null && first.change().hasRelease()) {
+        acceptance()
+            .objectionTo(first.change().getRelease())
+            .ifPresentOrElse(this::refuseFirst, () -> propose(first));
       } else if (first != null) {
-        propose(first.change().toBuilder(), applied -> onApplied(first, applied));
+        propose(first);
       } else if (!heard.isEmpty()) {
         var ready = SwitchesReady.newBuilder().setSurveyRevision(heardAtRevision);
         heard.forEach(each -> ready.addSwitches(each.value()));
@@ -122,20 +126,25 @@ public final class Administrator {
 
   /** The operator names only the switches to go on without. How far to skip is decided here. */
   private void accept(Queued queued) {
-    var acceptance =
-        new Acceptance(
-            around.ledger(), around.switches().hellos(), around.tuning().restoreMargin());
-    switch (acceptance.decide(queued.change().getAcceptLedger().getWithoutList())) {
+    switch (acceptance().decide(queued.change().getAcceptLedger().getWithoutList())) {
       case Acceptance.Skip(AcceptLedger record) ->
           propose(
               AdminRecord.newBuilder().setAcceptLedger(record),
               applied -> onApplied(queued, applied));
       case Acceptance.UnderWay _ -> reply(queue.remove().id(), Answers.DONE);
-      case Acceptance.Refuse(String why) ->
-          reply(
-              queue.remove().id(),
-              Answers.refused(Obstacle.lasting(Refusal.Reason.CONFLICT, why).refusal()));
+      case Acceptance.Refuse(String why) -> refuseFirst(why);
     }
+  }
+
+  private Acceptance acceptance() {
+    return new Acceptance(
+        around.ledger(), around.switches().hellos(), around.tuning().restoreMargin());
+  }
+
+  private void refuseFirst(String why) {
+    reply(
+        queue.remove().id(),
+        Answers.refused(Obstacle.lasting(Refusal.Reason.CONFLICT, why).refusal()));
   }
 
   /** A snapshot may hide that the record on its way has applied, so its outcome is unknown. */
@@ -151,6 +160,10 @@ public final class Administrator {
       proposal.abandon();
       proposal = null;
     }
+  }
+
+  private void propose(Queued queued) {
+    propose(queued.change().toBuilder(), applied -> onApplied(queued, applied));
   }
 
   private void propose(AdminRecord.Builder change, Consumer<Applied> then) {

@@ -57,7 +57,9 @@ public final class QuarantineKeeper {
   }
 
   int count() {
-    return quarantines().current().size() + unrecorded.size();
+    var recorded = quarantines().current().keySet();
+    return recorded.size()
+        + (int) unrecorded.keySet().stream().filter(id -> !recorded.contains(id)).count();
   }
 
   Access accessTo(SwitchId id, Optional<Quarantine> found) {
@@ -78,7 +80,7 @@ public final class QuarantineKeeper {
 
   private boolean isNews(SwitchId id, Quarantine found) {
     return replica.ledger().fabric().find(id).isPresent()
-        && !quarantines().current().containsKey(id)
+        && quarantines().isGraver(found)
         && !quarantines().isGivenUp(found)
         && !isReleased(id, found);
   }

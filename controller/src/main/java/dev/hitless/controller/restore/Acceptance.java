@@ -3,13 +3,16 @@ package dev.hitless.controller.restore;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.Quarantine;
+import dev.hitless.wire.ledger.ReleaseSwitches;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -63,6 +66,7 @@ public final class Acceptance {
   }
 
   private final Ledger ledger;
+  private final Map<SwitchId, Hello> hellos;
   private final int margin;
   private final Seen recorded;
   private final Seen limit;
@@ -70,6 +74,7 @@ public final class Acceptance {
 
   public Acceptance(Ledger ledger, Map<SwitchId, Hello> hellos, int margin) {
     this.ledger = ledger;
+    this.hellos = hellos;
     this.margin = margin;
     recorded = seenBy(ledger);
     limit = recorded.plus(MAX_MARGINS_AHEAD, margin);
@@ -126,14 +131,56 @@ public final class Acceptance {
             .toList();
     if (!missing.isEmpty()) {
       return new Refuse(
-          "the restore has not heard from %d of the switches: %s. Bring their agents back (hitless switch list), or go on with their links closed: hitless restore --confirm --without-unreachable"
-              .formatted(missing.size(), missing.subList(0, Math.min(missing.size(), MAX_NAMED))));
+          "the restore has not heard from %s. Bring their agents back (hitless switch list), or go on with their links closed: hitless restore --confirm --without-unreachable"
+              .formatted(named(missing)));
     }
     boolean repeated =
         restoring
             && Stream.concat(without.stream(), ledger.quarantines().current().keySet().stream())
                 .allMatch(ledger::distrusts);
     return repeated ? new UnderWay() : skip(names);
+  }
+
+  /**
+   * A silent switch may stamp the numbers of the lost commits too, which are being given out again.
+   * Only the closed links of the switches that hold the rest of those commits stop its packets.
+   */
+  public Optional<String> objectionTo(ReleaseSwitches release) {
+    boolean givesUpCommits =
+        ledger.quarantines().current().values().stream()
+            .filter(each -> each.getReason() == Quarantine.Reason.UNKNOWN_MARK)
+            .anyMatch(each -> release.getSwitchesList().contains(each.getSwitch()));
+    List<SwitchId> missing = unheard().stream().filter(id -> !ledger.distrusts(id)).toList();
+    return givesUpCommits && !missing.isEmpty()
+        ? Optional.of(
+            "nothing is heard from %s. Their packets may be of the lost commits too, and would reach other tenants. Bring their agents back, or close their links: hitless cluster hold, then hitless restore --confirm --without-unreachable"
+                .formatted(named(missing)))
+        : Optional.empty();
+  }
+
+  private static String named(List<SwitchId> switches) {
+    return "%d of the switches: %s"
+        .formatted(switches.size(), switches.subList(0, Math.min(switches.size(), MAX_NAMED)));
+  }
+
+  /**
+   * Whether a neighbour has closed a link that this switch has open. A lost restore had then left
+   * it out, and its open rows would serve the packets of that restore's versions.
+   */
+  private boolean isShutOut(Fabric.Switch candidate) {
+    Hello own = hellos.get(candidate.id());
+    return own != null
+        && own.getLinkPortsList().stream()
+            .flatMap(port -> Stream.ofNullable(candidate.links().get(port)))
+            .anyMatch(link -> isClosed(link.peer()));
+  }
+
+  /** Blank tables have no mark, and have closed nothing. */
+  private boolean isClosed(Port port) {
+    Hello hello = hellos.get(port.switchId());
+    return hello != null
+        && hello.getMark().getPosition() != 0
+        && !hello.getLinkPortsList().contains(port.number());
   }
 
   /**
@@ -155,9 +202,15 @@ public final class Acceptance {
       return new Refuse(
           "this cluster has too few epochs, versions or tenant numbers left to skip. Found a new one, and commit the policies to it");
     }
+    List<String> shutOut =
+        ledger.fabric().switches().stream()
+            .filter(each -> lostRestores > 0 && isShutOut(each))
+            .map(each -> each.id().value())
+            .toList();
     return new Skip(
         AcceptLedger.newBuilder()
             .addAllWithout(without)
+            .addAllWithout(shutOut)
             .setEpoch(target.epoch())
             .setVersion((int) target.version())
             .setTenantNumber((int) target.tenant())

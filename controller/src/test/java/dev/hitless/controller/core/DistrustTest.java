@@ -2,16 +2,20 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.controller.event.Event;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.peer.Stage;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,10 +29,9 @@ class DistrustTest {
 
   @BeforeEach
   void createTenant() {
-    var change = new Change.Builder().put(SPINE, ThreeSwitches.rule(1)).build(false);
     bench.await(
         bench.call(
-            bench.controllers.firstKey(), Bench.commitOf(ACME, "r1", change, Stage.COLLECTED)));
+            bench.controllers.firstKey(), Bench.commitOf(ACME, "r1", onSpine(1), Stage.COLLECTED)));
   }
 
   @Test
@@ -56,11 +59,45 @@ class DistrustTest {
     bench.runUntil(() -> bench.ledger().unready().isEmpty());
   }
 
+  @Test
+  void aSecondRestoreLeavesOutASwitchThatTheFirstLeftOutThoughItIsHeardNow() {
+    MemoryStore backup = bench.copyLedger();
+    bench.disconnect(LEAF);
+    restore(AcceptLedger.newBuilder().addWithout(LEAF.value()));
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
+    bench.await(
+        bench.call(
+            bench.controllers.firstKey(), Bench.commitOf(ACME, "r2", onSpine(2), Stage.COLLECTED)));
+
+    bench.startFrom(backup);
+    List.of(LEAF, SPINE).forEach(bench::connect);
+    bench.agent(SPINE).writes.clear();
+    restore(AcceptLedger.newBuilder());
+    bench.runUntil(() -> !bench.agent(SPINE).writes.isEmpty());
+
+    assertThat(bench.agent(SPINE).openLinks).isEmpty();
+    bench.runUntil(() -> !bench.agent(SPINE).openLinks.isEmpty());
+  }
+
+  private void restore(AcceptLedger.Builder accept) {
+    bench.tellAll(new Event.StartedByForce());
+    bench.run(1_000);
+    assertThat(
+            bench
+                .await(bench.administer(AdminRecord.newBuilder().setAcceptLedger(accept)))
+                .hasDone())
+        .isTrue();
+  }
+
   private void put(Fabric fabric) {
     bench.await(
         bench.administer(
             AdminRecord.newBuilder()
                 .setPutFabric(PutFabric.newBuilder().setFabric(FabricSpecs.write(fabric)))));
+  }
+
+  private static Change onSpine(int priority) {
+    return new Change.Builder().put(SPINE, ThreeSwitches.rule(priority)).build(false);
   }
 
   private static Fabric linked() {

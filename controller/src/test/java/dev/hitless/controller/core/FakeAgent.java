@@ -52,6 +52,7 @@ final class FakeAgent {
 
   Report hello() {
     var hello = Hello.newBuilder().setSwitch(claim.getSwitch()).setClaim(claim);
+    hello.addAllLinkPorts(openLinks);
     return Report.newBuilder().setHello(hello.setEpoch(epoch).setMark(mark)).build();
   }
 

@@ -113,6 +113,33 @@ class QuarantineTest extends ThreeSwitches {
   }
 
   @Test
+  void lostCommitsAreNotOverwrittenWhileASilentSwitchMayHoldThemToo() {
+    Mark newest = bench.ledger().marks().newest();
+    bench.agent(CORE).mark = newest.toBuilder().setPosition(newest.getPosition() + 999).build();
+    bench.disconnect(WEST);
+    redial(CORE);
+    var release = ReleaseSwitches.newBuilder().addSwitches(CORE.value()).setOverwrite(true);
+
+    Answer answer = bench.await(bench.administer(AdminRecord.newBuilder().setRelease(release)));
+
+    assertThat(answer.getRefused().getMessage()).contains("west", "--without-unreachable");
+    redial(WEST);
+    release(CORE);
+    assertThat(quarantines().current()).isEmpty();
+  }
+
+  @Test
+  void aQuarantineForAnEpochDoesNotHideLostCommitsNorCountTwice() {
+    returnWithEpoch(CORE, 500);
+    Mark newest = bench.ledger().marks().newest();
+    bench.agent(CORE).mark = newest.toBuilder().setPosition(newest.getPosition() + 999).build();
+    redial(CORE);
+
+    assertThat(bench.ledger().distrusts(CORE)).isTrue();
+    assertThat(change(WEST).hasCommitted()).isTrue();
+  }
+
+  @Test
   void theFirstSwitchToBeHeardIsNeitherWrittenToNorCutOffWhileOthersMayBringAHold() {
     MemoryStore old = bench.copyLedger();
     change(WEST);

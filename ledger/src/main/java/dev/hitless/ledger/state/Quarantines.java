@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * The switches that no controller may write to, because they have seen what this ledger has not,
@@ -88,6 +87,12 @@ public final class Quarantines {
     return Optional.ofNullable(released.get(id));
   }
 
+  /** Whether its switch is not in quarantine, or only for a lesser reason. */
+  public boolean isGraver(Quarantine found) {
+    Quarantine known = current.get(new SwitchId(found.getSwitch()));
+    return known == null || known.getReasonValue() < found.getReasonValue();
+  }
+
   /** Whether it shows only a history that an operator has since given up for this one. */
   public boolean isGivenUp(Quarantine found) {
     var accepted = new Epoch(state.getAcceptedEpoch());
@@ -103,10 +108,9 @@ public final class Quarantines {
 
   /** Whether so many switches disagree with the ledger, with these, that it is the suspect. */
   public boolean wouldHold(Collection<Quarantine> more, Fabric fabric) {
-    List<Quarantine> all =
-        Stream.concat(current.values().stream(), more.stream())
-            .filter(each -> !each.getReviewed())
-            .toList();
+    var bySwitch = new TreeMap<>(current);
+    more.forEach(each -> bySwitch.put(new SwitchId(each.getSwitch()), each));
+    List<Quarantine> all = bySwitch.values().stream().filter(each -> !each.getReviewed()).toList();
     int switches = fabric.switches().size();
     int few = Math.clamp(switches / 2 + 1, 2, MIN_TO_HOLD);
     return all.stream().filter(each -> each.getReason() == Quarantine.Reason.UNKNOWN_MARK).count()
@@ -122,8 +126,7 @@ public final class Quarantines {
   void add(List<Quarantine> found, Fabric fabric, long timeMs) {
     boolean added = false;
     for (Quarantine each : found) {
-      var id = new SwitchId(each.getSwitch());
-      if (fabric.find(id).isPresent() && !current.containsKey(id)) {
+      if (fabric.find(new SwitchId(each.getSwitch())).isPresent() && isGraver(each)) {
         save(each.toBuilder().setTimeMs(timeMs).build());
         added = true;
       }

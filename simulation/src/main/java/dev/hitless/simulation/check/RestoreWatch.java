@@ -127,8 +127,11 @@ public final class RestoreWatch {
     if (!accepted.equals(now.quarantines().acceptedEpoch())) {
       noteAccepted(now);
     }
-    for (SwitchId id : scenario.switchIds()) {
-      tenants.values().forEach(tenant -> tenant.on(id).setCutOff(isUntrusted(id)));
+    // No switch is told anything until then, so the links are as the lost history left them.
+    if (!isUnaccepted()) {
+      for (SwitchId id : scenario.switchIds()) {
+        tenants.values().forEach(tenant -> tenant.on(id).setCutOff(isUntrusted(id)));
+      }
     }
     if (held && !now.quarantines().isHeld()) {
       held = false;
@@ -147,6 +150,8 @@ public final class RestoreWatch {
         engine.reach(RarePath.RESTORED_WITHOUT_A_SWITCH);
         links.turnedStale(id, now.surveyRevision());
         tenants.values().forEach(tenant -> tenant.on(id).noteLeftOut(version));
+      } else {
+        tenants.values().forEach(tenant -> tenant.on(id).noteIncluded());
       }
     }
   }

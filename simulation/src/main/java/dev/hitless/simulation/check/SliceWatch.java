@@ -126,7 +126,6 @@ final class SliceWatch {
     restoring = true;
     newestShown = 0;
     inForce = 0;
-    lostBelow = 0;
     if (isExcused() || cutOff) {
       mayLackThrough = tenant.highestEver();
     }
@@ -136,6 +135,11 @@ final class SliceWatch {
   void noteLeftOut(int skippedTo) {
     lostBelow = skippedTo;
     noteEvicted();
+  }
+
+  /** Nothing that an earlier restore excused it from is excused any more. */
+  void noteIncluded() {
+    lostBelow = 0;
   }
 
   /** Whether a restore has left it out, and it has not been trusted since. */
@@ -163,7 +167,7 @@ final class SliceWatch {
   }
 
   void requireInForce(int version) {
-    if (version > inForce && !isStale() && !restoring) {
+    if (version > inForce && !disowned && !isStale() && !restoring) {
       inForce = version;
       requireStampInOrder();
     }

@@ -78,6 +78,11 @@ final class BackupRestore {
     commitFor(dice.spread(MILLISECOND, SECOND));
     if (dice.percent(30) && hasWitness()) {
       engine.reach(RarePath.BACKUP_RESTORED_TWICE);
+      // They were never reconciled with the first restore, and are heard in the second.
+      if (dice.percent(50)) {
+        cluster.controllers().forEach(ControllerNode::crash);
+        silent.clear();
+      }
       restore(true);
     }
     commitFor(2 * SECOND);
