@@ -13,6 +13,7 @@ import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.TenantNumber;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,9 @@ final class Upkeep {
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
   private final BitSet refused = new BitSet();
+
+  /** Their readings, while they wait for a second try. No slice has been written since. */
+  private final Map<Part, Reading> postponed = new LinkedHashMap<>();
 
   private @Nullable Settings settings;
   private List<Flow> keptFixtures = List.of();
@@ -147,7 +152,7 @@ final class Upkeep {
     due.set(nextInCycle);
     nextInCycle = (nextInCycle + 1) % Part.COUNT;
     maySweep = true;
-    refused.clear();
+    forgetRefusals();
   }
 
   /**
@@ -203,9 +208,14 @@ final class Upkeep {
   }
 
   private void mended(int entries) {
-    refused.clear();
+    forgetRefusals();
     outbox.emit(new Effect.Repaired(entries));
     streams.tellOfDrift();
+  }
+
+  private void forgetRefusals() {
+    refused.clear();
+    postponed.clear();
   }
 
   /** The room that one part needs may be taken by strays in another, or by a changed limit. */
@@ -213,10 +223,12 @@ final class Upkeep {
     Part part = reading.part();
     if (!refused.get(part.index())) {
       refused.set(part.index());
+      postponed.put(part, reading);
       limitsInDoubt = true;
       suspicion.add(part);
       return;
     }
+    postponed.clear();
     streams.endWaiting();
     if (part.equals(Part.FIXTURES)) {
       // No write is taken until a survey has brought the fixtures back.
@@ -248,22 +260,39 @@ final class Upkeep {
           Reading reading = Reading.of(part, dump, tables);
           tables.recognise(reading);
           onRead.accept(reading);
+          List<Reading> readings = withPostponed(reading);
           var bundle = new ArrayList<FlowMod>();
-          compare(reading).addTo(bundle);
-          int entries = bundle.size() + reading.foreign().size();
+          compare(readings).addTo(bundle);
+          var foreign = readings.stream().flatMap(each -> each.foreign().stream()).toList();
+          int entries = bundle.size() + foreign.size();
           if (entries > 0) {
             outbox.apply(
-                new Effect.Apply(bundle, reading.foreign()),
+                new Effect.Apply(bundle, foreign),
                 () -> onMended.accept(entries),
                 error -> onRefusal.accept(reading, error));
           }
         });
   }
 
+  /** Two parts may each need room that the other's strays take, so second tries share a bundle. */
+  private List<Reading> withPostponed(Reading reading) {
+    if (postponed.remove(reading.part()) == null) {
+      return List.of(reading);
+    }
+    return Stream.concat(Stream.of(reading), postponed.values().stream()).toList();
+  }
+
+  private FlowDiff compare(List<Reading> readings) {
+    var found = new ArrayList<Flow>();
+    var wanted = new ArrayList<Flow>();
+    readings.forEach(reading -> gather(reading, found, wanted));
+    return FlowDiff.between(found, wanted);
+  }
+
   /** What puts a part right. A slice that was never known whole is left to the controllers. */
-  private FlowDiff compare(Reading reading) {
-    var found = new ArrayList<>(reading.unowned());
-    var wanted = new ArrayList<Flow>(reading.part().equals(Part.FIXTURES) ? fixtures() : List.of());
+  private void gather(Reading reading, List<Flow> found, List<Flow> wanted) {
+    found.addAll(reading.unowned());
+    wanted.addAll(reading.part().equals(Part.FIXTURES) ? fixtures() : List.of());
     var unknown = new TreeMap<TenantNumber, Holding>();
     tables
         .driftIn(reading)
@@ -277,6 +306,5 @@ final class Upkeep {
               }
             });
     takeSwitchsWord(unknown);
-    return FlowDiff.between(found, wanted);
   }
 }

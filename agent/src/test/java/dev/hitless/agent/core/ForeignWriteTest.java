@@ -67,6 +67,31 @@ class ForeignWriteTest {
   }
 
   @Test
+  void twoTenantsThatEachNeedRoomWhichTheOthersStrayTakesAreMendedTogether() {
+    Flow rule = ruleOf(7);
+    Flow row =
+        rig.flowsIn(Layout.VERSIONS).stream()
+            .filter(flow -> (int) flow.cookie() == 20)
+            .findFirst()
+            .orElseThrow();
+    rig.writeAsAStranger(
+        List.of(
+            FlowMod.deleteStrict(rule),
+            FlowMod.deleteStrict(row),
+            strayIn(Layout.RULES, 20),
+            strayIn(Layout.VERSIONS, 7)));
+    List.of(Layout.RULES, Layout.VERSIONS)
+        .forEach(table -> rig.tables.setLimit(table, rig.flowsIn(table).size()));
+    agent.settle();
+
+    assertThat(rig.flows()).isEqualTo(right);
+  }
+
+  private static FlowMod strayIn(int table, int tenant) {
+    return FlowMod.add(new Flow(table, 999, tenant, Match.ANY, List.of()));
+  }
+
+  @Test
   void nothingIsConfirmedWhileTheMonitorIsPausedAndAllIsReadAfterwards() {
     agent.tell(new Event.TablesChanged(List.of(new FlowUpdate.Paused())));
     long id = agent.send(1, write(1, 7, settled(1, forwarding(0, 5))));
