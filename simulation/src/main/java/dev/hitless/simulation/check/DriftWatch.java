@@ -10,6 +10,7 @@ import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.wire.agent.Report;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,12 @@ final class DriftWatch {
   /** The tenants, and 0 for the fixtures, whose damage an agent may not know of. */
   private final Set<Integer> inherited = new HashSet<>();
 
+  /** What a stranger has left in the place of each unmended entry, if anything. */
+  private final Map<Identity, Flow> strays = new HashMap<>();
+
+  /** Strays that an agent found when it came. Nobody need put them back. */
+  private final Set<Flow> inheritedStrays = new HashSet<>();
+
   private long unhinderedMicros;
 
   DriftWatch(Engine engine, SwitchId on) {
@@ -50,8 +57,17 @@ final class DriftWatch {
   }
 
   void corrupted(List<Flow> removed, List<Flow> added) {
-    removed.forEach(flow -> changed(flow, flow, null));
-    added.forEach(flow -> changed(flow, null, flow));
+    strays.keySet().retainAll(unmended.keySet());
+    for (Flow flow : removed) {
+      strays.remove(new Identity(flow));
+      if (!inheritedStrays.remove(flow)) {
+        changed(flow, flow, null);
+      }
+    }
+    for (Flow flow : added) {
+      strays.put(new Identity(flow), flow);
+      changed(flow, null, flow);
+    }
   }
 
   private void changed(Flow entry, @Nullable Flow before, @Nullable Flow after) {
@@ -68,6 +84,8 @@ final class DriftWatch {
 
   /** Returns whether that was the last that needed mending. */
   boolean wrote(List<FlowMod> bundle, List<Flow> removed, List<Flow> added) {
+    removed.forEach(inheritedStrays::remove);
+    added.forEach(inheritedStrays::remove);
     if (unmended.isEmpty()) {
       return false;
     }
@@ -98,11 +116,29 @@ final class DriftWatch {
 
   void excuse() {
     unmended.values().forEach(wrong -> inherited.add(wrong.tenant()));
+    strays.keySet().retainAll(unmended.keySet());
+    inheritedStrays.addAll(strays.values());
     unmended.clear();
+  }
+
+  /** The entries of a link that the survey closes need not come back. */
+  void surveyed(List<Integer> linkPorts) {
+    unmended
+        .entrySet()
+        .removeIf(
+            each -> !strays.containsKey(each.getKey()) && isClosed(each.getValue(), linkPorts));
+  }
+
+  private static boolean isClosed(Wrong wrong, List<Integer> linkPorts) {
+    Flow right = wrong.right();
+    return right != null
+        && wrong.tenant() == 0
+        && Flows.linkPortOf(right).filter(port -> !linkPorts.contains(port)).isPresent();
   }
 
   void endExcuses() {
     inherited.clear();
+    inheritedStrays.clear();
   }
 
   boolean mayHaveInherited(int tenant) {

@@ -11,6 +11,9 @@ import dev.hitless.policy.Entry;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
+import dev.hitless.simulation.scenario.Scenario;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** All that the checks know of the agent's tables, read apart from the agent's own decoder. */
 final class Flows {
@@ -62,6 +65,16 @@ final class Flows {
   static boolean usesPort(Flow fixture, int port) {
     return (fixture.table() == PORTS && field(fixture, Field.IN_PORT) == port)
         || fixture.actions().contains(new Output(port));
+  }
+
+  /** The port that a fixture accepts from, sends to or turns back to. */
+  static Optional<Integer> linkPortOf(Flow fixture) {
+    return fixture.actions().stream()
+        .flatMap(action -> action instanceof Output(int port) ? Stream.of(port) : Stream.empty())
+        .map(port -> port == Output.IN_PORT ? field(fixture, Field.IN_PORT) : port)
+        .findFirst()
+        .or(() -> Optional.of(field(fixture, Field.IN_PORT)).filter(_ -> fixture.table() == PORTS))
+        .filter(port -> port > Scenario.LINK_PORTS_ABOVE);
   }
 
   /** Reads a rule or a delivery. */

@@ -278,6 +278,9 @@ public final class Referee implements Observer {
   @Override
   public void answered(SwitchId on, Order order, Report report, long decidedMicros) {
     fence.answered(on, order, report, decidedMicros);
+    if (report.hasSurveyed()) {
+      driftOn(on).surveyed(order.getSurvey().getLinkPortsList());
+    }
     driftOn(on).answered(report, decidedMicros);
     rest.answered(on, order, report);
     restores.answered(order, report);
