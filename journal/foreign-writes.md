@@ -35,7 +35,9 @@ came before its own bundle by the time that it could confirm that bundle, which 
 - **An update says only where to look.** The agent reads the parts that its cookie and its match name. The match is needed because a
   foreign entry may replace one of another cookie, which the monitor doesn't mention.
 - **It replaced the takeover's fingerprints.** A successor reads again what the monitor has named. That also covers a change that
-  leaves rows and stamps alone, which the fingerprints missed. The gap in an upgrade was not measured again.
+  leaves rows and stamps alone, which the fingerprints missed. The gap in an upgrade is no shorter for it. In eight upgrades each of
+  `UpgradeGap`, run alternately at a load of 30 to 40, the medians were 32 to 42 ms at `5f346d6` and 41 to 51 ms now, and the worst gaps 201 and 206 ms.
+  The cause of the difference was not looked for. That benchmark's controller is a stand-in, so it leaves out the echo of the predecessor.
 - **Memory outlasts the connection.** That is right only if no other agent has served in between. Two agents could claim one
   generation, so the fence file now gives each generation to one.
 - **The fragment mode has no monitor**, and is asked for every 800 ms. That is in all the idle figures above.
@@ -50,6 +52,8 @@ with `ovs-save`. No packet was mixed in 15 restarts under commits.
   each write is declined for the other's sake, for ever. A slice that is declined so for half a second is now removed first.
 - It also found that a new agent refused a switch with no tenants whose floor table was flushed, as somebody else's.
 - Agents first knew each other's generations by a constant in the low bits. A stranger who adds 2^40 keeps those, so they are a hash.
+- The simulation at first excused too much: a full table on any switch that a stranger had ever written to, and the stamp of any damaged slice.
+  Now a stranger's flow must still be in the tables, and the stamp itself must be the stranger's.
 
 ## What remains
 

@@ -42,6 +42,30 @@ All on four cores of a shared machine, once each.
 The third row is a real limit. Nothing that the clone reports differs from a reboot, and a reboot must not need an operator. Only a check of
 the cabling can close it. The address that an agent connects from would often tell, but it would lock out a switch that reboots to a new one.
 
+The review's script for the spare waits for the word `serving` in the spare's witness file, and gets past that only because the line `not-serving`
+contains it. The spare never serves. What the script does afterwards is the same attack.
+
+## What admission costs a reboot
+
+A spine was killed with its agent and its disk emptied, under 20 commits a second or fewer. These are the seconds from starting both again until a
+packet crossed it, with built-in switches, on four cores of a busy machine.
+
+| | at first | now |
+|---|---|---|
+| Nothing else wrong | 2.6 | 2.4 |
+| The old agent's streams left open | 3.5 | 3.4 |
+| One controller dead | 2.5 | 1.9 |
+| One controller paused, each of the three in turn | 3.7 to 4.0 | 2.0 to 2.3 |
+| One paused, and the streams left open, twice | 3.8, 4.0 | 2.6, 2.9 |
+
+- A new agent waited 2 s for a paused controller, which keeps an upgrade's gap short. It no longer does if its switch has had no master since it started.
+- An admitted agent is no master yet, so the stream that the reboot had left open found no holder, and won the binding back. Now it is closed when it
+  loses the binding. `IdentityTest` shows this; the table's second row is within the noise.
+
+Two reboots in a row, old agents that wake, flushes or a reboot during an upgrade, and all of that with the controllers paused, left no switch turned away.
+On Open vSwitch a flush stood in for the reboot, and saved flows with an older identity entry were restored too. In the first of six trials with the
+controllers paused, the check 3 s after they woke failed: a commit was only `COMMITTED`, or an alarm showed for a moment. Its logs were lost, and the cause is not known.
+
 ## Wrong guesses
 
 - Replacing hardware at first closed the switch's links until it was reconciled, to be safe. The simulation's seed 225 failed: the new switch had its
