@@ -31,7 +31,8 @@ that is newer than the owner's copy is not taken for a revoked one.
 
 That left the decision to the owner, and was not enough. A new owner inherited the wave without the call, and committed it. An owner that had not
 yet applied the revocation did the same. Each step of a wave now carries the key, and the ledger ignores a commit that follows the revocation in the log.
-The simulation revokes tokens, and without that rule 11 of its first 600 seeds fail.
+The simulation revokes tokens, and without that rule 11 of its first 600 seeds fail. It then found that a commit
+which timed out behind an earlier one could be called `CANCELLED` with no read, by an owner that had not yet seen its token.
 
 A commit that is being worked on gets a 503 when its token goes, and not a 401. It may already be recorded, and a 4xx would
 say that it was not.

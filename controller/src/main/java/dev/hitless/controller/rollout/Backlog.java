@@ -271,6 +271,7 @@ final class Backlog {
             around.nowMs() + Math.clamp(waitedMs / 16, LEAST_ROOM_POLL_MS, MOST_ROOM_POLL_MS));
       }
     } else if (request.call().getMalformed().isEmpty()
+        && obstacle.refusal().getReason() != Refusal.Reason.CANCELLED
         && waiting.stream().anyMatch(request::interferesWith)) {
       // What is missing may be just what an earlier request is waiting to bring.
       request.waitingFor = Optional.of(obstacle.refusal());
