@@ -19,6 +19,7 @@ import java.util.TreeMap;
 final class FenceWatch {
   private final Map<SwitchId, NavigableMap<Long, Long>> acceptedAtMicros = new HashMap<>();
   private final Map<SwitchId, Long> diskLostAtMicros = new HashMap<>();
+  private final Map<SwitchId, Long> onDisk = new HashMap<>();
   private final Engine engine;
 
   FenceWatch(Engine engine) {
@@ -35,16 +36,21 @@ final class FenceWatch {
               "%s took a %s of the old epoch %d"
                   .formatted(on, order.getKindCase(), order.getEpoch()));
       epochsOf(on).putIfAbsent(order.getEpoch(), engine.nowMicros());
+      if (decidedMicros > diskLostAtMicros.getOrDefault(on, -1L)) {
+        onDisk.merge(on, order.getEpoch(), Math::max);
+      }
     }
   }
 
   /** Nothing remembers an epoch that both the agent's disk and the ledger have lost. */
   void ledgerWentBack() {
-    diskLostAtMicros.forEach(
-        (on, lostMicros) -> epochsOf(on).values().removeIf(micros -> micros <= lostMicros));
+    diskLostAtMicros
+        .keySet()
+        .forEach(on -> epochsOf(on).tailMap(onDisk.getOrDefault(on, 0L), false).clear());
   }
 
   void diskLost(SwitchId on) {
+    onDisk.remove(on);
     diskLostAtMicros.put(on, engine.nowMicros());
   }
 
