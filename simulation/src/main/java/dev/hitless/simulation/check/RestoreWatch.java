@@ -16,8 +16,10 @@ import dev.hitless.simulation.scenario.Scenario;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -49,6 +51,7 @@ public final class RestoreWatch {
   private final Map<TenantId, TenantWatch> tenants;
   private final Map<TenantNumber, TenantWatch> lostNumbers = new HashMap<>();
   private final Set<Port> closedInLostHistory = new HashSet<>();
+  private List<SwitchId> leftOutBefore = List.of();
   private boolean wentBack;
   private boolean held;
   private Epoch accepted = Epoch.NONE;
@@ -73,6 +76,8 @@ public final class RestoreWatch {
   }
 
   public void goBackTo(Backup backup) {
+    leftOutBefore =
+        scenario.switchIds().stream().filter(id -> wentBack && isUntrusted(id)).toList();
     for (Fabric.Switch on : scenario.cabling().switches()) {
       on.links().keySet().stream()
           .filter(port -> mayBeClosed(on.id(), port))
@@ -151,9 +156,24 @@ public final class RestoreWatch {
         links.turnedStale(id, now.surveyRevision());
         tenants.values().forEach(tenant -> tenant.on(id).noteLeftOut(version));
       } else {
-        tenants.values().forEach(tenant -> tenant.on(id).noteIncluded());
+        boolean isolated = leftOutBefore.containsAll(reachableFrom(id));
+        tenants.values().forEach(tenant -> tenant.on(id).noteIncluded(version, isolated));
       }
     }
+  }
+
+  /** Over links between trusted switches. */
+  private Set<SwitchId> reachableFrom(SwitchId start) {
+    var reached = new HashSet<>(Set.of(start));
+    for (var next = new ArrayDeque<>(reached); !next.isEmpty(); ) {
+      for (Fabric.LinkEnd link : ledger.ledger().fabric().require(next.remove()).links().values()) {
+        SwitchId peer = link.peer().switchId();
+        if (!isUntrusted(peer) && reached.add(peer)) {
+          next.add(peer);
+        }
+      }
+    }
+    return reached;
   }
 
   /** A tenant for which a switch has no room, or no free attachment, may lose packets. */

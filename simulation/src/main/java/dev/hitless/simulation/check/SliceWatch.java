@@ -10,6 +10,7 @@ import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.simulation.reference.Item;
 import dev.hitless.simulation.reference.Paths;
 import dev.hitless.simulation.scenario.Scenario;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class SliceWatch {
   private final TenantHistory tenant;
   private final Holding holding = new Holding();
   private final Map<Integer, Long> stampedUntilMicros = new HashMap<>();
+  private final BitSet keptAway = new BitSet();
   private int newestShown;
   private int inForce;
   private int evictedThrough = -1;
@@ -137,8 +139,14 @@ final class SliceWatch {
     noteEvicted();
   }
 
-  /** Nothing that an earlier restore excused it from is excused any more. */
-  void noteIncluded() {
+  /**
+   * Nothing that an earlier restore excused it from is excused any more, unless closed links still
+   * keep that restore's versions away.
+   */
+  void noteIncluded(int skippedTo, boolean behindClosedLinks) {
+    if (behindClosedLinks && lostBelow > 0) {
+      keptAway.set(lostBelow, skippedTo);
+    }
     lostBelow = 0;
   }
 
@@ -233,7 +241,10 @@ final class SliceWatch {
 
   /** Judges what a packet of a version that was once stamped would meet, however late it came. */
   void requireWhole(int version, boolean needed) {
-    if (isExcused() || !tenant.reaches(version, on) || (cutOff && holdsLostRows())) {
+    if (isExcused()
+        || keptAway.get(version)
+        || !tenant.reaches(version, on)
+        || (cutOff && holdsLostRows())) {
       return;
     }
     Set<Entry> intended = tenant.carriedBy(version).on(on);
