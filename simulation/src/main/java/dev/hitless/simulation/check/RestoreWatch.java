@@ -156,8 +156,11 @@ public final class RestoreWatch {
         links.turnedStale(id, now.surveyRevision());
         tenants.values().forEach(tenant -> tenant.on(id).noteLeftOut(version));
       } else {
-        boolean isolated = leftOutBefore.containsAll(reachableFrom(id));
-        tenants.values().forEach(tenant -> tenant.on(id).noteIncluded(version, isolated));
+        Set<SwitchId> reached = reachableFrom(id);
+        Set<SwitchId> isolated = leftOutBefore.containsAll(reached) ? reached : Set.of();
+        for (TenantWatch tenant : tenants.values()) {
+          tenant.on(id).noteIncluded(version, isolated.stream().map(tenant::on).toList());
+        }
       }
     }
   }

@@ -28,6 +28,7 @@ final class SliceWatch {
   private final Holding holding = new Holding();
   private final Map<Integer, Long> stampedUntilMicros = new HashMap<>();
   private final BitSet keptAway = new BitSet();
+  private List<SliceWatch> behindClosedLinks = List.of();
   private int newestShown;
   private int inForce;
   private int evictedThrough = -1;
@@ -143,8 +144,9 @@ final class SliceWatch {
    * Nothing that an earlier restore excused it from is excused any more, unless closed links still
    * keep that restore's versions away.
    */
-  void noteIncluded(int skippedTo, boolean behindClosedLinks) {
-    if (behindClosedLinks && lostBelow > 0) {
+  void noteIncluded(int skippedTo, List<SliceWatch> behindClosedLinks) {
+    if (!behindClosedLinks.isEmpty() && lostBelow > 0) {
+      this.behindClosedLinks = behindClosedLinks;
       keptAway.set(lostBelow, skippedTo);
     }
     lostBelow = 0;
@@ -242,7 +244,7 @@ final class SliceWatch {
   /** Judges what a packet of a version that was once stamped would meet, however late it came. */
   void requireWhole(int version, boolean needed) {
     if (isExcused()
-        || keptAway.get(version)
+        || isKeptAway(version)
         || !tenant.reaches(version, on)
         || (cutOff && holdsLostRows())) {
       return;
@@ -257,6 +259,16 @@ final class SliceWatch {
     Check.NO_COMMITTED_FLOW_REMOVED.require(
         seen.isPresent() || intended.isEmpty() || !needed || mayLack(version),
         () -> "%s has nothing for version %d, which packets still carry".formatted(this, version));
+  }
+
+  /** Closed links keep away no version that a switch on this side of them has stamped. */
+  private boolean isKeptAway(int version) {
+    return keptAway.get(version)
+        && behindClosedLinks.stream()
+            .noneMatch(
+                each ->
+                    each.holding.stamp() == version
+                        || each.stampedUntilMicros.containsKey(version));
   }
 
   void requireCollectedBefore(int version) {
