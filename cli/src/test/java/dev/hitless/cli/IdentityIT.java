@@ -85,7 +85,7 @@ class IdentityIT {
     Folders.copy(dir.controllerDisk("c3"), scratch.resolve("old"));
     restartC3();
 
-    lab.run("certificate revoke " + serial).succeeded();
+    assertThat(lab.run("certificate revoke " + serial).exitedWith(0)).doesNotContain("warning");
     supervisor.kill("c3");
     Folders.delete(dir.controllerDisk("c3"));
     Files.move(scratch.resolve("old"), dir.controllerDisk("c3"));
@@ -101,6 +101,14 @@ class IdentityIT {
     assertThat(lab.run("certificate revoked").succeeded()).contains(serial);
     lab.run("certificate reinstate " + serial).succeeded();
     assertThat(lab.rules("spine-2", commitOn("spine-2"))).hasSize(1);
+  }
+
+  @Test
+  void revokingANumberThatNoAgentUsesWarns() {
+    String datapathId = "0000aabbccddeeff";
+
+    assertThat(lab.run("certificate revoke " + datapathId).exitedWith(0))
+        .contains("warning: no connected agent uses that certificate");
   }
 
   private void restartC3() {

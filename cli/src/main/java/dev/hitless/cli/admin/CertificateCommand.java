@@ -4,11 +4,19 @@ import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.ListRevokedCertificatesRequest;
+import dev.hitless.wire.api.ListTurnedAwayRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.ReinstateCertificateRequest;
 import dev.hitless.wire.api.RevokeCertificateRequest;
+import dev.hitless.wire.api.RevokedCertificate;
 import dev.hitless.wire.api.RevokedCertificateList;
+import dev.hitless.wire.api.SwitchStatus;
+import dev.hitless.wire.api.TurnedAwayAgent;
+import dev.hitless.wire.api.TurnedAwayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,11 +42,33 @@ public final class CertificateCommand extends OperatorCommand {
               defaultValue = "",
               description = "Whose it is, and why.")
           String comment) {
+    Set<String> inUse = certificatesOfAgents();
     var request = RevokeCertificateRequest.newBuilder().setId(serial).setComment(comment);
+    RevokedCertificate revoked =
+        session().call(OperatorGrpc.getRevokeCertificateMethod(), request.build());
     print(
-        session().call(OperatorGrpc.getRevokeCertificateMethod(), request.build()),
+        revoked,
         () ->
             "Certificate " + serial + " is revoked. If its holder is to go on, give it a new one.");
+    if (!inUse.contains(revoked.getSerial())) {
+      err()
+          .println(
+              "warning: no connected agent uses that certificate. Unless it is a controller's or"
+                  + " out of use, check the number: hitless switch show ID gives it as the"
+                  + " certificate, and the datapath id is another number");
+    }
+  }
+
+  /** Of those that are connected now, whether or not they were turned away. */
+  private Set<String> certificatesOfAgents() {
+    TurnedAwayList turnedAway =
+        session()
+            .call(
+                OperatorGrpc.getListTurnedAwayMethod(), ListTurnedAwayRequest.getDefaultInstance());
+    return Stream.concat(
+            session().switches().getSwitchesList().stream().map(SwitchStatus::getCertificate),
+            turnedAway.getAgentsList().stream().map(TurnedAwayAgent::getCertificate))
+        .collect(Collectors.toSet());
   }
 
   @Command(description = "List the revoked certificates.")
