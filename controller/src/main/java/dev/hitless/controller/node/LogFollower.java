@@ -11,6 +11,7 @@ import dev.hitless.ledger.log.ReplicatedState;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.ClusterId;
 import dev.hitless.trust.Revocations;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,7 @@ final class LogFollower implements ReplicatedState {
   private final Health health;
   private final Logger logger;
   private final CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
+  private volatile ClusterId cluster = ClusterId.NONE;
   private boolean isCaughtUp;
   private long adminRevision;
 
@@ -44,12 +46,14 @@ final class LogFollower implements ReplicatedState {
   @Override
   public void restore(Store store) {
     decider.deliver(new Event.Restored(store));
+    cluster = decider.core().ledger().clusterId();
     followSettings();
   }
 
   @Override
   public void apply(byte[] record) {
     decider.deliver(new Event.Recorded(UnsafeByteOperations.unsafeWrap(record)));
+    cluster = decider.core().ledger().clusterId();
     if (decider.core().ledger().adminRevision() != adminRevision) {
       followSettings();
     }
@@ -81,6 +85,11 @@ final class LogFollower implements ReplicatedState {
         .filter(each -> !health.restrictions().contains(each))
         .forEach(each -> logger.error("{}", each));
     health.setRestrictions(restrictions);
+  }
+
+  @Override
+  public ClusterId cluster() {
+    return cluster;
   }
 
   /** Only the leader moves shards, and one that is still warming up would not. */

@@ -1,6 +1,7 @@
 package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.ClusterId;
 import java.util.Optional;
 
 /**
@@ -32,5 +33,10 @@ public interface ReplicatedState {
    */
   default boolean canLead() {
     return true;
+  }
+
+  /** None until the state has one. Asked on any thread, and must not block. */
+  default ClusterId cluster() {
+    return ClusterId.NONE;
   }
 }

@@ -39,6 +39,7 @@ final class Replication {
   private final Shelf shelf;
   private final Applier applier;
   private final Transport transport;
+  private final Runnable labelFolder;
   private final List<Thread> threads = new ArrayList<>();
 
   Replication(
@@ -73,7 +74,9 @@ final class Replication {
                 .setStateMachine(applier)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build());
-    rollCall = new RollCall(raft, standing, transport);
+    var label = new FolderLabel(settings.directory(), alarm);
+    labelFolder = () -> label.writeIfMissing(state.cluster());
+    rollCall = new RollCall(raft, standing, transport, label);
     handover = new Handover(raft, rollCall, standing, settings.tuning());
     var newcomerCheck = new NewcomerCheck(name, transport, otherPorts);
     membership = new Membership(raft, rollCall, handover, transport, newcomerCheck);
@@ -107,7 +110,7 @@ final class Replication {
       throw abandon("the ledger can't listen on " + settings.listen() + ": " + e.getCause(), e);
     }
     spawn("proposer", proposer);
-    spawn("gate", new GateOpener(settings, rollCall, standing, raft, transport));
+    spawn("gate", new GateOpener(settings, rollCall, standing, raft, transport, labelFolder));
     spawn("watchdog", new Watchdog(settings, standing, raft, driver, snapshotter, alarm));
     spawn("succession", new Succession(raft, rollCall, standing, settings.tuning()));
     spawn("handover", handover::yieldWhileUnfit);

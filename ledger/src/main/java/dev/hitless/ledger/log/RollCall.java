@@ -8,6 +8,7 @@ import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.gate.Voters;
 import dev.hitless.ledger.log.transport.Transport;
+import dev.hitless.policy.ClusterId;
 import dev.hitless.protocol.Release;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
@@ -29,8 +30,11 @@ final class RollCall {
   private final LocalRaft raft;
   private final Standing standing;
   private final Transport transport;
+  private final FolderLabel label;
+  private final Set<String> ofOtherClusters = ConcurrentHashMap.newKeySet();
 
-  RollCall(LocalRaft raft, Standing standing, Transport transport) {
+  RollCall(LocalRaft raft, Standing standing, Transport transport, FolderLabel label) {
+    this.label = label;
     this.raft = raft;
     this.standing = standing;
     this.transport = transport;
@@ -50,6 +54,7 @@ final class RollCall {
                 new Voters(names(voters), names(outgoing)));
     return RollCallAnswer.newBuilder()
         .setName(answer.member())
+        .setClusterId(label.cluster().value())
         .setRelease(Release.NAME)
         .setPhase(GatePhase.valueOf(answer.phase().name()))
         .setTerm(answer.term())
@@ -76,13 +81,39 @@ final class RollCall {
         wire.getOverridden());
   }
 
-  /** Empty if the member doesn't answer in time, or another answers at its address. */
+  /**
+   * Empty if the member doesn't answer in time, another answers at its address, or it is of another
+   * cluster.
+   */
   CompletableFuture<Optional<RollCallAnswer>> ask(String member) {
     if (member.equals(raft.name())) {
       return CompletableFuture.completedFuture(Optional.of(own()));
     }
     return call(member)
-        .handle((answer, _) -> Optional.ofNullable(answer).filter(a -> a.getName().equals(member)));
+        .handle(
+            (answer, _) ->
+                Optional.ofNullable(answer)
+                    .filter(a -> a.getName().equals(member))
+                    .filter(this::isOfThisCluster));
+  }
+
+  private boolean isOfThisCluster(RollCallAnswer answer) {
+    var theirs = new ClusterId(answer.getClusterId());
+    if (!label.contradicts(theirs)) {
+      ofOtherClusters.remove(answer.getName());
+      return true;
+    }
+    if (ofOtherClusters.add(answer.getName())) {
+      standing
+          .logger()
+          .error(
+              "{} counts as absent: its data folder is of cluster {}, and this controller's of {}."
+                  + " Stop the one that has the wrong folder, and give it its own or an empty one",
+              answer.getName(),
+              theirs,
+              label.cluster());
+    }
+    return false;
   }
 
   /** Whether a call fails at once, as when nothing listens, and not by taking too long. */

@@ -3,6 +3,7 @@ package dev.hitless.ledger.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.ClusterId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ final class Notebook implements ReplicatedState {
   private @Nullable Store store;
   private int restores;
   volatile boolean caughtUp;
+  volatile ClusterId cluster = ClusterId.NONE;
   volatile boolean atWork = true;
   volatile Optional<String> leader = Optional.empty();
 
@@ -65,6 +67,11 @@ final class Notebook implements ReplicatedState {
     String start = new String(Arrays.copyOf(record, 40), UTF_8);
     checksum.update(record);
     return labels.add(start.substring(0, start.indexOf('\n')));
+  }
+
+  @Override
+  public ClusterId cluster() {
+    return cluster;
   }
 
   @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hitless.ledger.gate.Phase;
+import dev.hitless.policy.ClusterId;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,39 @@ class OldDiskTest {
       for (Node node : cluster.startAll().nodes()) {
         assertThat(node.read()).containsExactly("early", "acknowledged");
       }
+    }
+  }
+
+  @Test
+  void anotherClustersDiskWaitsAtTheGateAndTheOthersGoOn() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c")) {
+      found(cluster, new ClusterId(1));
+      cluster.node("c").commit("another cluster's");
+      List.of("a", "b", "c").forEach(cluster::crash);
+      cluster.copyDisk("c");
+      for (String name : List.of("a", "b", "c")) {
+        cluster.emptyDisk(name);
+      }
+      found(cluster, new ClusterId(2));
+      cluster.crash("c");
+      cluster.rollBackDisk("c");
+
+      Node misplaced = cluster.start("c");
+      staysTrue("it waits", () -> misplaced.phase() == Phase.SHUT);
+      cluster.node("a").commit("ours");
+
+      cluster.crash("c");
+      cluster.emptyDisk("c");
+      assertThat(cluster.start("c").read()).containsExactly("ours");
+    }
+  }
+
+  private static void found(Cluster cluster, ClusterId id) throws LogFailure {
+    for (Node node : cluster.startAll().nodes()) {
+      node.notebook.cluster = id;
+    }
+    for (Node node : cluster.nodes()) {
+      eventually("it is labelled", () -> node.log.parts.rollCall.own().getClusterId() != 0);
     }
   }
 
