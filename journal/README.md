@@ -43,6 +43,7 @@ a commit of this repository. Read the first two entries first.
 - [A fresh JVM rehearses before it serves](warm-up.md)
 - [Garbage collectors and large pages](collectors-and-pages.md)
 - [Who writes to RocksDB, and how often it compacts](store-writes.md)
+- [What taking nothing on trust costs](cost-of-checking.md)
 
 ## Overload and recovery
 
