@@ -20,14 +20,19 @@ final class Ballots {
 
   /** Carries the gate's term, which a candidate that is behind then adopts. */
   static RequestVoteReplyProto refusal(StartGate gate, RequestVoteRequestProto request) {
+    return reply(request, false, gate.termFloor()).build();
+  }
+
+  static RequestVoteReplyProto.Builder reply(
+      RequestVoteRequestProto request, boolean granted, long term) {
     var header = request.getServerRequest();
     return RequestVoteReplyProto.newBuilder()
         .setServerReply(
             RaftRpcReplyProto.newBuilder()
                 .setRequestorId(header.getRequestorId())
                 .setReplyId(header.getReplyId())
-                .setRaftGroupId(header.getRaftGroupId()))
-        .setTerm(gate.termFloor())
-        .build();
+                .setRaftGroupId(header.getRaftGroupId())
+                .setSuccess(granted))
+        .setTerm(term);
   }
 }

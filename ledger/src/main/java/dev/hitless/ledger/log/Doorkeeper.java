@@ -9,6 +9,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.List;
+import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -110,12 +111,17 @@ final class Doorkeeper {
       return Ballots.refusal(gate, request);
     }
     synchronized (writing) {
-      RequestVoteReplyProto reply = onDisk(() -> raft.server().requestVote(request));
+      RequestVoteReplyProto reply = onDisk(() -> decide(request));
       if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
         folder.sync();
       }
       return reply;
     }
+  }
+
+  private RequestVoteReplyProto decide(RequestVoteRequestProto request) throws IOException {
+    Optional<RequestVoteReplyProto> asListener = new ListenerVote(raft).answer(request);
+    return asListener.isPresent() ? asListener.get() : raft.server().requestVote(request);
   }
 
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)

@@ -52,7 +52,7 @@ final class Membership {
     ask(member, Role.LISTENER, checked);
     awaitCaughtUp(member.name());
     if (voter) {
-      ask(member, Role.VOTER, false);
+      ask(member, Role.VOTER, true);
     }
   }
 
@@ -159,7 +159,14 @@ final class Membership {
       stepDown();
       throw new IOException(raft.name() + " has handed over, so that it can be removed");
     }
-    return raft.changeMembers(current, next).thenApply(_ -> result(""));
+    // No leader can start in Ratis while a member is a listener before a change and a voter after.
+    Roster between = current.with(member, Role.NONE);
+    CompletableFuture<Void> changed =
+        had == Role.LISTENER && change.getRole() == Role.VOTER
+            ? raft.changeMembers(current, between)
+                .thenComposeAsync(_ -> raft.changeMembers(between, next))
+            : raft.changeMembers(current, next);
+    return changed.thenApply(_ -> result(""));
   }
 
   private Set<String> healthy(Roster roster) {

@@ -177,7 +177,7 @@ final class Cluster implements AutoCloseable {
     }
   }
 
-  private Relay relay(String from, String to) {
+  Relay relay(String from, String to) {
     return relays.computeIfAbsent(
         new Direction(from, to),
         _ ->

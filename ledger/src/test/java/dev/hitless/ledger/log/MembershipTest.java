@@ -70,6 +70,37 @@ class MembershipTest {
   }
 
   @Test
+  void aNewcomerThatMissedItsPromotionVotesForThoseWhoNeedIt() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Node leader = cluster.leader();
+      Node follower = cluster.others(leader).getFirst();
+      String dead = cluster.others(leader).getLast().name;
+      Node newcomer = cluster.start("d");
+      leader.log.add(cluster.newcomer("d"), false).join();
+      cluster.crash(dead);
+
+      Relay toNewcomer = cluster.relay("d", "d");
+      LocalRaft raft = leader.log.parts.raft;
+      var promotion = leader.log.add(cluster.newcomer("d"), true);
+      // The leader takes up the new members before it sends them to anybody.
+      while (raft.voters().size() < 4 && !promotion.isDone()) {
+        Thread.onSpinWait();
+      }
+      toNewcomer.setCut(true);
+      eventually("the leader steps down", () -> !raft.leads());
+      toNewcomer.setCut(false);
+
+      follower.commit("after");
+      assertThat(newcomer.read()).contains("after");
+      eventually(
+          "it is a voter",
+          () ->
+              newcomer.log.parts.raft.division().getInfo().isFollower()
+                  || newcomer.log.parts.raft.leads());
+    }
+  }
+
+  @Test
   void aDeadVoterIsReplacedByANewcomerThatThenCounts() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c")) {
       cluster.tuning = Cluster.FORGETFUL;
