@@ -23,6 +23,7 @@ import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,8 +45,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ZombieIT implements Routes {
   private static final String FENCED = "fenced";
   private static final String UNREACHED = "unreached";
-  private static final String REBOOTED = "rebooted";
-  private static final List<String> SWITCHES = List.of(FENCED, UNREACHED, REBOOTED);
+  private static final String FORGETFUL = "forgetful";
+  private static final List<String> SWITCHES = List.of(FENCED, UNREACHED, FORGETFUL);
 
   /** The pause lasts this long at least, because it waits for the successor to give a commit up. */
   private static final int DOOMED_TIMEOUT_MS = 20_000;
@@ -75,7 +76,7 @@ class ZombieIT implements Routes {
             lab.site, List.of(new Fault.IsolateController(Fault.Target.ALL, Duration.ZERO)));
     processes = lab.start(this);
     client = lab.clientOf(others);
-    commit(becoming("moved", 11, List.of(FENCED, REBOOTED)));
+    commit(becoming("moved", 11, List.of(FENCED, FORGETFUL)));
     commit(becoming("doomed", 21, List.of(UNREACHED)));
     for (ControllerSite one : others) {
       until("handover", () -> lab.run("cluster handover " + one.name()).code() == 0);
@@ -83,9 +84,9 @@ class ZombieIT implements Routes {
     until(
         "only the zombie has shards",
         () -> lab.metric(zombie, "shards_owned") == Tuning.DEFAULT.shardCount());
-    commit(becoming("moved", 12, List.of(FENCED, REBOOTED)));
+    commit(becoming("moved", 12, List.of(FENCED, FORGETFUL)));
     awaitRules(FENCED, 12);
-    awaitRules(REBOOTED, 12);
+    awaitRules(FORGETFUL, 12);
     until("it is idle", () -> lab.metric(zombie, "switches_unreconciled") == 0);
   }
 
@@ -103,7 +104,7 @@ class ZombieIT implements Routes {
     long fenced = lab.metric(zombie, "orders_fenced_total");
     SWITCHES.forEach(id -> wire(fromZombie, id).cut());
     wire(fromOthers, UNREACHED).cut();
-    var moved = commitHeldBack(becoming("moved", 13, List.of(FENCED, REBOOTED)), 2);
+    var moved = commitHeldBack(becoming("moved", 13, List.of(FENCED, FORGETFUL)), 2);
     var doomed =
         commitHeldBack(
             becoming("doomed", 22, List.of(UNREACHED)).setTimeoutMs(DOOMED_TIMEOUT_MS), 1);
@@ -114,10 +115,10 @@ class ZombieIT implements Routes {
 
     others.forEach(this::letTakeShards);
     assertThat(moved.join()).isInstanceOf(Outcome.Committed.class);
-    commit(becoming("moved", 14, List.of(FENCED, REBOOTED)));
+    commit(becoming("moved", 14, List.of(FENCED, FORGETFUL)));
     assertThat(doomed.join()).isInstanceOf(Outcome.Refused.class);
     awaitRules(FENCED, 14);
-    rebootOutOfTheSuccessorsReach();
+    loseDiskOutOfTheSuccessorsReach();
 
     deliverAndAwaitRejection(staleEpoch);
     assertThat(lab.prioritiesOn(FENCED)).containsExactly(14);
@@ -128,11 +129,14 @@ class ZombieIT implements Routes {
     process.resume();
     until("it counts the rejection", () -> lab.metric(zombie, "orders_fenced_total") > fenced);
     wire(fromZombie, FENCED).mend();
-    until("the blank switch greets it", () -> lab.metric(zombie, "agents_connected") == 3);
+    until("the agent with no epoch greets it", () -> lab.metric(zombie, "agents_connected") == 3);
     long waited = Math.max(proposedAgain, lab.metric(zombie, "records_proposed_again_total")) + 2;
     until("it keeps proposing", () -> lab.metric(zombie, "records_proposed_again_total") >= waited);
     assertThat(lab.metric(zombie, "epoch")).isEqualTo(staleEpoch);
-    assertThat(lab.witnessOf(agentOf(4))).singleElement().asString().startsWith("serving");
+    assertThat(lab.witnessOf(agentOf(4)))
+        .map(line -> line.split(" ", -1)[0])
+        .containsExactly("waiting", "serving");
+    assertThat(lab.prioritiesOn(FORGETFUL)).containsExactly(14);
 
     network.controllerWire(zombie.name()).mend();
     until("its record is void", () -> lab.metric(zombie, "records_stale_total") > staleRecords);
@@ -143,7 +147,7 @@ class ZombieIT implements Routes {
   @Test
   void anAgentThatWakesCannotWriteWhatWaitedForIt() throws IOException {
     wire(fromZombie, FENCED).cut();
-    var held = commitHeldBack(becoming("moved", 13, List.of(FENCED, REBOOTED)), 2);
+    var held = commitHeldBack(becoming("moved", 13, List.of(FENCED, FORGETFUL)), 2);
     Pid old = lab.site.supervisor().get(agentOf(1));
     old.pause();
     until("it has stopped", old::isPaused);
@@ -152,7 +156,7 @@ class ZombieIT implements Routes {
 
     startLike(agentOf(1), agentOf(4));
     assertThat(held.join()).isInstanceOf(Outcome.Committed.class);
-    commit(becoming("moved", 14, List.of(FENCED, REBOOTED)));
+    commit(becoming("moved", 14, List.of(FENCED, FORGETFUL)));
     awaitRules(FENCED, 14);
     old.resume();
 
@@ -164,7 +168,7 @@ class ZombieIT implements Routes {
 
   private void assertAllIsAsCommitted(long staleEpoch) throws IOException {
     awaitRules(UNREACHED, 21);
-    awaitRules(REBOOTED, 14);
+    awaitRules(FORGETFUL, 14);
     assertThat(lab.prioritiesOn(FENCED)).containsExactly(14);
     assertThat(lab.witnessOf(agentOf(4))).doesNotContain("epoch " + staleEpoch);
     until(
@@ -196,17 +200,22 @@ class ZombieIT implements Routes {
     wire(fromZombie, FENCED).cut();
   }
 
-  /** It forgets its epoch, and only the zombie can tell it one. */
-  private void rebootOutOfTheSuccessorsReach() {
-    List<String> ids = List.of(REBOOTED);
-    wire(fromOthers, REBOOTED).cut();
+  /**
+   * It forgets its epoch, and only the zombie can tell it one. The tables stay, since the zombie
+   * can't admit a blank switch without the ledger.
+   */
+  private void loseDiskOutOfTheSuccessorsReach() {
+    List<String> ids = List.of(FORGETFUL);
+    wire(fromOthers, FORGETFUL).cut();
     processes.agents().kill(ids);
-    processes.switches().powerOff(ids);
-    processes.agents().emptyDisk(REBOOTED);
-    processes.switches().powerOn(ids);
-    wire(fromZombie, REBOOTED).mend();
+    processes.agents().emptyDisk(FORGETFUL);
+    wire(fromZombie, FORGETFUL).mend();
     processes.agents().revive(ids);
-    processes.agents().awaitServing(ids);
+    until(
+        "it waits to be admitted",
+        () ->
+            Files.exists(lab.site.dir().witnesses().resolve(agentOf(4)))
+                && !lab.witnessOf(agentOf(4)).isEmpty());
   }
 
   private void startLike(String process, String name) {
