@@ -5,9 +5,11 @@ import static dev.hitless.cli.SteppedLab.becoming;
 import static dev.hitless.cli.SteppedLab.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.client.Outcome;
 import dev.hitless.controller.event.Tuning;
+import dev.hitless.lab.dataplane.Loops;
 import dev.hitless.lab.deploy.Lab;
 import dev.hitless.lab.deploy.Routes;
 import dev.hitless.lab.fault.Network;
@@ -18,6 +20,9 @@ import dev.hitless.lab.process.Role;
 import dev.hitless.lab.relay.Relay;
 import dev.hitless.lab.relay.Wire;
 import dev.hitless.lab.workload.Fault;
+import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -201,14 +206,17 @@ class ZombieIT implements Routes {
   }
 
   /**
-   * It forgets its epoch, and only the zombie can tell it one. The tables stay, since the zombie
-   * can't admit a blank switch without the ledger.
+   * It forgets its epoch and its mark, and only the zombie can tell it one. The rules stay, since
+   * the zombie can't admit a blank switch without the ledger.
    */
   private void loseDiskOutOfTheSuccessorsReach() {
     List<String> ids = List.of(FORGETFUL);
     wire(fromOthers, FORGETFUL).cut();
     processes.agents().kill(ids);
     processes.agents().emptyDisk(FORGETFUL);
+    try (SwitchClient tables = Loops.openflow(processes.switches().openflow(FORGETFUL))) {
+      tables.commit(List.of(FlowMod.deleteStrict(MarkEntry.of(Mark.getDefaultInstance())))).join();
+    }
     wire(fromZombie, FORGETFUL).mend();
     processes.agents().revive(ids);
     until(
