@@ -1,112 +1,185 @@
 package dev.hitless.policy;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds two rules of equal priority with overlapping matches and different actions.
  *
- * <p>Two matches overlap when they agree on the bits that both care about. So rules are grouped by
- * mask, and each pair of groups is joined by hashing, which keeps a large change from costing the
- * square of its size.
+ * <p>Many rules are split by action, and then again and again by a bit of their matches on which
+ * many pairs disagree, so the number of masks doesn't matter. A few rules are each looked up in the
+ * slice's own order. Rules can be chosen to defeat either way, hence the budget.
  */
 final class Ambiguity {
-  /** Up to this many rules on one side, comparing each pair is cheaper than hashing. */
-  private static final int FEW = 8;
+  /** Up to this many added rules of one priority are looked up one by one. */
+  private static final int MAX_LOOKUPS = 32;
+
+  /** Up to this many pairs, comparing them all is cheaper than splitting. */
+  private static final int MAX_PAIRS = 1_024;
+
+  private static final int SAMPLED_PAIRS = 32;
+  private static final int STEPS_TO_READ = 16;
+  private static final int STEPS_TO_MOVE = 2;
 
   record Clash(Rule added, Rule other) {}
 
   private record Pair(Ternary added, Ternary other) {}
 
-  private record Bits(long high, long low) {
-    static Bits maskOf(Ternary rule) {
-      return new Bits(rule.highMask(), rule.lowMask());
-    }
+  private final Ternary[] added;
+  private final Ternary[] others;
+  private final Budget budget;
 
-    Bits and(Bits other) {
-      return new Bits(high & other.high, low & other.low);
-    }
-
-    Bits valueOf(Ternary rule) {
-      return new Bits(high & rule.high(), low & rule.low());
-    }
+  private Ambiguity(Ternary[] added, Ternary[] others, Budget budget) {
+    this.added = added;
+    this.others = others;
+    this.budget = budget;
   }
-
-  private Ambiguity() {}
 
   /** Looks for a clash between the added rules and the slice that holds them. */
-  static Optional<Clash> find(Slice added, Slice result) {
-    for (int next = added.attachmentCount(); next < added.size(); ) {
-      List<Ternary> fresh = added.rulesAt(added.priorityAt(next));
-      Pair clash = among(fresh, result.rulesAt(added.priorityAt(next)));
-      if (clash != null) {
-        return Optional.of(
-            new Clash(
-                (Rule) added.get(clash.added().index()), (Rule) result.get(clash.other().index())));
-      }
-      next += fresh.size();
+  static Optional<Clash> find(Slice added, Slice result, Budget budget) {
+    Optional<Clash> clash = Optional.empty();
+    for (int next = added.attachmentCount(); next < added.size() && clash.isEmpty(); ) {
+      int priority = added.priorityAt(next);
+      clash = findAt(priority, added, result, budget);
+      next = added.firstAt(priority + 1);
     }
-    return Optional.empty();
+    return clash;
   }
 
-  private static @Nullable Pair among(List<Ternary> fresh, List<Ternary> all) {
-    if (fresh.size() <= 4 * FEW) {
-      return pairwise(fresh, all);
-    }
-    Collection<List<Ternary>> groups = byMask(all);
-    for (List<Ternary> left : byMask(fresh)) {
-      for (List<Ternary> right : groups) {
-        Pair clash =
-            Math.min(left.size(), right.size()) <= FEW
-                ? pairwise(left, right)
-                : joined(left, right);
-        if (clash != null) {
-          return clash;
-        }
+  private static Optional<Clash> findAt(int priority, Slice added, Slice result, Budget budget) {
+    Pair clash = null;
+    int from = added.firstAt(priority);
+    int until = added.firstAt(priority + 1);
+    if (until - from <= MAX_LOOKUPS) {
+      for (int index = from; index < until && clash == null; index++) {
+        clash = lookUp(added.ternary(index), result, priority, budget);
       }
+    } else {
+      var search =
+          new Ambiguity(read(added, priority, budget), read(result, priority, budget), budget);
+      clash = search.splitByAction(search.added.length, search.others.length);
+    }
+    return Optional.ofNullable(clash)
+        .map(
+            pair ->
+                new Clash(
+                    (Rule) added.get(pair.added().index()),
+                    (Rule) result.get(pair.other().index())));
+  }
+
+  private static @Nullable Pair lookUp(Ternary rule, Slice slice, int priority, Budget budget) {
+    int until = slice.firstAt(priority + 1);
+    for (int index = slice.firstAt(priority); index < until; ) {
+      budget.spend(STEPS_TO_READ);
+      Ternary other = slice.ternary(index);
+      if (rule.clashesWith(other)) {
+        return new Pair(rule, other);
+      }
+      index = slice.endOfRun(index, Packing.bitsThatKeepApart(rule, other));
     }
     return null;
   }
 
-  private static Collection<List<Ternary>> byMask(List<Ternary> rules) {
-    return rules.stream()
-        .collect(Collectors.groupingBy(Bits::maskOf, LinkedHashMap::new, Collectors.toList()))
-        .values();
+  private static Ternary[] read(Slice slice, int priority, Budget budget) {
+    int from = slice.firstAt(priority);
+    int count = slice.firstAt(priority + 1) - from;
+    budget.spend((long) STEPS_TO_READ * count);
+    var rules = new Ternary[count];
+    for (int i = 0; i < count; i++) {
+      rules[i] = slice.ternary(from + i);
+    }
+    return rules;
   }
 
-  private static @Nullable Pair pairwise(List<Ternary> left, List<Ternary> right) {
-    for (Ternary added : left) {
-      for (Ternary other : right) {
-        if (added.clashesWith(other)) {
-          return new Pair(added, other);
+  /** This and the searches below look at the first rules of each array, and only reorder those. */
+  private @Nullable Pair splitByAction(int addedCount, int otherCount) {
+    if ((long) addedCount * otherCount <= MAX_PAIRS) {
+      return compareAll(addedCount, otherCount);
+    }
+    long action = added[0].action();
+    long bit =
+        Long.highestOneBit(
+            actionBitsUnlike(action, added, addedCount)
+                | actionBitsUnlike(action, others, otherCount));
+    Pair clash = null;
+    for (int quarter = 0; quarter < 4 && bit != 0 && clash == null; quarter++) {
+      long addedValue = quarter < 2 ? 0 : bit;
+      long otherValue = quarter % 2 == 0 ? 0 : bit;
+      int left = moveToFront(added, addedCount, rule -> (rule.action() & bit) == addedValue);
+      int right = moveToFront(others, otherCount, rule -> (rule.action() & bit) == otherValue);
+      clash = addedValue == otherValue ? splitByAction(left, right) : splitByMatch(left, right);
+    }
+    return clash;
+  }
+
+  private static long actionBitsUnlike(long action, Ternary[] rules, int count) {
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |= rules[i].action() ^ action;
+    }
+    return bits;
+  }
+
+  /** Here the two sides have no action in common, so any overlap is a clash. */
+  private @Nullable Pair splitByMatch(int addedCount, int otherCount) {
+    if ((long) addedCount * otherCount <= MAX_PAIRS) {
+      return compareAll(addedCount, otherCount);
+    }
+    budget.spend(MAX_PAIRS);
+    int[] disagreements = new int[Ternary.BITS];
+    for (int sample = 1; sample <= SAMPLED_PAIRS; sample++) {
+      // Multiples of two irrational fractions spread evenly over the pairs.
+      Ternary left = added[(int) (sample * 0.7548776662 % 1 * addedCount)];
+      Ternary right = others[(int) (sample * 0.5698402910 % 1 * otherCount)];
+      if (left.clashesWith(right)) {
+        return new Pair(left, right);
+      }
+      left.countDisagreements(right, disagreements);
+    }
+    int bit = indexOfMax(disagreements);
+    Pair clash = null;
+    for (int value = 0; value <= Ternary.ANY && clash == null; value++) {
+      int wanted = value;
+      int opposite = 1 - value;
+      int left = moveToFront(added, addedCount, rule -> rule.valueAt(bit) == wanted);
+      if (left > 0) {
+        int right = moveToFront(others, otherCount, rule -> rule.valueAt(bit) != opposite);
+        clash = splitByMatch(left, right);
+      }
+    }
+    return clash;
+  }
+
+  private static int indexOfMax(int[] counts) {
+    int best = 0;
+    for (int i = 1; i < counts.length; i++) {
+      best = counts[i] > counts[best] ? i : best;
+    }
+    return best;
+  }
+
+  /** Returns how many passed the test. */
+  private int moveToFront(Ternary[] rules, int count, Predicate<Ternary> test) {
+    budget.spend((long) STEPS_TO_MOVE * count);
+    int front = 0;
+    for (int i = 0; i < count; i++) {
+      Ternary rule = rules[i];
+      if (test.test(rule)) {
+        rules[i] = rules[front];
+        rules[front++] = rule;
+      }
+    }
+    return front;
+  }
+
+  private @Nullable Pair compareAll(int addedCount, int otherCount) {
+    budget.spend((long) addedCount * otherCount);
+    for (int left = 0; left < addedCount; left++) {
+      for (int right = 0; right < otherCount; right++) {
+        if (added[left].clashesWith(others[right])) {
+          return new Pair(added[left], others[right]);
         }
-      }
-    }
-    return null;
-  }
-
-  private static @Nullable Pair joined(List<Ternary> left, List<Ternary> right) {
-    Bits shared = Bits.maskOf(left.getFirst()).and(Bits.maskOf(right.getFirst()));
-    // Two rules with different actions are enough for a bucket: any action differs from one.
-    var buckets = new HashMap<Bits, List<Ternary>>();
-    for (Ternary other : right) {
-      List<Ternary> bucket =
-          buckets.computeIfAbsent(shared.valueOf(other), _ -> new ArrayList<>(2));
-      if (bucket.isEmpty()
-          || (bucket.size() == 1 && bucket.getFirst().action() != other.action())) {
-        bucket.add(other);
-      }
-    }
-    for (Ternary added : left) {
-      Pair clash = pairwise(List.of(added), buckets.getOrDefault(shared.valueOf(added), List.of()));
-      if (clash != null) {
-        return clash;
       }
     }
     return null;

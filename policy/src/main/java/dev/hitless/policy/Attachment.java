@@ -36,8 +36,11 @@ public record Attachment(int port, int vlan, long mac) implements Entry {
 
   /** Port and VLAN in one number, unique on a switch. */
   public int place() {
-
     return port << 12 | vlan;
+  }
+
+  public static int portOf(int place) {
+    return place >>> 12;
   }
 
   @Override

@@ -124,6 +124,34 @@ final class Packing {
         third & ((1L << ACTION_BITS) - 1));
   }
 
+  /**
+   * How many leading bits of {@code other}'s packed form show that no packet matches both rules.
+   * The same then holds for every later entry that begins with those bits. 0 if none show it.
+   */
+  static int bitsThatKeepApart(Ternary rule, Ternary other) {
+    if (rule.lowDisagreement(other) >>> 48 != 0) {
+      return Integer.SIZE;
+    }
+    long addresses = rule.highDisagreement(other);
+    int ipDst = bitsThatKeepApart((int) addresses, (int) other.high());
+    int ipSrc = bitsThatKeepApart((int) (addresses >>> 32), (int) (other.high() >>> 32));
+    return ipDst > 0 ? Integer.SIZE + ipDst : ipSrc > 0 ? Long.SIZE + ipSrc : 0;
+  }
+
+  /** An address with only zeros from that bit on may be followed by one with a shorter prefix. */
+  private static int bitsThatKeepApart(int disagreement, int address) {
+    int agreed = Integer.numberOfLeadingZeros(disagreement);
+    return disagreement != 0 && address << agreed != 0 ? agreed + 1 : 0;
+  }
+
+  /** Whether two entries begin with the same bits, of which there are from 1 to 127. */
+  static boolean beginAlike(long[] words, int l, int r, int bits) {
+    long first = words[l] ^ words[r];
+    return first != 0
+        ? Long.numberOfLeadingZeros(first) >= bits
+        : Long.SIZE + Long.numberOfLeadingZeros(words[l + 1] ^ words[r + 1]) >= bits;
+  }
+
   private static long prefixMask(int length) {
     return HIGH_HALF >>> length & ~HIGH_HALF;
   }

@@ -4,12 +4,12 @@ import static dev.hitless.policy.Packing.WORDS;
 
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -191,22 +191,41 @@ public final class Slice implements Iterable<Entry> {
     return false;
   }
 
+  /** Gives the port of each rule that outputs to one. */
+  public void forEachOutput(IntConsumer port) {
+    for (int at = attachmentCount * WORDS; at < words.length; at += WORDS) {
+      int output = Packing.outputOf(words[at + 2]);
+      if (output != 0) {
+        port.accept(output);
+      }
+    }
+  }
+
   int priorityAt(int index) {
     return Packing.priorityOf(words[index * WORDS]);
   }
 
-  /** The rules of one priority. */
-  List<Ternary> rulesAt(int priority) {
-    int from = firstAt(priority);
-    int until = firstAt(priority + 1);
-    var rules = new ArrayList<Ternary>(until - from);
-    for (int index = from; index < until; index++) {
-      rules.add(Packing.ternary(words, index));
-    }
-    return rules;
+  Ternary ternary(int index) {
+    return Packing.ternary(words, index);
   }
 
-  private int firstAt(int priority) {
+  /** The next index whose entry doesn't begin with the same bits; with no bits, simply the next. */
+  int endOfRun(int index, int bits) {
+    int last = index;
+    int stride = bits == 0 ? 0 : 1;
+    for (boolean widening = true; stride > 0; stride = widening ? 2 * stride : stride / 2) {
+      if (last + stride < size()
+          && Packing.beginAlike(words, index * WORDS, (last + stride) * WORDS, bits)) {
+        last += stride;
+      } else {
+        widening = false;
+      }
+    }
+    return last + 1;
+  }
+
+  /** Where the rules of that priority begin, or would. */
+  int firstAt(int priority) {
     int low = 0;
     int high = size();
     while (low < high) {

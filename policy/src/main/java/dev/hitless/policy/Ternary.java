@@ -7,10 +7,39 @@ package dev.hitless.policy;
  * @param action equal for equal actions
  */
 record Ternary(int index, long high, long low, long highMask, long lowMask, long action) {
+  static final int BITS = 2 * Long.SIZE;
+
+  /** The value of a bit that a rule doesn't care about. */
+  static final int ANY = 2;
+
+  /** 0, 1 or {@link #ANY}. The low word's bits come first. */
+  int valueAt(int bit) {
+    boolean isLow = bit < Long.SIZE;
+    return ((isLow ? lowMask : highMask) >>> bit & 1) == 0
+        ? ANY
+        : (int) ((isLow ? low : high) >>> bit & 1);
+  }
+
+  /** Adds one for each bit that both care about, and want differently. */
+  void countDisagreements(Ternary other, int[] byBit) {
+    for (long bits = lowDisagreement(other); bits != 0; bits &= bits - 1) {
+      byBit[Long.numberOfTrailingZeros(bits)]++;
+    }
+    for (long bits = highDisagreement(other); bits != 0; bits &= bits - 1) {
+      byBit[Long.SIZE + Long.numberOfTrailingZeros(bits)]++;
+    }
+  }
+
+  long highDisagreement(Ternary other) {
+    return (high ^ other.high) & highMask & other.highMask;
+  }
+
+  long lowDisagreement(Ternary other) {
+    return (low ^ other.low) & lowMask & other.lowMask;
+  }
+
   /** Whether some packet matches both, and they would treat it differently. */
   boolean clashesWith(Ternary other) {
-    return ((high ^ other.high) & highMask & other.highMask) == 0
-        && ((low ^ other.low) & lowMask & other.lowMask) == 0
-        && action != other.action;
+    return (highDisagreement(other) | lowDisagreement(other)) == 0 && action != other.action;
   }
 }

@@ -2,6 +2,11 @@ package dev.hitless.policy;
 
 /** Decides whether the policy that results from a change is valid, looking only at what changed. */
 public final class Validation {
+  /** Some ten seconds of one core. See journal/ambiguity.md for what real lists take. */
+  public static final long MAX_STEPS = 2_000_000_000;
+
+  private static final int STEPS_TO_UNPACK = 32;
+
   private Validation() {}
 
   /**
@@ -11,21 +16,59 @@ public final class Validation {
    * @throws InvalidPolicyException naming the first item that is wrong
    */
   public static Change check(Fabric fabric, Policy before, Change change) {
+    Change difference = difference(fabric, before, change);
+    examine(fabric, difference, before.after(difference, before.version()), MAX_STEPS);
+    return difference;
+  }
+
+  /**
+   * The first half of {@link #check}, which says how much room the change needs. It costs as much
+   * as copying the slices that it touches.
+   */
+  public static Change difference(Fabric fabric, Policy before, Change change) {
     Change difference = before.differenceMadeBy(change);
     if (difference.entryCount() > Change.MOST_ENTRIES) {
       throw new InvalidPolicyException(
           "this change adds and removes %,d rules and attachments, and the limit is %,d. Split it"
               .formatted(difference.entryCount(), Change.MOST_ENTRIES));
     }
-    difference
-        .edits()
-        .forEach(
-            (id, edit) ->
-                checkSlice(fabric, fabric.require(id), edit, edit.applyTo(before.sliceOn(id))));
+    difference.edits().keySet().forEach(fabric::require);
     return difference;
   }
 
-  private static void checkSlice(Fabric fabric, Fabric.Switch on, Edit edit, Slice result) {
+  /** The second half, which looks at the rules. A change that takes more steps is refused. */
+  public static void examine(Fabric fabric, Change difference, Policy result, long maxSteps) {
+    var budget = new Budget(maxSteps);
+    for (var each : difference.edits().entrySet()) {
+      SwitchId id = each.getKey();
+      try {
+        checkSlice(fabric, fabric.require(id), each.getValue(), result.sliceOn(id), budget);
+      } catch (Budget.ExhaustedException _) {
+        throw new InvalidPolicyException(
+            "this change takes too long to check for ambiguity, which was given up at "
+                + id
+                + ". Only rules of one priority with different actions are compared, so give each"
+                + " action a priority of its own, or split the change");
+      }
+    }
+  }
+
+  /**
+   * The second half, as far as the budget goes.
+   *
+   * @throws Budget.ExhaustedException if that is not far enough
+   */
+  public static void examine(Fabric fabric, Change difference, Policy result, Budget budget) {
+    difference
+        .edits()
+        .forEach(
+            (id, edit) -> checkSlice(fabric, fabric.require(id), edit, result.sliceOn(id), budget));
+  }
+
+  private static void checkSlice(
+      Fabric fabric, Fabric.Switch on, Edit edit, Slice result, Budget budget) {
+    Slice delivering = edit.delete().attachmentCount() > 0 ? result : edit.put();
+    budget.spend((long) STEPS_TO_UNPACK * (edit.put().size() + delivering.size()));
     for (Attachment attachment : edit.put().attachments()) {
       Fabric.LinkEnd link = on.links().get(attachment.port());
       if (link != null) {
@@ -41,7 +84,7 @@ public final class Validation {
     for (Rule rule : edit.put().rules()) {
       checkLink(fabric, on, rule);
     }
-    for (Rule rule : (edit.delete().attachmentCount() > 0 ? result : edit.put()).rules()) {
+    for (Rule rule : delivering.rules()) {
       if (rule.action() instanceof Action.Output to
           && to.delivers()
           && !result.hasAttachment(to.port(), to.vlan())) {
@@ -51,7 +94,7 @@ public final class Validation {
             "delivers to an attachment that this tenant would not have. Put the attachment, or delete the rule");
       }
     }
-    Ambiguity.find(edit.put(), result)
+    Ambiguity.find(edit.put(), result, budget)
         .ifPresent(
             clash -> {
               throw invalid(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class ValidationTest {
@@ -33,6 +34,25 @@ class ValidationTest {
   void deletingFromASwitchThatIsGoneDoesNothing() {
     Change change = new Change.Builder().delete(new SwitchId("gone"), HOST).build(false);
     assertThat(Validation.check(fabric(false), Policy.NONE, change)).isEqualTo(Change.NOTHING);
+  }
+
+  @Test
+  void aChangeThatExhaustsTheBudgetIsRefusedWithAdviceThatWorks() {
+    var together = new Change.Builder();
+    var apart = new Change.Builder();
+    for (Rule rule : AccessLists.betweenZones(5_000, 2, new Random(1))) {
+      boolean drops = rule.action().equals(Action.DROP);
+      together.put(SPINE, rule);
+      apart.put(SPINE, new Rule(drops ? 1 : 2, rule.match(), rule.action()));
+    }
+    assertThatThrownBy(() -> examine(together.build(false), 600_000))
+        .isInstanceOf(InvalidPolicyException.class)
+        .hasMessageContainingAll("too long", "spine", "a priority of its own");
+    examine(apart.build(false), 600_000);
+  }
+
+  private static void examine(Change change, long maxSteps) {
+    Validation.examine(fabric(false), change, Policy.NONE.after(change, new Version(1)), maxSteps);
   }
 
   @Test

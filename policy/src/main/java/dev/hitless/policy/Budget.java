@@ -1,0 +1,39 @@
+package dev.hitless.policy;
+
+/**
+ * Bounds the work on one change. It counts steps and not time, so that a change is judged alike on
+ * every machine. A step is about what it takes to compare two rules.
+ */
+public final class Budget {
+  /** The work was given up, and says nothing of the change. */
+  public static final class ExhaustedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private ExhaustedException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final long steps;
+  private long spent;
+
+  public Budget(long steps) {
+    this.steps = steps;
+  }
+
+  public static Budget unlimited() {
+    return new Budget(Long.MAX_VALUE);
+  }
+
+  /** Call it before the work that it pays for. What is too dear takes nothing. */
+  public void spend(long cost) {
+    if (cost > steps - spent) {
+      throw new ExhaustedException();
+    }
+    spent += cost;
+  }
+
+  long spent() {
+    return spent;
+  }
+}
