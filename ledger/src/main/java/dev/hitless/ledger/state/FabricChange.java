@@ -74,15 +74,19 @@ record FabricChange(Fabric before, Fabric after, Tenants tenants) {
               + next.capacity()
               + ". Move tenants off it first");
     }
+    if (old.links().equals(next.links())) {
+      return Optional.empty();
+    }
     var cut = new TreeSet<>(old.links().keySet());
     cut.removeIf(port -> peerOf(old, port).equals(peerOf(next, port)));
     var linked = new TreeSet<>(next.links().keySet());
     linked.removeAll(old.links().keySet());
-    if (cut.isEmpty() && linked.isEmpty()) {
-      return Optional.empty();
-    }
     var changed = new TreeSet<>(cut);
     changed.addAll(linked);
+    Holdings held = tenants.on(id);
+    if (changed.stream().noneMatch(held::sendsTo) && !held.hasAttachmentOn(linked::contains)) {
+      return Optional.empty();
+    }
     return usedBy(
             id,
             slice ->
@@ -103,13 +107,16 @@ record FabricChange(Fabric before, Fabric after, Tenants tenants) {
     return Optional.ofNullable(on.links().get(port)).map(Fabric.LinkEnd::peer);
   }
 
+  /** Reads the slices of one switch, and only for an edit that is then refused. */
   private Optional<String> usedBy(SwitchId id, Predicate<Slice> uses) {
     List<String> users =
-        tenants.all().stream()
+        tenants.on(id).tenants().stream()
+            .flatMap(number -> tenants.find(number).stream())
             .filter(
                 tenant ->
                     tenant.sliceOn(id).rows().stream().anyMatch(row -> uses.test(row.slice())))
             .map(tenant -> tenant.id().value())
+            .sorted()
             .toList();
     String named = String.join(", ", users.subList(0, Math.min(users.size(), MOST_NAMED)));
     return users.isEmpty()

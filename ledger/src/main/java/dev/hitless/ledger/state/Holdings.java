@@ -10,8 +10,10 @@ import dev.hitless.policy.Version;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /** What one switch should hold, summed over its tenants and kept up to date record by record. */
 final class Holdings {
@@ -19,6 +21,8 @@ final class Holdings {
   final DigestKey key;
   private final long[] digestByShard;
   private final Int2IntOpenHashMap tenantByPlace = new Int2IntOpenHashMap();
+  // A rule counts once for each row that has it.
+  private final Int2IntOpenHashMap rulesByOutput = new Int2IntOpenHashMap();
   private final IntOpenHashSet tenants = new IntOpenHashSet();
 
   Holdings(int shardCount, DigestKey key) {
@@ -41,6 +45,7 @@ final class Holdings {
     }
     room.hold(was, -1);
     room.hold(is, 1);
+    countOutputs(was, is);
     if (was.isAbsent()) {
       tenants.add(number.value());
     } else if (is.isAbsent()) {
@@ -52,6 +57,27 @@ final class Holdings {
       claimed.forEach((int place) -> tenantByPlace.remove(place));
       claims.forEach((int place) -> tenantByPlace.put(place, number.value()));
     }
+  }
+
+  private void countOutputs(LiveSlice was, LiveSlice is) {
+    var gone = new ArrayList<Slice>(was.rows().size());
+    was.rows().forEach(row -> gone.add(row.slice()));
+    for (LiveSlice.Row row : is.rows()) {
+      if (!gone.remove(row.slice())) {
+        row.slice().forEachOutput(port -> rulesByOutput.addTo(port, 1));
+      }
+    }
+    gone.forEach(slice -> slice.forEachOutput(port -> rulesByOutput.addTo(port, -1)));
+  }
+
+  /** Whether a rule of a live or open version outputs to that port. */
+  boolean sendsTo(int port) {
+    return rulesByOutput.get(port) > 0;
+  }
+
+  /** Whether a live or open version has an attachment on one of those ports. */
+  boolean hasAttachmentOn(IntPredicate port) {
+    return tenantByPlace.keySet().intStream().map(Attachment::portOf).anyMatch(port);
   }
 
   private static Slice nextOf(Tenant tenant, LiveSlice all) {
