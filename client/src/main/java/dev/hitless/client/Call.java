@@ -36,7 +36,7 @@ final class Call<R> {
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final long startedNanos = System.nanoTime();
   private final List<Link> waitingOn = new ArrayList<>(2);
-  private int attempts;
+  private final Attempts attempts = new Attempts(startedNanos);
   private long lastSentNanos;
   private long notBeforeNanos = startedNanos;
   private boolean toldToWait;
@@ -57,6 +57,11 @@ final class Call<R> {
 
   CompletableFuture<R> result() {
     return result;
+  }
+
+  /** Only once the result is there. */
+  List<Attempt> attempts() {
+    return attempts.list();
   }
 
   void advance(long nowNanos) {
@@ -94,7 +99,8 @@ final class Call<R> {
     if (healthier) {
       return dispatcher.budget().spendOnEvidence(request.size());
     }
-    long lateNanos = timing.hedgeAfter().get().toNanos() * (attempts > 1 ? HEDGE_SPACING : 1);
+    long lateNanos =
+        timing.hedgeAfter().get().toNanos() * (attempts.count() > 1 ? HEDGE_SPACING : 1);
     return offered == State.READY
         && !toldToWait
         && nowNanos - lastSentNanos >= lateNanos
@@ -103,25 +109,30 @@ final class Call<R> {
 
   private void send(Link link, long nowNanos) {
     dispatcher.count(
-        attempts == 0
+        attempts.count() == 0
             ? Counters.FIRST_ATTEMPT
             : waitingOn.isEmpty() ? Counters.RETRY : Counters.HEDGE);
-    attempts++;
+    int number = attempts.onSent(link.address(), !waitingOn.isEmpty(), nowNanos);
     lastSentNanos = nowNanos;
     waitingOn.add(link);
-    link.send(request, timing.attemptLimit(), reply -> onReply(link, reply));
+    link.send(request, timing.attemptLimit(), reply -> onReply(link, number, reply));
   }
 
-  private void onReply(Link link, Reply<R> reply) {
+  private void onReply(Link link, int number, Reply<R> reply) {
     waitingOn.remove(link);
     if (!dispatcher.isOpen(this)) {
       return;
     }
     if (reply.answer().isPresent()) {
+      attempts.onEnded(number, Optional.empty(), System.nanoTime());
       dispatcher.finish(this, () -> result.complete(reply.answer().get()));
       return;
     }
     Problem problem = CallFailure.problemOf(reply.status(), reply.trailers());
+    attempts.onEnded(
+        number,
+        Optional.of(problem.getMessage()).filter(_ -> problem.getReason() == Reason.UNKNOWN),
+        System.nanoTime());
     if (problem.getReason() != Reason.UNKNOWN) {
       fail(leavesDoubt(problem) ? afterDoubt(problem) : problem);
     } else if (isAnswer.test(problem) || HOPELESS.contains(reply.status().getCode())) {
@@ -133,7 +144,9 @@ final class Call<R> {
 
   /** A denial says nothing about the other attempts at a commit, which may have been let in. */
   private boolean leavesDoubt(Problem problem) {
-    return DENIALS.contains(problem.getReason()) && attempts > 1 && timing.hedgeAfter().isPresent();
+    return DENIALS.contains(problem.getReason())
+        && attempts.count() > 1
+        && timing.hedgeAfter().isPresent();
   }
 
   private static Problem afterDoubt(Problem denial) {
@@ -150,8 +163,8 @@ final class Call<R> {
       dispatcher.count(Counters.OVERLOAD);
       waitNanos = Duration.ofMillis(problem.getRetryAfterMs()).toNanos();
     } else {
-      long doubled = FIRST_BACKOFF_NANOS << Math.clamp(attempts - 2, 0, 10);
-      waitNanos = attempts == 1 ? 0 : Math.min(doubled, LONGEST_BACKOFF_NANOS);
+      long doubled = FIRST_BACKOFF_NANOS << Math.clamp(attempts.count() - 2, 0, 10);
+      waitNanos = attempts.count() == 1 ? 0 : Math.min(doubled, LONGEST_BACKOFF_NANOS);
     }
     long nowNanos = System.nanoTime();
     // The jitter keeps calls that were turned away together from coming back together.

@@ -54,6 +54,17 @@ public final class HitlessClient implements AutoCloseable {
    * @param patience when to give up, with an unknown outcome
    */
   public CompletableFuture<Outcome> commit(CommitRequest request, Duration patience) {
+    return send(request, patience).thenApply(TimedOutcome::outcome);
+  }
+
+  /** As {@link #commit(CommitRequest)}, and says where the time went. */
+  public CompletableFuture<TimedOutcome> commitTimed(CommitRequest request) {
+    return send(
+        request.toBuilder().setTimed(true).build(),
+        Timing.timeoutOf(request).plus(COMMIT_PATIENCE));
+  }
+
+  private CompletableFuture<TimedOutcome> send(CommitRequest request, Duration patience) {
     if (request.getValidateOnly()) {
       throw new IllegalArgumentException("validateOnly commits nothing: send it with call()");
     }
@@ -61,8 +72,13 @@ public final class HitlessClient implements AutoCloseable {
         request.getRequestId().isEmpty()
             ? request.toBuilder().setRequestId(UUID.randomUUID().toString()).build()
             : request;
-    return submit(OperatorGrpc.getCommitMethod(), named, Timing.of(named, patience), _ -> false)
-        .handle((status, failure) -> outcomeOf(named, status, failure));
+    var encoded = Encoded.of(OperatorGrpc.getCommitMethod(), named);
+    var call = new Call<>(encoded, Timing.of(named, patience), _ -> false, dispatcher);
+    dispatcher.submit(call);
+    return call.result()
+        .handle(
+            (status, failure) ->
+                new TimedOutcome(outcomeOf(named, status, failure), call.attempts()));
   }
 
   /**

@@ -52,6 +52,10 @@ final class Link {
     bulk = channel(credentials);
   }
 
+  URI address() {
+    return address;
+  }
+
   Health health() {
     return health;
   }

@@ -60,6 +60,9 @@ final class CommitOptions {
       description = "The same change under this id again repeats its answer. Another is refused.")
   private @Nullable String requestId;
 
+  @Option(names = "--timed", description = "Say where the time went.")
+  private boolean timed;
+
   Optional<String> givenRequestId() {
     return Optional.ofNullable(requestId);
   }
@@ -70,6 +73,9 @@ final class CommitOptions {
     Optional.ofNullable(wait).ifPresent(chosen -> request.setWait(chosen.state));
     Optional.ofNullable(timeoutMs).ifPresent(request::setTimeoutMs);
     givenRequestId().ifPresent(request::setRequestId);
+    if (timed) {
+      request.setTimed(true);
+    }
     if (request.getRequestId().isEmpty()) {
       request.setRequestId(UUID.randomUUID().toString());
     }

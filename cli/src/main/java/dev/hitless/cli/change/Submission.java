@@ -10,12 +10,15 @@ import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.client.CallFailure;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.client.Outcome;
+import dev.hitless.protocol.Phases;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.GetCommitRequest;
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.PhaseTime;
 import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.TimeSpent;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -137,6 +140,7 @@ final class Submission {
     switch (outcome) {
       case Outcome.Committed(CommitStatus status) -> {
         command.print(status, () -> Words.standing(status));
+        showTime(status.getTimeSpent());
         if (request.getConfirmWithinMs() > 0) {
           Instant due = Instant.now().plusMillis(request.getConfirmWithinMs());
           command
@@ -148,12 +152,26 @@ final class Submission {
       }
       case Outcome.Refused(Problem problem) -> {
         printForScripts(problem);
+        showTime(problem.getTimeSpent());
         throw CommandFailure.of(problem);
       }
       case Outcome.Unknown(Problem problem) -> {
         printForScripts(problem);
         throw new CommandFailure(
             Exit.UNKNOWN, "unknown: " + problem.getMessage() + "\n" + howToFindOut());
+      }
+    }
+  }
+
+  private void showTime(TimeSpent spent) {
+    if (!spent.getOwner().isEmpty()) {
+      command
+          .err()
+          .printf("Taken by %s, and carried out by %s:%n", spent.getController(), spent.getOwner());
+      for (PhaseTime each : spent.getPhasesList()) {
+        command
+            .err()
+            .printf("%,8d ms  %s%n", each.getMs(), Phases.describe(each.getPhase(), spent));
       }
     }
   }

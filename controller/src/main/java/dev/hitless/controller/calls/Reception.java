@@ -9,6 +9,9 @@ import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.Phases;
+import dev.hitless.wire.api.CommitPhase;
+import dev.hitless.wire.api.TimeSpent;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeerMessage;
@@ -27,7 +30,12 @@ public final class Reception {
   private static final class Open {
     final Call call;
     final TenantId tenant;
+    final long takenMs;
     final long deadlineMs;
+
+    /** To the present owner. */
+    long firstSentMs;
+
     Epoch ownerSince = Epoch.NONE;
     long resendMs;
     int sendings;
@@ -35,6 +43,8 @@ public final class Reception {
     Open(Call call, long nowMs) {
       this.call = call;
       this.tenant = new TenantId(call.getTenant());
+      this.takenMs = nowMs;
+      this.firstSentMs = nowMs;
       this.deadlineMs = nowMs + Integer.toUnsignedLong(call.getTimeoutMs());
     }
   }
@@ -72,8 +82,16 @@ public final class Reception {
     Open open = calls.remove(id);
     if (open != null) {
       bytes -= open.call.getSerializedSize();
-      around.out().emit(new Effect.Reply(id, answer));
+      around.out().emit(new Effect.Reply(id, open.call.getTimed() ? timed(answer, open) : answer));
     }
+  }
+
+  private Answer timed(Answer answer, Open open) {
+    TimeSpent spent =
+        answer.getTimeSpent().toBuilder().setController(around.replica().self().value()).build();
+    spent = Phases.within(CommitPhase.FORWARDING, around.nowMs() - open.firstSentMs, spent);
+    spent = Phases.within(CommitPhase.AWAITING_OWNER, around.nowMs() - open.takenMs, spent);
+    return answer.toBuilder().setTimeSpent(spent).build();
   }
 
   public void onOwnershipChanged() {
@@ -90,9 +108,8 @@ public final class Reception {
     boolean cutOff = !around.replica().isInTouch();
     calls.forEach(
         (id, open) -> {
-          long takenMs = open.deadlineMs - Integer.toUnsignedLong(open.call.getTimeoutMs());
           if (nowMs > open.deadlineMs + Answers.PATIENCE_MS
-              || (cutOff && nowMs > takenMs + Answers.PATIENCE_MS)) {
+              || (cutOff && nowMs > open.takenMs + Answers.PATIENCE_MS)) {
             hopeless.add(id);
           } else if (nowMs >= open.resendMs) {
             route(id, open);
@@ -121,6 +138,9 @@ public final class Reception {
     }
     if (open.sendings > 0) {
       around.out().count(Counters.Name.CALLS_FORWARDED_AGAIN);
+    }
+    if (!ownership.since(shard).equals(open.ownerSince)) {
+      open.firstSentMs = nowMs;
     }
     open.ownerSince = ownership.since(shard);
     open.resendMs = nowMs + Resending.waitMs(++open.sendings, open.call.getSerializedSize());

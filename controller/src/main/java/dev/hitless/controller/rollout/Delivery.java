@@ -43,6 +43,7 @@ final class Delivery {
   private Version collected = Version.NONE;
   private long committedMs;
   private int writing;
+  private Optional<SwitchId> lastConfirmed = Optional.empty();
 
   Delivery(Surroundings around, Timer timer, Tenant tenant, Runnable onNews) {
     this.around = around;
@@ -156,6 +157,7 @@ final class Delivery {
                 target.onCleared();
               } else if (answer.get().hasWritten()) {
                 target.onWritten(digest, proof, current);
+                lastConfirmed = Optional.of(target.id);
               } else {
                 Declined declined = answer.get().getDeclined();
                 around
@@ -168,6 +170,10 @@ final class Delivery {
               }
               onNews.run();
             });
+  }
+
+  Optional<SwitchId> lastConfirmed() {
+    return lastConfirmed;
   }
 
   boolean isWriting() {

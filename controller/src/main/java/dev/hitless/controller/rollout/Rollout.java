@@ -14,6 +14,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.api.CommitPhase;
 import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.ConfirmWindow;
@@ -23,6 +24,7 @@ import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
+import dev.hitless.wire.ledger.TenantRecordOrBuilder;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import java.util.Collections;
@@ -63,6 +65,7 @@ final class Rollout {
   private Tenant tenant;
   private SortedSet<SwitchId> needed = Collections.emptySortedSet();
   private Replica.@Nullable Proposal proposal;
+  private TenantRecordOrBuilder proposed = TenantRecord.getDefaultInstance();
   private long phaseBeganMs;
   private long lastBeginMs;
   private OptionalLong flipBeganMs = OptionalLong.empty();
@@ -231,6 +234,34 @@ final class Rollout {
     if (proposal == null && !around.switches().quarantines().isHeld()) {
       decide();
     }
+    waiters.time(this::time);
+  }
+
+  private void time(String requestId, PhaseClock clock) {
+    CommitPhase phase = phaseOf(requestId);
+    clock.enter(phase, around.nowMs(), delivery.lastConfirmed());
+    if (phase == CommitPhase.HELD_BACK) {
+      heldFor(requestId).ifPresent(clock::heldFor);
+    }
+  }
+
+  /** What a request that has no outcome yet is waiting for. */
+  private CommitPhase phaseOf(String requestId) {
+    if (tenant.open().filter(wave -> wave.includes(requestId)).isPresent()) {
+      return proposed.hasCommit() ? CommitPhase.COMMITTING : CommitPhase.PREPARING;
+    } else if (proposed.getBegin().getStepsList().stream()
+        .anyMatch(step -> step.getRequestId().equals(requestId))) {
+      return CommitPhase.BEGINNING;
+    } else if (heldFor(requestId).isPresent()) {
+      return CommitPhase.HELD_BACK;
+    }
+    return tenant.open().isPresent() || proposal != null
+        ? CommitPhase.BEHIND_EARLIER
+        : CommitPhase.QUEUED;
+  }
+
+  private Optional<String> heldFor(String requestId) {
+    return backlog.find(requestId).flatMap(request -> request.waitingFor).map(Refusal::getMessage);
   }
 
   private void follow() {
@@ -377,6 +408,7 @@ final class Rollout {
         .setTenant(tenant.id().value())
         .setEpoch(around.ledger().ownership().epoch().value())
         .setReadRevision(tenant.revision());
+    proposed = record;
     proposal =
         around
             .replica()
@@ -384,6 +416,7 @@ final class Rollout {
                 LedgerRecord.newBuilder().setTenant(record),
                 applied -> {
                   proposal = null;
+                  proposed = TenantRecord.getDefaultInstance();
                   if (step == TenantRecord.StepCase.BEGIN && applied instanceof Applied.Advanced) {
                     ownAttempt = record.getReadRevision() + 1;
                   }

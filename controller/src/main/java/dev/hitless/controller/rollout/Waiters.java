@@ -8,6 +8,7 @@ import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
+import dev.hitless.wire.api.CommitPhase;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** The calls that wait for one tenant's commits to be decided, or to get further. */
 final class Waiters {
@@ -32,6 +34,7 @@ final class Waiters {
     final Call.Kind kind;
     final long deadlineMs;
     Optional<Outcome> outcome;
+    Optional<PhaseClock> clock = Optional.empty();
 
     Waiter(Call call, Optional<Outcome> outcome, long nowMs) {
       this.requestId = call.getRequestId();
@@ -71,7 +74,28 @@ final class Waiters {
   }
 
   void add(Caller caller, Call call, Optional<Outcome> outcome) {
-    waiters.putIfAbsent(caller, new Waiter(call, outcome, around.nowMs()));
+    var waiter = new Waiter(call, outcome, around.nowMs());
+    if (call.getTimed()) {
+      waiter.clock =
+          clockOf(waiter.requestId).or(() -> Optional.of(new PhaseClock(around.nowMs())));
+    }
+    waiters.putIfAbsent(caller, waiter);
+  }
+
+  private Optional<PhaseClock> clockOf(String requestId) {
+    return waiters.values().stream()
+        .filter(waiter -> waiter.requestId.equals(requestId))
+        .flatMap(waiter -> waiter.clock.stream())
+        .findFirst();
+  }
+
+  /** Has the clocks of the undecided requests told which phase each is now in. */
+  void time(BiConsumer<String, PhaseClock> observer) {
+    for (Waiter waiter : waiters.values()) {
+      if (waiter.outcome.isEmpty()) {
+        waiter.clock.ifPresent(clock -> observer.accept(waiter.requestId, clock));
+      }
+    }
   }
 
   void onOutcomes(Map<String, Outcome> outcomes) {
@@ -112,12 +136,35 @@ final class Waiters {
       around.post().answer(caller, reused(outcome));
       return true;
     }
+    waiter.clock.ifPresent(
+        clock ->
+            clock.enter(
+                phaseAfter(outcome, tenant).orElse(clock.phase()),
+                around.nowMs(),
+                delivery.lastConfirmed()));
     Optional<Answer> answer =
         outcome.hasRefusal()
             ? Optional.of(Answers.refused(outcome.getRefusal()))
             : answerIfDue(tenant, waiter, new Version(outcome.getVersion()));
-    answer.ifPresent(due -> around.post().answer(caller, due));
+    answer.ifPresent(due -> around.post().answer(caller, timed(due, waiter)));
     return answer.isPresent();
+  }
+
+  private Optional<CommitPhase> phaseAfter(Outcome outcome, Tenant tenant) {
+    return outcome.hasRefusal()
+        ? Optional.empty()
+        : Optional.of(
+            claims.inForce(tenant).value() < outcome.getVersion()
+                ? CommitPhase.FLIPPING
+                : CommitPhase.COLLECTING);
+  }
+
+  private Answer timed(Answer answer, Waiter waiter) {
+    return waiter
+        .clock
+        .map(clock -> clock.read().setOwner(around.replica().self().value()))
+        .map(spent -> answer.toBuilder().setTimeSpent(spent).build())
+        .orElse(answer);
   }
 
   private static Answer reused(Outcome first) {

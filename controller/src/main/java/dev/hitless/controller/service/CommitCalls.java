@@ -41,6 +41,7 @@ final class CommitCalls {
         about(request.getTenant(), requestId)
             .setKind(request.getValidateOnly() ? Call.Kind.VALIDATE : Call.Kind.COMMIT)
             .setTimeoutMs(timeoutMs(request))
+            .setTimed(request.getTimed())
             .setTokenKey(caller.tokenKey())
             .setProvenance(Provenance.newBuilder().setAuthor(caller.name()))
             .setWait(Stage.IN_FORCE);

@@ -6,7 +6,9 @@ import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.metrics.CommitTimes;
 import dev.hitless.protocol.PackedChanges;
+import dev.hitless.protocol.Phases;
 import dev.hitless.protocol.PolicyWriter;
+import dev.hitless.wire.api.CommitPhase;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
@@ -14,6 +16,7 @@ import dev.hitless.wire.api.GetCommitRequest;
 import dev.hitless.wire.api.Plan;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.TableUse;
+import dev.hitless.wire.api.TimeSpent;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeakUse;
@@ -44,6 +47,11 @@ final class Commits {
           .setVersion(answer.getPreview().getBaseVersion())
           .setPlan(plan(answer.getPreview()))
           .build();
+    }
+    if (answer.hasTimeSpent()) {
+      long elapsedMs = Duration.ofNanos(System.nanoTime() - began).toMillis();
+      TimeSpent spent = Phases.within(CommitPhase.RECEIVING, elapsedMs, answer.getTimeSpent());
+      answer = answer.toBuilder().setTimeSpent(spent).build();
     }
     CommitStatus status = committed(call, answer);
     times.record(call.getWait(), Duration.ofNanos(System.nanoTime() - began));
@@ -76,10 +84,16 @@ final class Commits {
 
   private static CommitStatus committed(Call call, Answer answer) {
     if (!answer.hasCommitted()) {
-      throw about(call, CoreAnswers.problem(answer));
+      Problem.Builder problem = CoreAnswers.problem(answer);
+      throw about(
+          call, answer.hasTimeSpent() ? problem.setTimeSpent(answer.getTimeSpent()) : problem);
     }
     Standing standing = answer.getCommitted();
-    return status(call)
+    CommitStatus.Builder status = status(call);
+    if (answer.hasTimeSpent()) {
+      status.setTimeSpent(answer.getTimeSpent());
+    }
+    return status
         .setVersion(standing.getVersion())
         .setState(CommitState.valueOf(standing.getStage().name()))
         .addAllPendingSwitches(standing.getPendingSwitchesList())

@@ -11,9 +11,11 @@ import dev.hitless.openflow.frame.WallClock;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** One commit of a run, which is asked about until it is refused or collected. */
 final class Submission {
@@ -41,6 +43,7 @@ final class Submission {
   private volatile double answeredMs = CommitTiming.NEVER;
   private volatile double inForceMs = CommitTiming.NEVER;
   private volatile double collectedMs = CommitTiming.NEVER;
+  private volatile List<CommitTiming.ClientCall> calls = List.of();
   private volatile int edges;
   private volatile boolean over;
 
@@ -89,7 +92,9 @@ final class Submission {
         sentMs,
         answeredMs,
         inForceMs,
-        collectedMs);
+        collectedMs,
+        line.tenant(),
+        calls);
   }
 
   private void ask(CommitRequest request) {
@@ -99,9 +104,24 @@ final class Submission {
     String unparsed = line.unparsed();
     CompletableFuture<Outcome> answer =
         unparsed == null
-            ? context.client().commit(request)
+            ? commit(request)
             : context.json().send(line.tenant(), requestId, request.getWait(), unparsed);
     answer.thenAccept(outcome -> onAnswer(outcome, () -> ask(request)));
+  }
+
+  private CompletableFuture<Outcome> commit(CommitRequest request) {
+    double madeMs = nowMs();
+    return context
+        .client()
+        .commitTimed(request)
+        .thenApply(
+            timed -> {
+              var call =
+                  new CommitTiming.ClientCall(
+                      madeMs, nowMs(), timed.attempts(), timed.atControllers());
+              calls = Stream.concat(calls.stream(), Stream.of(call)).toList();
+              return timed.outcome();
+            });
   }
 
   /** Once it is committed the request id says it all, and a large change needn't travel again. */

@@ -1,6 +1,9 @@
 package dev.hitless.lab.report;
 
 import dev.hitless.checker.history.Event.Expectation;
+import dev.hitless.client.Attempt;
+import dev.hitless.wire.api.TimeSpent;
+import java.util.List;
 
 /**
  * When things happened to one commit, in milliseconds on the run's clock.
@@ -16,7 +19,15 @@ public record CommitTiming(
     double sentMs,
     double answeredMs,
     double inForceMs,
-    double collectedMs) {
+    double collectedMs,
+    String tenant,
+    List<ClientCall> calls) {
+
+  /**
+   * One call of the client that sent the change. Another follows only if its outcome is unknown.
+   */
+  public record ClientCall(
+      double madeMs, double endedMs, List<Attempt> attempts, TimeSpent atControllers) {}
 
   /** As a time: it didn't happen. As a latency: infinitely late. */
   public static final double NEVER = 1e9;

@@ -59,6 +59,7 @@ public record HtmlReport(Report report, List<CommitTiming> commits) {
     report.findings().forEach(finding -> parts.add("<pre>" + escape(finding) + "</pre>"));
     parts.add(plot("Submit to in force, ms", Scale.LOGARITHMIC, latencies()));
     parts.add(table(Tables.latency(report)));
+    Tables.slowest(report).forEach(line -> parts.add("<p>" + escape(line) + "</p>"));
     if (!report.faults().isEmpty()) {
       parts.add(table(Tables.faults(report)));
     }

@@ -76,7 +76,30 @@ public record Report(
       Map<String, Double> recoveryMs,
       Repair repair) {}
 
-  public record Slow(String requestId, String label, double atMs, double inForceMs) {}
+  /**
+   * @param spentMs by phase, in order. They add up to the time until it was in force or refused
+   * @param faults those that were going on while it waited
+   * @param summary its longest phases, in words
+   */
+  public record Slow(
+      String requestId,
+      String label,
+      double atMs,
+      double inForceMs,
+      String tenant,
+      Map<String, Double> spentMs,
+      String controller,
+      String owner,
+      String heldFor,
+      String lastPrepared,
+      String lastFlipped,
+      List<Sending> attempts,
+      List<String> faults,
+      String summary) {}
+
+  /** One attempt of the client's. Its times run from when the commit was due. */
+  public record Sending(
+      String controller, boolean hedge, double sentMs, @Nullable Double endedMs, String result) {}
 
   public record Moment(
       double atMs,

@@ -14,6 +14,7 @@ import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.observe.Gauges;
 import dev.hitless.lab.observe.Tally;
 import dev.hitless.lab.workload.Fault;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
   public Report report(Path workload, Minimums minimums) {
     List<String> failures = failures(minimums);
     double seconds = run.ms(run.span().untilNanos()) / 1000;
+    List<Report.FaultCost> faults = run.faults().stream().map(this::cost).toList();
     return new Report(
         failures.isEmpty() && run.unobserved().isEmpty(),
         failures,
@@ -52,7 +54,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
             verdict.probesSent(), verdict.probesExcused(), (long) (verdict.probesSent() / seconds)),
         counts(true),
         verdict.findings().stream().map(Finding::toString).toList(),
-        run.faults().stream().map(this::cost).toList(),
+        faults,
         repair(run.span().fromNanos(), run.span().untilNanos()),
         run.moves(),
         run.load(),
@@ -69,7 +71,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
             run.span().fromNanos() / 1_000_000,
             Spread.round(seconds)),
         run.clocks(),
-        slowest(),
+        slowest(faults),
         timeline());
   }
 
@@ -169,12 +171,20 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
         run.witnesses().rejected().between(fromNanos, untilNanos));
   }
 
-  private List<Report.Slow> slowest() {
+  private List<Report.Slow> slowest(List<Report.FaultCost> faults) {
     return commits(CommitTiming::expectsCommit)
         .sorted(comparingDouble(CommitTiming::latencyMs).reversed())
         .limit(SLOWEST_LISTED)
-        .map(c -> new Report.Slow(c.requestId(), c.label(), c.atMs(), Spread.round(c.latencyMs())))
+        .map(commit -> new Breakdown(commit, faults, this::controllerAt).describe())
         .toList();
+  }
+
+  private String controllerAt(URI url) {
+    return lab.controllers().stream()
+        .filter(controller -> controller.url().equals(url.toString()))
+        .map(LabFile.Controller::name)
+        .findFirst()
+        .orElse(url.toString());
   }
 
   private List<Report.Moment> timeline() {

@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
  * The tables of a report that both the terminal and the web page show. The first row heads each.
  */
 final class Tables {
+  private static final int MAX_SLOWEST_SHOWN = 5;
+
   private Tables() {}
 
   static List<List<String>> latency(Report report) {
@@ -45,6 +47,27 @@ final class Tables {
               format("%,d", fault.repair().staleWritesRejected())));
     }
     return rows;
+  }
+
+  /** A line for each of the slowest commits. */
+  static List<String> slowest(Report report) {
+    return report.slowest().stream().limit(MAX_SLOWEST_SHOWN).map(Tables::sentence).toList();
+  }
+
+  private static String sentence(Report.Slow commit) {
+    long hedges = commit.attempts().stream().filter(Report.Sending::hedge).count();
+    return format(
+        "%s at %.1f s, %s: %s.%s%s",
+        commit.requestId(),
+        commit.atMs() / 1000,
+        commit.inForceMs() == CommitTiming.NEVER
+            ? "never in force"
+            : ms(commit.inForceMs()) + " ms",
+        commit.summary().isEmpty() ? "not timed" : commit.summary(),
+        commit.attempts().size() < 2
+            ? ""
+            : format(" Attempts: %d, hedges: %d.", commit.attempts().size(), hedges),
+        commit.faults().isEmpty() ? "" : " During " + String.join(", ", commit.faults()) + ".");
   }
 
   /** What was run, and how it ended. */

@@ -13,6 +13,11 @@ public final class TextReport {
     if (!report.faults().isEmpty()) {
       append(text, Tables.faults(report));
     }
+    if (!report.slowest().isEmpty()) {
+      text.append("The slowest commits, and where their milliseconds went\n");
+      Tables.slowest(report).forEach(line -> text.append("  ").append(line).append('\n'));
+      text.append('\n');
+    }
     return text.append(String.join("\n", Tables.sentences(report))).toString();
   }
 
