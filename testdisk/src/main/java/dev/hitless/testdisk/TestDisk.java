@@ -27,6 +27,15 @@ import java.util.stream.Stream;
  */
 public record TestDisk(Path root, Path work) {
   private static final String LIBRARY = "librecord-syncs.so";
+  private static final String DELAY = "delay";
+
+  /**
+   * Keeps what the caller preloads, and makes the folder again if it was deleted. LD_PRELOAD can't
+   * hold a path with a space in it.
+   */
+  private static final String PRELOAD =
+      "mkdir -p \"$TEST_DISK_ROOT\"; LD_LIBRARY_PATH=$0${LD_LIBRARY_PATH:+:$LD_LIBRARY_PATH}"
+          + " LD_PRELOAD=\"%s $LD_PRELOAD\" exec \"$@\"".formatted(LIBRARY);
 
   public TestDisk {
     root = root.toAbsolutePath();
@@ -35,6 +44,17 @@ public record TestDisk(Path root, Path work) {
 
   /** The command, changed so that it runs on this disk. */
   public List<String> command(List<String> plain) {
+    return command(plain, syncs().folder().toString());
+  }
+
+  /**
+   * As {@link #command}, for a disk that can only be slowed. It records nothing, so it is cheap.
+   */
+  public List<String> commandWithoutRecord(List<String> plain) {
+    return command(plain, "");
+  }
+
+  private List<String> command(List<String> plain, String record) {
     try {
       Files.createDirectories(root);
       Files.createDirectories(syncs().folder());
@@ -46,9 +66,9 @@ public record TestDisk(Path root, Path work) {
     }
     List<String> command = new ArrayList<>();
     command.add("env");
-    // LD_PRELOAD can't hold a path with a space in it.
-    command.addAll(List.of("LD_LIBRARY_PATH=" + work, "LD_PRELOAD=" + LIBRARY));
-    command.addAll(List.of("TEST_DISK_ROOT=" + root, "TEST_DISK_RECORD=" + syncs().folder()));
+    command.addAll(List.of("TEST_DISK_ROOT=" + root, "TEST_DISK_RECORD=" + record));
+    command.add("TEST_DISK_DELAY=" + work.resolve(DELAY));
+    command.addAll(List.of("sh", "-c", PRELOAD, work.toString()));
     command.addAll(plain);
     return command;
   }
@@ -68,11 +88,21 @@ public record TestDisk(Path root, Path work) {
     return syncs().exists();
   }
 
+  /** Whether that process has loaded the library. */
+  public static boolean isLoadedBy(long pid) {
+    try (Stream<String> mapped = Files.lines(Path.of("/proc/" + pid + "/maps"))) {
+      return mapped.anyMatch(line -> line.contains(LIBRARY));
+    } catch (IOException | UncheckedIOException gone) {
+      return false;
+    }
+  }
+
   /** From now on, each sync begins that much later. Those that wait already go by the new delay. */
   public void delaySyncs(Duration delay) {
     try {
-      Path draft = Files.writeString(work.resolve("delay"), Long.toString(delay.toMillis()));
-      Files.move(draft, syncs().folder().resolve("delay"), StandardCopyOption.ATOMIC_MOVE);
+      Path draft =
+          Files.writeString(work.resolve(DELAY + ".draft"), Long.toString(delay.toMillis()));
+      Files.move(draft, work.resolve(DELAY), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw new UncheckedIOException("can't slow the test disk " + root, e);
     }
@@ -101,6 +131,7 @@ public record TestDisk(Path root, Path work) {
   public void forget() {
     try {
       delete(syncs().folder());
+      Files.deleteIfExists(work.resolve(DELAY));
     } catch (IOException e) {
       throw new UncheckedIOException("can't reset the test disk " + root, e);
     }

@@ -5,7 +5,9 @@
  *   root    the id of the folder itself. Written last, once all that was there at first is recorded
  *   d-ID    a directory as it was last synced: "ID/NAME" and a zero byte for each entry
  *   f-ID    a file: for each sync, a struct change and then the bytes that changed
- *   delay   read here: the milliseconds that each sync waits before it begins
+ *
+ * The file TEST_DISK_DELAY holds the milliseconds that each sync waits before it begins. If
+ * TEST_DISK_RECORD is empty, that wait is all that happens, and nothing is recorded.
  *
  * A way of syncing that isn't intercepted, such as O_SYNC or msync, counts as no sync. So a gap
  * here fails a test, and never passes one.
@@ -25,6 +27,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
 
 #define ID_BYTES 128
@@ -50,7 +53,7 @@ static struct slot {
   int64_t synced_size, dirty_from, dirty_until;
 } slots[SLOTS];
 
-static char root[PATH_MAX], record[PATH_MAX];
+static char root[PATH_MAX], record[PATH_MAX], delay[PATH_MAX];
 
 static void require(bool ok, const char *what) {
   if (!ok) {
@@ -181,8 +184,10 @@ static void record_tree(int at, const char *name) {
 
 /* What is on a new disk is durable. What an earlier process left unsynced on it still isn't. */
 __attribute__((constructor)) static void begin(void) {
-  require(realpath(getenv("TEST_DISK_ROOT"), root) && realpath(getenv("TEST_DISK_RECORD"), record),
-          "find its folders");
+  require(realpath(getenv("TEST_DISK_ROOT"), root), "find its folder");
+  snprintf(delay, sizeof delay, "%s", getenv("TEST_DISK_DELAY"));
+  if (!*getenv("TEST_DISK_RECORD")) return;
+  require(realpath(getenv("TEST_DISK_RECORD"), record), "find its record");
   char path[PATH_MAX], id[ID_BYTES];
   if (access(in_record(path, "root", ""), F_OK) == 0) return;
   record_tree(AT_FDCWD, root);
@@ -202,19 +207,26 @@ static bool is_on_disk(int fd) {
 }
 
 static long delay_ms(void) {
-  char path[PATH_MAX], text[24] = "";
-  int in = open(in_record(path, "delay", ""), O_RDONLY | O_CLOEXEC);
+  char text[24] = "";
+  int in = open(delay, O_RDONLY | O_CLOEXEC);
   if (in < 0) return 0;
   bool readable = read(in, text, sizeof text - 1) > 0;
   close(in);
   return readable ? atol(text) : 0;
 }
 
+static long now_ms(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1000 + now.tv_nsec / 1000000;
+}
+
 static int sync_by(int (*real)(int), int fd) {
   if (!is_on_disk(fd)) return real(fd);
-  for (long waited = 0; waited < delay_ms(); waited += DELAY_STEP_MS) usleep(DELAY_STEP_MS * 1000);
+  for (long from = now_ms(), wait; (wait = delay_ms()) && now_ms() - from <= wait;)
+    usleep(min(wait, DELAY_STEP_MS) * 1000);
   int result = real(fd);
-  if (result == 0) record_synced(fd);
+  if (result == 0 && *record) record_synced(fd);
   return result;
 }
 
@@ -224,7 +236,7 @@ int fdatasync(int fd) { return sync_by(REAL(fdatasync), fd); }
 /* Growth is seen at the sync, however it came about. Overwriting is seen only here. */
 static void mark_dirty(int fd, int64_t until, int64_t count) {
   struct stat st;
-  if (count <= 0 || fstat(fd, &st) || !S_ISREG(st.st_mode)) return;
+  if (!*record || count <= 0 || fstat(fd, &st) || !S_ISREG(st.st_mode)) return;
   if (until < 0) until = lseek(fd, 0, SEEK_CUR);
   struct slot *slot = &slots[st.st_ino % SLOTS];
   pthread_mutex_lock(&slot->lock);

@@ -90,6 +90,20 @@ class TestDiskTest {
     assertThat(contents()).isEqualTo("old=was");
   }
 
+  @Test
+  void aDiskWithoutARecordIsSlowUntilTheDelayEnds() throws Exception {
+    var plain = List.of("python3", "-c", WORDS + "sync('old')");
+    var command = new ProcessBuilder(disk.commandWithoutRecord(plain));
+    disk.delaySyncs(Duration.ofHours(1));
+    Process process = command.directory(disk.root().toFile()).start();
+    assertThat(process.waitFor(500, TimeUnit.MILLISECONDS)).isFalse();
+
+    disk.delaySyncs(Duration.ZERO);
+
+    assertThat(process.waitFor()).isZero();
+    assertThat(disk.isRecording()).isFalse();
+  }
+
   private Process start(String steps) throws IOException {
     return new ProcessBuilder(disk.command(List.of("python3", "-c", WORDS + steps)))
         .directory(disk.root().toFile())

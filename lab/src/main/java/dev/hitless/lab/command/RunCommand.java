@@ -4,6 +4,7 @@ import dev.hitless.checker.verdict.Verdict;
 import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.LabException;
 import dev.hitless.lab.dataplane.Dataplane;
+import dev.hitless.lab.deploy.Disks;
 import dev.hitless.lab.deploy.Lab;
 import dev.hitless.lab.deploy.Preparation;
 import dev.hitless.lab.deploy.Teardown;
@@ -26,6 +27,7 @@ import dev.hitless.lab.report.Minimums;
 import dev.hitless.lab.report.Report;
 import dev.hitless.lab.report.Reporter;
 import dev.hitless.lab.report.TextReport;
+import dev.hitless.lab.workload.Fault;
 import dev.hitless.lab.workload.Traffic;
 import dev.hitless.lab.workload.Workload;
 import java.io.IOException;
@@ -146,16 +148,15 @@ final class RunCommand extends LabStep {
     Site site =
         jvm.site(dir, layout, workload.fabric(), stayUp ? Lifetime.DETACHED : Lifetime.BOUND);
     List<Build> builds = upgrades.stream().map(path -> JvmOptions.build(path, site)).toList();
-    try (var network = new Network(site, schedule.stream().map(one -> one.fault()).toList());
+    List<Fault> planned = schedule.stream().map(Workload.Scheduled::fault).toList();
+    try (var network = new Network(site, planned);
         var teardown = new Teardown(site)) {
       if (stayUp && network.carriesTraffic()) {
         throw new LabException(
             "this lab can't stay up: its faults need relays, which end with this command");
       }
       Lab lab = Lab.at(site, network);
-      if (Injector.needsTestDisks(schedule)) {
-        lab.controllers().useTestDisks();
-      }
+      lab.controllers().use(Disks.neededBy(planned));
       LabFile file = lab.start();
       file.write(dir.labFile());
       var faults = new Injector(lab, network, schedule, builds, new FaultLog());

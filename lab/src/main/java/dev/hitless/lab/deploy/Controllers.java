@@ -1,5 +1,7 @@
 package dev.hitless.lab.deploy;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hitless.lab.LabException;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.layout.Layout;
@@ -25,7 +27,8 @@ public final class Controllers {
   private final Routes routes;
   private final Health health;
   private final Map<String, Object> diskLocks = new ConcurrentHashMap<>();
-  private volatile boolean onTestDisks;
+  private final Map<String, List<Duration>> syncDelays = new ConcurrentHashMap<>();
+  private volatile Disks disks = Disks.PLAIN;
 
   Controllers(Site site, Routes routes) {
     this.site = site;
@@ -37,9 +40,9 @@ public final class Controllers {
     return site.layout().controllers().stream().map(ControllerSite::name).toList();
   }
 
-  /** Before they first start. It costs a copy of all that they sync. */
-  public void useTestDisks() {
-    onTestDisks = true;
+  /** Before they first start. */
+  public void use(Disks kind) {
+    disks = kind;
   }
 
   public void start(String name, Jvm jvm) {
@@ -66,7 +69,14 @@ public final class Controllers {
     arguments.addAll(jvm.controllerOptions());
     Jvm.Load load = site.load(site.layout().switchIds());
     List<String> command = jvm.command(Role.CONTROLLER, load, arguments);
-    site.supervisor().start(name, onTestDisks ? testDisk(name).command(command) : command);
+    site.supervisor()
+        .start(
+            name,
+            switch (disks) {
+              case PLAIN -> command;
+              case DELAYABLE -> testDisk(name).commandWithoutRecord(command);
+              case RECORDED -> testDisk(name).command(command);
+            });
   }
 
   public boolean isReady(String name) {
@@ -104,12 +114,33 @@ public final class Controllers {
     }
   }
 
-  /** Fails unless a loss of power would really drop what they have not synced. */
+  /** Fails unless a fault of their disks would really have its effect. They must all run. */
   public void requireTestDisks() {
     for (String name : names()) {
-      if (!testDisk(name).isRecording()) {
-        throw new LabException(name + " can't lose power: see " + site.supervisor().log(name));
+      if (disks != Disks.PLAIN && !TestDisk.isLoadedBy(site.supervisor().get(name).number())) {
+        throw new LabException(name + " has no test disk: see " + site.supervisor().log(name));
       }
+    }
+  }
+
+  /** Of delays that overlap the longest counts, and it outlasts a restart or a change of disk. */
+  public void slowDisk(String name, Duration delay) {
+    synchronized (diskLock(name)) {
+      syncDelays.computeIfAbsent(name, _ -> new ArrayList<>()).add(delay);
+      applyDelay(name);
+    }
+  }
+
+  public void stopSlowingDisk(String name, Duration delay) {
+    synchronized (diskLock(name)) {
+      requireNonNull(syncDelays.get(name)).remove(delay);
+      applyDelay(name);
+    }
+  }
+
+  private void applyDelay(String name) {
+    if (syncDelays.get(name) instanceof List<Duration> delays) {
+      testDisk(name).delaySyncs(delays.stream().max(Duration::compareTo).orElse(Duration.ZERO));
     }
   }
 
@@ -117,12 +148,14 @@ public final class Controllers {
   public void losePower(String name) {
     synchronized (diskLock(name)) {
       testDisk(name).losePower();
+      applyDelay(name);
     }
   }
 
   public void emptyDisk(String name) {
     synchronized (diskLock(name)) {
       testDisk(name).forget();
+      applyDelay(name);
       Folders.delete(site.dir().controllerDisk(name));
     }
   }

@@ -244,9 +244,7 @@ public final class Run {
 
   private static Duration timePaused(Faults faults) {
     return faults.schedule().stream()
-        .map(
-            one ->
-                one.fault() instanceof Fault.PauseSwitches pause ? pause.length() : Duration.ZERO)
+        .map(one -> one.fault() instanceof Fault.Freeze pause ? pause.length() : Duration.ZERO)
         .max(Duration::compareTo)
         .orElse(Duration.ZERO);
   }

@@ -1,5 +1,6 @@
 package dev.hitless.lab.fault;
 
+import dev.hitless.lab.LabException;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
@@ -10,6 +11,7 @@ import dev.hitless.lab.fault.FaultLog.Occurrence;
 import dev.hitless.lab.process.Jvm;
 import dev.hitless.lab.process.Pid;
 import dev.hitless.lab.process.Supervisor;
+import dev.hitless.lab.relay.Wire;
 import dev.hitless.lab.workload.Fault;
 import dev.hitless.openflow.frame.WallClock;
 import java.time.Duration;
@@ -21,8 +23,9 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Kills, pauses, isolates and upgrades controllers. Each fault runs on a thread of its own. */
+/** The faults of controllers. Each fault runs on a thread of its own. */
 final class ControllerFaults {
   private static final Duration UPGRADE_PATIENCE = Duration.ofMinutes(5);
 
@@ -124,6 +127,49 @@ final class ControllerFaults {
         });
   }
 
+  Occurrence slowDisk(Fault.SlowDisk fault) {
+    List<String> names = choose(fault.target());
+    long from = WallClock.nanos();
+    names.forEach(name -> controllers.slowDisk(name, fault.delay()));
+    Waiting.pause(fault.length());
+    names.forEach(name -> controllers.stopSlowingDisk(name, fault.delay()));
+    return new Occurrence(fault, names, Span.since(from));
+  }
+
+  /** Both ends are chosen under one leader, so two followers are never the same one. */
+  Occurrence cutBetween(Fault.CutBetween fault) {
+    String leading = leader.get();
+    List<String> other =
+        fault.other() == Fault.Target.LEADER ? List.of(leading) : follower(List.of(leading));
+    List<String> targets =
+        switch (fault.target()) {
+          case ALL -> allBut(other);
+          case LEADER -> List.of(leading);
+          case FOLLOWER -> follower(Stream.concat(Stream.of(leading), other.stream()).toList());
+        };
+    if (other.isEmpty() || targets.isEmpty()) {
+      throw new LabException("this lab has too few controllers for that cutBetween");
+    }
+    List<Wire> wires =
+        targets.stream().map(name -> network.wireBetween(name, other.getFirst())).toList();
+    List<String> hit = Stream.concat(targets.stream(), other.stream()).toList();
+    return new Occurrence(fault, hit, cut(wires, fault.length()));
+  }
+
+  Occurrence cutFromSwitches(Fault.CutFromSwitches fault) {
+    List<String> names = choose(fault.target());
+    List<Wire> wires = network.controlWires(fault.switches(), names);
+    return new Occurrence(fault, names, cut(wires, fault.length()));
+  }
+
+  private static Span cut(List<Wire> wires, Duration length) {
+    long from = WallClock.nanos();
+    wires.forEach(Wire::cut);
+    Waiting.pause(length);
+    wires.forEach(Wire::mend);
+    return Span.since(from);
+  }
+
   /**
    * The first controller goes at once, whatever else is going on. Each later one goes when all are
    * ready, as the runbook has it.
@@ -207,14 +253,17 @@ final class ControllerFaults {
     return switch (target) {
       case ALL -> controllers.names();
       case LEADER -> List.of(leader.get());
-      case FOLLOWER -> follower(leader.get());
+      case FOLLOWER -> follower(List.of(leader.get()));
     };
   }
 
+  private List<String> allBut(List<String> excluded) {
+    return controllers.names().stream().filter(name -> !excluded.contains(name)).toList();
+  }
+
   /** The followers take turns, and one that is already down is the last resort. */
-  private synchronized List<String> follower(String leading) {
-    List<String> followers =
-        controllers.names().stream().filter(name -> !name.equals(leading)).toList();
+  private synchronized List<String> follower(List<String> excluded) {
+    List<String> followers = allBut(excluded);
     List<String> choices = absent.free(followers).isEmpty() ? followers : absent.free(followers);
     return choices.isEmpty() ? choices : List.of(choices.get(followerTurn++ % choices.size()));
   }

@@ -51,8 +51,10 @@ public record Excuses(FaultLog log, int controllers) {
       switch (occurrence.fault()) {
         case Fault.CutLink(String id, int port, _) ->
             outages.add(new Outage(id, port, Outage.Kind.LINK_CUT, from, until));
-        case Fault.PauseSwitches(List<String> ids, _) ->
-            ids.forEach(id -> outages.add(new Outage(id, 0, Outage.Kind.PAUSED, from, until)));
+        case Fault.Freeze freeze ->
+            freeze
+                .switches()
+                .forEach(id -> outages.add(new Outage(id, 0, Outage.Kind.PAUSED, from, until)));
         case Fault.RebootSwitches(List<String> ids, _) -> {
           for (String id : ids) {
             long rebuilt = rebuiltBy(id, occurrence.held().untilNanos());
@@ -74,8 +76,7 @@ public record Excuses(FaultLog log, int controllers) {
     Stream<Span> outOfReach =
         Stream.concat(
             standstills().stream(),
-            heldBy(
-                id, one -> one instanceof Fault.CutControl || one instanceof Fault.PauseSwitches));
+            heldBy(id, one -> one instanceof Fault.CutControl || one instanceof Fault.Freeze));
     return after(REBUILD, startedNanos, outOfReach);
   }
 

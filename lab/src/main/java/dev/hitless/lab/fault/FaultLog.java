@@ -74,13 +74,20 @@ public final class FaultLog {
     var span =
         new Span(from, from + TimeUnit.MILLISECONDS.toNanos(line.required("forMs").asLong()));
     List<String> hit = line.path("controllers").valueStream().map(JsonNode::asText).toList();
-    hit.forEach(name -> absences.add(new Absence(name, span)));
+    if (!(fault instanceof Fault.Partial)) {
+      hit.forEach(name -> absences.add(new Absence(name, span)));
+    }
     if (fault instanceof Fault.CorruptTables(List<String> switches, _)) {
       var tenants = line.required("tenantNumbers").valueStream().map(JsonNode::asInt).toList();
       switches.forEach(id -> damages.add(new Damage(id, Set.copyOf(tenants), span)));
     }
     var occurrence =
-        new Occurrence(fault, fault instanceof Fault.OnSwitches on ? on.switches() : hit, span);
+        new Occurrence(
+            fault,
+            fault instanceof Fault.OnSwitches on && !(on instanceof Fault.Partial)
+                ? on.switches()
+                : hit,
+            span);
     add(occurrence);
     return occurrence;
   }

@@ -25,15 +25,9 @@ public record Injector(
     Lab lab, Network network, List<Scheduled> schedule, List<Build> upgrades, FaultLog log)
     implements Faults {
 
-  public static boolean needsTestDisks(List<Scheduled> schedule) {
-    return schedule.stream().anyMatch(one -> one.fault() instanceof Fault.PowerLoss);
-  }
-
   @Override
   public void beforeClockStarts() {
-    if (needsTestDisks(schedule)) {
-      lab.controllers().requireTestDisks();
-    }
+    lab.controllers().requireTestDisks();
     if (schedule.stream().anyMatch(Injector::needsOldDisk)) {
       lab.controllers().keepOldDisks();
     }
@@ -65,13 +59,16 @@ public record Injector(
       case Fault.PowerLoss fault -> controllers.cutPower(fault);
       case Fault.PauseController fault -> controllers.pause(fault);
       case Fault.IsolateController fault -> controllers.isolate(fault);
+      case Fault.SlowDisk fault -> controllers.slowDisk(fault);
+      case Fault.CutBetween fault -> controllers.cutBetween(fault);
+      case Fault.CutFromSwitches fault -> controllers.cutFromSwitches(fault);
       case Fault.UpgradeControllers fault -> controllers.upgrade(fault, nextBuild(one));
       case Fault.KillAgents fault -> switches.killAgents(fault);
       case Fault.UpgradeAgents fault -> switches.upgradeAgents(fault, nextBuild(one));
       case Fault.CutControl fault -> switches.cutControl(fault);
       case Fault.RebootSwitches fault -> switches.reboot(fault);
       case Fault.CutLink fault -> switches.cutLink(fault);
-      case Fault.PauseSwitches fault -> switches.pause(fault);
+      case Fault.Freeze fault -> switches.freeze(fault);
       case Fault.SlowControl fault -> switches.slowControl(fault);
       case Fault.CorruptTables fault -> switches.corrupt(fault, one.atMs());
     };

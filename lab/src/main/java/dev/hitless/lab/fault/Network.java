@@ -20,19 +20,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Puts relays on just those paths that a workload's faults will cut or slow. Every other connection
  * is direct, so a run without such faults pays nothing.
  */
 public final class Network implements Routes, AutoCloseable {
-  /** The way to the controllers for switches that the very same faults name. */
-  private record Detour(Wire wire, List<String> addresses) {}
+  /**
+   * The way to the controllers for switches that the very same faults name. A connection runs over
+   * the one wire, and then over its controller's.
+   */
+  private record Detour(Wire wire, Map<String, Wire> toController, List<String> addresses) {}
 
   private final Site site;
   private final List<Relay> relays = new ArrayList<>();
   private final Map<String, Detour> detours = new HashMap<>();
   private final Map<String, Wire> controllerWires = new HashMap<>();
+  private final Map<Set<String>, Wire> pairWires = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> relayPorts = new HashMap<>();
   private final Optional<Cables> cables;
 
@@ -44,7 +51,9 @@ public final class Network implements Routes, AutoCloseable {
     cables = needsCables ? Optional.of(new Cables()) : Optional.empty();
     Map<String, List<Fault>> faultsBySwitch = new HashMap<>();
     for (Fault fault : faults) {
-      if (fault instanceof Fault.CutControl || fault instanceof Fault.SlowControl) {
+      if (fault instanceof Fault.CutControl
+          || fault instanceof Fault.SlowControl
+          || fault instanceof Fault.CutFromSwitches) {
         for (String id : ((Fault.OnSwitches) fault).switches()) {
           faultsBySwitch.computeIfAbsent(id, _ -> new ArrayList<>()).add(fault);
         }
@@ -53,7 +62,7 @@ public final class Network implements Routes, AutoCloseable {
     Map<List<Fault>, Detour> shared = new HashMap<>();
     faultsBySwitch.forEach(
         (id, own) -> detours.put(id, shared.computeIfAbsent(own, _ -> detour())));
-    if (faults.stream().anyMatch(Fault.IsolateController.class::isInstance)) {
+    if (faults.stream().anyMatch(Network::partsControllers)) {
       site.layout().controllers().forEach(one -> controllerWires.put(one.name(), new Wire()));
       for (ControllerSite one : site.layout().controllers()) {
         relayAmongControllers(one.name(), one.ledgerPort());
@@ -97,15 +106,32 @@ public final class Network implements Routes, AutoCloseable {
     return requireNonNull(controllerWires.get(name));
   }
 
+  /** Carries what these switches exchange with these controllers, and nothing else. */
+  List<Wire> controlWires(Collection<String> switchIds, List<String> controllers) {
+    return switchIds.stream()
+        .map(id -> requireNonNull(detours.get(id)).toController())
+        .flatMap(wires -> controllers.stream().map(name -> requireNonNull(wires.get(name))))
+        .distinct()
+        .toList();
+  }
+
+  /** Carries all that these two controllers exchange. */
+  Wire wireBetween(String one, String other) {
+    return pairWires.computeIfAbsent(Set.of(one, other), _ -> new Wire());
+  }
+
   private Detour detour() {
     var wire = new Wire();
+    Map<String, Wire> toController = new HashMap<>();
     List<String> addresses = new ArrayList<>();
     for (ControllerSite one : site.layout().controllers()) {
-      var relay = new Relay(local(one.agentPort()), (_, _) -> List.of(wire));
+      var last = new Wire();
+      toController.put(one.name(), last);
+      var relay = new Relay(local(one.agentPort()), (_, _) -> List.of(wire, last));
       relays.add(relay);
       addresses.add(Layout.LOOPBACK + ":" + relay.port());
     }
-    return new Detour(wire, addresses);
+    return new Detour(wire, toController, addresses);
   }
 
   private void relayAmongControllers(String callee, int port) {
@@ -118,7 +144,7 @@ public final class Network implements Routes, AutoCloseable {
 
           @Override
           public boolean isWhole() {
-            return controllerWires.values().stream().noneMatch(Wire::isCut);
+            return amongAllControllers().stream().noneMatch(Wire::isCut);
           }
         };
     var relay = new Relay(local(port), wiring);
@@ -137,13 +163,21 @@ public final class Network implements Routes, AutoCloseable {
       return List.of();
     }
     return caller == null
-        ? List.copyOf(controllerWires.values())
-        : List.of(controllerWire(caller), controllerWire(callee));
+        ? amongAllControllers()
+        : List.of(controllerWire(caller), controllerWire(callee), wireBetween(caller, callee));
+  }
+
+  private List<Wire> amongAllControllers() {
+    return Stream.concat(controllerWires.values().stream(), pairWires.values().stream()).toList();
+  }
+
+  private static boolean partsControllers(Fault fault) {
+    return fault instanceof Fault.IsolateController || fault instanceof Fault.CutBetween;
   }
 
   private static boolean stopsFrames(Fault fault) {
     return fault instanceof Fault.CutLink
-        || fault instanceof Fault.PauseSwitches
+        || fault instanceof Fault.Freeze
         || fault instanceof Fault.RebootSwitches;
   }
 

@@ -81,7 +81,7 @@ final class SwitchFaults {
     return untilServing(fault, hold(ids, fault.length(), () -> powerOff(ids), () -> powerOn(ids)));
   }
 
-  Occurrence pause(Fault.PauseSwitches fault) {
+  Occurrence freeze(Fault.Freeze fault) {
     List<String> ids = fault.switches();
     Span held =
         hold(

@@ -127,6 +127,12 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
     if (fault.fault() instanceof Fault.KillController kill) {
       hit.add("disk " + kill.disk().name().toLowerCase(Locale.ROOT));
     }
+    if (fault.fault() instanceof Fault.SlowDisk slow) {
+      hit.add(slow.delay().toMillis() + " ms");
+    }
+    if (fault.fault() instanceof Fault.CutFromSwitches cut) {
+      hit.add("from " + cut.switches().size() + " of the switches");
+    }
     return new Report.FaultCost(
         fault.fault().name(),
         hit.size() > NAMES_LISTED ? hit.size() + " switches" : String.join(", ", hit),

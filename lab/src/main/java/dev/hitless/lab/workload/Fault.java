@@ -31,6 +31,14 @@ public sealed interface Fault {
     Target target();
   }
 
+  /** A fault that freezes switches. Their agents run on. */
+  sealed interface Freeze extends OnSwitches {
+    Duration length();
+  }
+
+  /** A fault that leaves a controller running and in reach of some, so it is never absent. */
+  sealed interface Partial extends Fault {}
+
   record KillController(Target target, Duration length, Disk disk) implements Kill {}
 
   record PowerLoss(Target target, Duration length) implements Kill {}
@@ -38,6 +46,25 @@ public sealed interface Fault {
   record PauseController(Target target, Duration length) implements Fault {}
 
   record IsolateController(Target target, Duration length) implements Fault {}
+
+  record SlowDisk(Target target, Duration length, Duration delay) implements Partial {}
+
+  record CutBetween(Target target, Target other, Duration length) implements Partial {
+    public CutBetween {
+      if (other == Target.ALL || (other == Target.LEADER && target == Target.LEADER)) {
+        throw new IllegalArgumentException("other must be one controller that isn't the target");
+      }
+    }
+  }
+
+  /** A {@code cutBetween} that names switches. */
+  record CutFromSwitches(Target target, List<String> switches, Duration length)
+      implements Partial, OnSwitches {
+    @Override
+    public String name() {
+      return "cutBetween";
+    }
+  }
 
   record UpgradeControllers() implements Fault {}
 
@@ -51,7 +78,9 @@ public sealed interface Fault {
 
   record CutLink(String switchId, int port, Duration length) implements Fault {}
 
-  record PauseSwitches(List<String> switches, Duration length) implements OnSwitches {}
+  record PauseSwitches(List<String> switches, Duration length) implements Freeze {}
+
+  record HangSwitches(List<String> switches, Duration length) implements Freeze {}
 
   record SlowControl(List<String> switches, Duration length, Duration delay)
       implements OnSwitches {}
@@ -73,6 +102,8 @@ public sealed interface Fault {
       case "powerLoss" -> new PowerLoss(target(line), length(line));
       case "pauseController" -> new PauseController(target(line), length(line));
       case "isolateController" -> new IsolateController(target(line), length(line));
+      case "slowDisk" -> new SlowDisk(target(line), length(line), delay(line));
+      case "cutBetween" -> cutBetween(line);
       case "upgradeControllers" -> new UpgradeControllers();
       case "killAgents" -> new KillAgents(switches(line), length(line));
       case "upgradeAgents" -> new UpgradeAgents(number(line, "batch", 1));
@@ -81,12 +112,25 @@ public sealed interface Fault {
       case "cutLink" ->
           new CutLink(line.required("switch").asText(), number(line, "port", 1), length(line));
       case "pauseSwitches" -> new PauseSwitches(switches(line), length(line));
-      case "slowControl" ->
-          new SlowControl(
-              switches(line), length(line), Duration.ofMillis(number(line, "delayMs", 0)));
+      case "hangSwitches" -> new HangSwitches(switches(line), length(line));
+      case "slowControl" -> new SlowControl(switches(line), length(line), delay(line));
       case "corruptTables" -> new CorruptTables(switches(line), number(line, "rules", 0));
       default -> throw new IllegalArgumentException("there is no fault " + line.get("do"));
     };
+  }
+
+  private static Fault cutBetween(JsonNode line) {
+    if (line.hasNonNull("other") == line.hasNonNull("switches")) {
+      throw new IllegalArgumentException("cutBetween takes either other or switches");
+    }
+    return line.hasNonNull("other")
+        ? new CutBetween(
+            target(line), choice(Target.class, line.get("other").asText()), length(line))
+        : new CutFromSwitches(target(line), switches(line), length(line));
+  }
+
+  private static Duration delay(JsonNode line) {
+    return Duration.ofMillis(number(line, "delayMs", 0));
   }
 
   private static Target target(JsonNode line) {

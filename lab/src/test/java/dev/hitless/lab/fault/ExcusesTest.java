@@ -31,6 +31,22 @@ class ExcusesTest {
   }
 
   @Test
+  void aHungSwitchIsExcusedAsAPausedOne() {
+    happen(new Fault.HangSwitches(LEAF, Duration.ZERO), 1, 3);
+
+    assertThat(events())
+        .containsExactly(new Outage("leaf", 0, Outage.Kind.PAUSED, SECOND, 3 * SECOND));
+  }
+
+  @Test
+  void aCutFromOneControllerDoesNotProlongAReboot() {
+    reboot(1, 3);
+    happen(new Fault.CutFromSwitches(Fault.Target.LEADER, LEAF, Duration.ZERO), 0, 60);
+
+    assertThat(events()).containsExactly(rebooted(1, 8));
+  }
+
+  @Test
   void rebootedSwitchIsDownForFiveSecondsMoreThoughOneControllerIsAway() {
     reboot(1, 3);
     absent("c1", 0, 60);
