@@ -24,6 +24,7 @@ public final class Agent {
   private final Tables tables = new Tables();
   private final Suspicion suspicion = new Suspicion();
   private final Streams streams = new Streams(outbox, suspicion);
+  private final ProgressCheck progress = new ProgressCheck(outbox, streams);
   private final Identification identification;
   private final Upkeep upkeep;
   private final Takeover takeover;
@@ -93,6 +94,7 @@ public final class Agent {
         suspicion.note(updates, tables);
         identification.lookAgain();
       }
+      case Event.Checked(boolean switchWasHeard) -> progress.check(switchWasHeard);
       case Event.Demoted _ -> outbox.stop(new Effect.Replaced());
       case Event.Reply reply -> outbox.resume(reply);
     }

@@ -60,6 +60,9 @@ public sealed interface Effect {
 
   record EndStream(long stream, String why) implements Effect {}
 
+  /** For the log: the streams end because the switch or the disk has stopped. */
+  record Stalled(String why) implements Effect {}
+
   /** A fact for the witness log. */
   sealed interface Fact extends Effect {}
 

@@ -21,6 +21,15 @@ public sealed interface Event {
   /** Time to read the next of the {@link Part#COUNT} parts of the tables. */
   record RereadDue() implements Event {}
 
+  /**
+   * Comes every {@link #PERIOD_MS}, and never in a burst. The switch is asked something each time.
+   *
+   * @param switchWasHeard whether it has sent anything since the last time
+   */
+  record Checked(boolean switchWasHeard) implements Event {
+    public static final long PERIOD_MS = 800;
+  }
+
   /** Somebody else wrote. Comes before the {@link Reply} to anything that the switch did later. */
   record TablesChanged(List<FlowUpdate> updates) implements Event {}
 

@@ -7,6 +7,7 @@ import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.wire.FlowDump;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
   private List<Effect> effects = new ArrayList<>();
   private @Nullable Consumer<Event.Reply> awaiting;
+  private Effect.@Nullable Request underWay;
+  private long requestCount;
   private boolean stopped;
 
   void emit(Effect effect) {
@@ -25,7 +28,17 @@ final class Outbox {
       throw new IllegalStateException("a second request at once: " + request);
     }
     awaiting = reply -> then.accept(kind.cast(reply));
+    underWay = request;
+    requestCount++;
     emit(request);
+  }
+
+  Optional<Effect.Request> underWay() {
+    return Optional.ofNullable(underWay);
+  }
+
+  long requestCount() {
+    return requestCount;
   }
 
   /** Goes on only if the switch answers that this agent is its master. */
@@ -71,6 +84,7 @@ final class Outbox {
       throw new IllegalStateException("a reply to no request: " + reply);
     }
     awaiting = null;
+    underWay = null;
     then.accept(reply);
   }
 

@@ -130,6 +130,11 @@ public final class Device implements AutoCloseable {
             });
   }
 
+  /** Whether the switch has sent anything since the last call. */
+  public boolean takeHeard() {
+    return client.takeHeard();
+  }
+
   public CompletableFuture<Void> closed() {
     return client.closed();
   }

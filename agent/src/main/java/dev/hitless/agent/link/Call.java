@@ -37,6 +37,7 @@ final class Call {
   private CompletableFuture<Void> latest = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> listening = latest;
   private boolean ready;
+  private boolean reported;
   private boolean ended;
 
   Call(ManagedChannel channel, Executor loop, Listener listener) {
@@ -62,10 +63,16 @@ final class Call {
     grpc.request(1);
   }
 
+  /** Whether it is open, and has carried more than signs of life. */
+  boolean hasReported() {
+    return reported && !ended;
+  }
+
   void send(Reports reports) {
     if (ended) {
       return;
     }
+    reported |= reports.getReportsCount() > 0;
     unreadBytes = grpc.isReady() ? 0 : unreadBytes + reports.getSerializedSize();
     if (unreadBytes > MOST_UNREAD_BYTES) {
       grpc.cancel("the controller reads no answers", null);

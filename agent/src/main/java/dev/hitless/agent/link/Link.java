@@ -56,6 +56,14 @@ final class Link implements Call.Listener {
     return stream == wanted ? Optional.ofNullable(current) : Optional.empty();
   }
 
+  boolean hasReported() {
+    return current != null && current.hasReported();
+  }
+
+  void hangUp() {
+    Optional.ofNullable(current).ifPresent(Call::hangUp);
+  }
+
   void dial() {
     queued = false;
     if (closed || dialing != null || isHealthy()) {

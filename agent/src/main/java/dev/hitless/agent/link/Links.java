@@ -1,6 +1,7 @@
 package dev.hitless.agent.link;
 
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.StallDetector;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,26 +27,47 @@ public final class Links implements AutoCloseable {
   private static final long BEAT_MS = 1_000;
   private static final int MOST_CONTROLLERS = 64;
 
+  /** One very large slice keeps the core busy for a second or two. */
+  private static final int EXTRA_BEATS_FOR_THE_CORE = 1;
+
   private final Dialer dialer;
   private final Function<Event, CompletableFuture<Void>> core;
   private final Map<ControllerAddress, Link> links = new LinkedHashMap<>();
   private final CompletableFuture<Void> tried = new CompletableFuture<>();
   private final ScheduledFuture<?> beat;
+  private final LongSupplier coreProgress;
+  private final StallDetector coreStall = new StallDetector();
+  private long seenCoreProgress;
   private volatile Controllers controllers;
 
-  /** The core takes each event in turn, and completes the future once it has. */
+  /**
+   * @param core takes each event in turn, and completes the future once it has
+   * @param coreProgress rises at least once a second for as long as the core's thread works
+   */
   public Links(
-      Dialer dialer, Controllers controllers, Function<Event, CompletableFuture<Void>> core) {
+      Dialer dialer,
+      Controllers controllers,
+      Function<Event, CompletableFuture<Void>> core,
+      LongSupplier coreProgress) {
+    this.coreProgress = coreProgress;
     this.dialer = dialer;
     this.controllers = controllers;
     this.core = core;
     long phase = ThreadLocalRandom.current().nextLong(BEAT_MS);
-    beat =
-        dialer
-            .loop()
-            .scheduleWithFixedDelay(
-                () -> links.values().forEach(Link::beat), phase, BEAT_MS, TimeUnit.MILLISECONDS);
+    beat = dialer.loop().scheduleWithFixedDelay(this::beat, phase, BEAT_MS, TimeUnit.MILLISECONDS);
     dialer.loop().execute(this::dialMissing);
+  }
+
+  /** A core whose thread hangs can't end its own streams. Their successors wait for its hello. */
+  private void beat() {
+    long progress = coreProgress.getAsLong();
+    boolean hangs = coreStall.check(progress != seenCoreProgress, EXTRA_BEATS_FOR_THE_CORE);
+    seenCoreProgress = progress;
+    if (hangs && links.values().stream().anyMatch(Link::hasReported)) {
+      log.warn("{} is unreachable for now, because its agent's thread is stuck", dialer.id());
+      links.values().forEach(Link::hangUp);
+    }
+    links.values().forEach(Link::beat);
   }
 
   /**

@@ -99,7 +99,8 @@ final class Rehearsal {
         case Effect.Send send ->
             Reports.newBuilder().addAllReports(send.reports()).build().toByteArray();
         case Effect.Fact fact -> witness.record(0, ID, fact);
-        case Effect.EndStream _, Effect.Unfit _ -> throw new IllegalStateException("" + effect);
+        case Effect.Stalled _, Effect.EndStream _, Effect.Unfit _ ->
+            throw new IllegalStateException("" + effect);
       }
     }
   }

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,8 +32,10 @@ import org.slf4j.LoggerFactory;
 final class Session {
   private static final Logger log = LoggerFactory.getLogger(Session.class);
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final long FRAGMENT_MODE_PERIOD_MS = 800;
   private static final int BROKEN_INVARIANT_EXIT_CODE = 70;
+
+  /** Counts the events that a loop has handled, for whichever of its agents. */
+  private static final ThreadLocal<AtomicLong> HANDLED = ThreadLocal.withInitial(AtomicLong::new);
 
   /** How a session ends, unless it is closed from outside. */
   sealed interface End {
@@ -54,7 +57,7 @@ final class Session {
   private final Device device;
   private final Links links;
   private final ScheduledFuture<?> rereads;
-  private final ScheduledFuture<?> modeChecks;
+  private final ScheduledFuture<?> checks;
   private final RepairLog repairs;
   private final CompletableFuture<Void> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> waiting = new CompletableFuture<>();
@@ -79,17 +82,18 @@ final class Session {
         new Links(
             dialer,
             assignment.controllers(),
-            event -> CompletableFuture.runAsync(() -> handle(event), loop));
+            event -> CompletableFuture.runAsync(() -> handle(event), loop),
+            HANDLED.get()::get);
     long step = facilities.rereadPeriod().toNanos() / Part.COUNT;
     long phase = ThreadLocalRandom.current().nextLong(step);
     rereads =
         loop.scheduleAtFixedRate(
             () -> handle(new Event.RereadDue()), phase, step, TimeUnit.NANOSECONDS);
-    modeChecks =
-        loop.scheduleAtFixedRate(
-            device::checkFragmentMode,
-            ThreadLocalRandom.current().nextLong(FRAGMENT_MODE_PERIOD_MS),
-            FRAGMENT_MODE_PERIOD_MS,
+    checks =
+        loop.scheduleWithFixedDelay(
+            this::check,
+            ThreadLocalRandom.current().nextLong(Event.Checked.PERIOD_MS),
+            Event.Checked.PERIOD_MS,
             TimeUnit.MILLISECONDS);
     repairs = new RepairLog(assignment.id(), loop);
     device.demoted().thenRunAsync(() -> handle(new Event.Demoted()), loop);
@@ -125,7 +129,14 @@ final class Session {
     return CompletableFuture.anyOf(serving, waiting).thenAccept(_ -> {});
   }
 
+  /** The question about the fragment mode also keeps an idle switch talking. */
+  private void check() {
+    handle(new Event.Checked(device.takeHeard()));
+    device.checkFragmentMode();
+  }
+
   private void handle(Event event) {
+    HANDLED.get().incrementAndGet();
     decide(() -> agent.on(event));
   }
 
@@ -151,6 +162,11 @@ final class Session {
         log.debug("{} ends a stream: {}", assignment.id(), why);
         links.end(stream);
       }
+      case Effect.Stalled(String why) ->
+          log.warn(
+              "{} is unreachable for now, because {}. It returns by itself when that passes",
+              assignment.id(),
+              why);
       case Effect.Unfit(String whatToFix) -> end(new End.Failed(whatToFix));
       case Effect.Fact fact -> note(fact);
     }
@@ -230,7 +246,7 @@ final class Session {
   void close() {
     closed = true;
     rereads.cancel(false);
-    modeChecks.cancel(false);
+    checks.cancel(false);
     links.close();
     device.close();
     serving.complete(null);

@@ -8,17 +8,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.Examples;
+import dev.hitless.agent.core.Event;
 import dev.hitless.agent.device.Device;
 import dev.hitless.agent.device.SwitchAddress;
 import dev.hitless.agent.link.ControllerAddress;
+import dev.hitless.agent.link.Controllers;
+import dev.hitless.agent.link.Dialer;
+import dev.hitless.agent.link.Links;
+import dev.hitless.agent.link.Redialer;
 import dev.hitless.agent.process.FakeController.Peer;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.plane.Command;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.softswitch.host.SwitchProcess;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Surveyed;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.io.BufferedReader;
@@ -31,6 +41,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -171,6 +184,36 @@ class HostTest {
 
     site.nextHello();
     first.ended.join();
+  }
+
+  @Test
+  void aHungSwitchEndsTheStreamsAndIsGreetedAgainWhenItWakes() throws Exception {
+    site.startAgent(openflow);
+    Peer before = site.surveyed(1, CAPACITY);
+    switches.execute(new Command.OnSwitch(Command.SwitchVerb.PAUSE, Site.ID.value())).join();
+    before.ended.get(30, TimeUnit.SECONDS);
+    switches.execute(new Command.OnSwitch(Command.SwitchVerb.RESUME, Site.ID.value())).join();
+
+    site.surveyed(1, CAPACITY);
+  }
+
+  @Test
+  void aCoreWhoseThreadHangsLosesItsStreams() throws Exception {
+    EventLoopGroup loops = Endpoint.newLoops(1, "links");
+    site.own(loops::shutdownGracefully);
+    var tls = Credentials.load(folder, Identity.agent(Site.ID.value())).forDialingControllers();
+    var events = new LinkedBlockingQueue<Event>();
+    var links =
+        new Links(
+            new Dialer(Site.ID, tls, loops.next(), new Redialer(loops, 1)),
+            new Controllers(List.of(site.controller.address()), true),
+            event -> CompletableFuture.runAsync(() -> events.add(event), Runnable::run),
+            () -> 0);
+    site.own(links);
+    var hello = Report.newBuilder().setHello(Hello.getDefaultInstance()).build();
+    links.send(((Event.StreamOpened) events.take()).stream(), List.of(hello));
+
+    site.nextHello().ended.get(30, TimeUnit.SECONDS);
   }
 
   @Test

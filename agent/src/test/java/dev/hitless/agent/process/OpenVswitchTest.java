@@ -96,6 +96,25 @@ class OpenVswitchTest {
   }
 
   @Test
+  void aHungForwarderEndsTheStreamsAndIsGreetedAgainWhenItWakes() throws Exception {
+    site.startAgent(ovs.openflow());
+    Peer before = site.surveyed(1, CAPACITY);
+    signal("-STOP");
+    try {
+      before.ended.get(30, TimeUnit.SECONDS);
+    } finally {
+      signal("-CONT");
+    }
+
+    site.surveyed(1, CAPACITY);
+  }
+
+  private void signal(String signal) throws IOException, InterruptedException {
+    var kill = new ProcessBuilder("kill", signal, Long.toString(ovs.process().pid()));
+    assertThat(kill.start().waitFor()).isZero();
+  }
+
+  @Test
   void aBridgeKeepsItsDatapathIdWhenItsMacAddressChanges() throws Exception {
     Host old = site.startAgent(ovs.openflow());
     Claim before = site.nextHello().hello.getClaim();

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFRoleStatus;
@@ -40,6 +41,7 @@ final class Exchanges extends OpenFlowHandler {
   final CompletableFuture<Void> closed = new CompletableFuture<>();
   volatile Consumer<List<FlowUpdate>> monitor = _ -> {};
 
+  final AtomicBoolean heard = new AtomicBoolean();
   private final Endpoint peer;
   private final Map<Integer, Exchange<?>> open = new HashMap<>();
   private int lastXid;
@@ -69,6 +71,7 @@ final class Exchanges extends OpenFlowHandler {
 
   @Override
   protected void onMessage(ChannelHandlerContext context, ByteBuf message) {
+    heard.set(true);
     if (Messages.type(message) == Messages.ROLE_STATUS) {
       OFRoleStatus status = Messages.parse(message, OFRoleStatus.class);
       Role role = Role.values()[status.getRole().ordinal()];

@@ -94,6 +94,11 @@ public final class SwitchClient implements AutoCloseable {
     return exchanges.demoted.copy();
   }
 
+  /** Whether the switch has sent anything since the last call. */
+  public boolean takeHeard() {
+    return exchanges.heard.getAndSet(false);
+  }
+
   public CompletableFuture<Void> closed() {
     return exchanges.closed.copy();
   }

@@ -76,6 +76,13 @@ public final class AgentProcess {
     startCore();
     engine.after(MILLISECOND, this::tick);
     engine.repeat(() -> engine.dice().between(20, 180) * MILLISECOND, () -> alive, this::tick);
+    engine.repeat(() -> Event.Checked.PERIOD_MS * MILLISECOND, () -> alive, this::check);
+  }
+
+  private void check() {
+    if (isRunning()) {
+      deliver(new Event.Checked(connection.isAnswering()), engine.nowMicros());
+    }
   }
 
   private void startCore() {
@@ -194,6 +201,10 @@ public final class AgentProcess {
       case Effect.Unfit _ when isImpostor() -> die();
       case Effect.Unfit(String whatToFix) ->
           throw new Violation(Check.CORE_KEEPS_RUNNING, this + " gave up: " + whatToFix);
+      case Effect.Stalled(String why) -> {
+        engine.reach(RarePath.AGENT_REPORTED_A_STALL);
+        engine.note(this, () -> "ends its streams, because " + why);
+      }
       case Effect.TurnedAway _ -> engine.note(this, effect::toString);
       case Effect.Serving _ -> engine.note(this, effect::toString);
       case Effect.Fact _ -> {}

@@ -33,6 +33,7 @@ final class SwitchConnection {
   private final Pipe toSwitch;
   private final Pipe toAgent;
   private boolean monitorPaused;
+  private boolean closed;
 
   SwitchConnection(Cluster cluster, AgentProcess agent, Roles<SwitchConnection> roles) {
     this.cluster = cluster;
@@ -62,6 +63,7 @@ final class SwitchConnection {
   }
 
   void close() {
+    closed = true;
     toAgent.close();
     site.disown(this);
     toSwitch.send(
@@ -73,7 +75,11 @@ final class SwitchConnection {
 
   /** Whether nothing keeps its agent from the switch. */
   boolean isUnhindered() {
-    return agent.isRunning() && !site.frozen().isOn() && !stalled.isOn();
+    return agent.isRunning() && isAnswering() && !site.hungDisk().isOn();
+  }
+
+  boolean isAnswering() {
+    return !site.frozen().isOn() && !stalled.isOn();
   }
 
   /** Its agent has said hello, and so knows the tables, unless it has been replaced since. */
@@ -110,6 +116,16 @@ final class SwitchConnection {
   }
 
   void request(Effect.Request request) {
+    if (request instanceof Effect.StoreEpoch && site.hungDisk().isOn()) {
+      engine.after(
+          10 * Engine.MILLISECOND,
+          () -> {
+            if (!closed) {
+              request(request);
+            }
+          });
+      return;
+    }
     toSwitch.send(
         () -> {
           if (isUp()) {

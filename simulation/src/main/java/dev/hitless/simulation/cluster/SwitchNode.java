@@ -44,6 +44,7 @@ public final class SwitchNode {
   private final Fabric.Switch plan;
   private final Host host;
   private final Trouble frozen;
+  private final Trouble hungDisk;
   private final Trouble unattended;
   private final Set<SwitchConnection> monitors = new LinkedHashSet<>();
   private final Set<Long> generations = new HashSet<>();
@@ -67,6 +68,7 @@ public final class SwitchNode {
     datapath = new DatapathId(SwitchIdentity.hashOf(plan.id()));
     host = new Host(engine, plan.id().value());
     frozen = new Trouble(engine);
+    hungDisk = new Trouble(engine);
     unattended = new Trouble(engine);
     tables = new FlowTables(plan.capacity());
   }
@@ -86,6 +88,10 @@ public final class SwitchNode {
   /** The switch serves no agent. */
   public Trouble frozen() {
     return frozen;
+  }
+
+  public Trouble hungDisk() {
+    return hungDisk;
   }
 
   /** No agent is started. */

@@ -26,6 +26,8 @@ public enum Check {
   NO_FALSE_ALARM,
   /** One agent's stray epoch stops no other switch, and its own only until it is released. */
   ONE_AGENT_STOPS_NO_OTHER,
+  /** Every controller reaches a switch that works and that any of them reaches, and no other. */
+  REACHABLE_IS_TRUE,
   /** No tenant number, and no version of a tenant, is given out again after a restore. */
   NUMBERS_ARE_USED_ONCE,
   /** When a restore ends its hold, every trusted switch holds the ledger's policies and no more. */

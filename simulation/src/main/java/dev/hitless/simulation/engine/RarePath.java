@@ -35,6 +35,8 @@ public enum RarePath {
   STALE_WRITE_REJECTED,
   STREAM_SUPERSEDED,
   AGENT_DEMOTED,
+  /** An agent ended its streams, because its switch or its disk hung. */
+  AGENT_REPORTED_A_STALL,
   FOREIGN_WRITE_MENDED,
   FLOW_MONITOR_PAUSED,
   /** A commit was sent again while an earlier attempt had no answer yet. */

@@ -41,7 +41,10 @@ public enum Fault {
   TWIN_SWITCH,
   /** Other hardware takes a switch's place, and an operator says so a little later. */
   REPLACE_SWITCH,
+  /** The switch hangs, and its agent runs on. */
   FREEZE_SWITCH,
+  /** The agent can store no epoch. */
+  HANG_AGENT_DISK,
   /** The agent and its disk live on. */
   REBOOT_SWITCH,
   REBOOT_SWITCH_AND_LOSE_DISK,

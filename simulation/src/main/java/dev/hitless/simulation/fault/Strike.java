@@ -51,6 +51,7 @@ record Strike(
       case TWIN_SWITCH -> impersonate(site.twin().withNewDatapath());
       case REPLACE_SWITCH -> replaceHardware();
       case FREEZE_SWITCH -> target().frozen().lastFor(micros);
+      case HANG_AGENT_DISK -> target().hungDisk().lastFor(micros);
       case REBOOT_SWITCH -> target().reboot();
       case REBOOT_SWITCH_AND_LOSE_DISK -> killAgents().loseDisk().reboot();
       case CUT_CONTROL -> cutFromControllers(target().host());

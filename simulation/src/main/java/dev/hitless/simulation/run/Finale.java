@@ -50,6 +50,7 @@ record Finale(
     FILL_A_TABLE,
     OUTRUN_COLLECTION,
     DEAD_SWITCH,
+    HUNG_SWITCH,
     ONE_STRAY_EPOCH,
     OLD_DISKS,
     FORCED_START,
@@ -84,6 +85,7 @@ record Finale(
       case FILL_A_TABLE -> fill(site, engine.dice().oneOf(referee.histories()));
       case OUTRUN_COLLECTION -> outrunCollection(engine.dice().oneOf(referee.histories()));
       case DEAD_SWITCH -> workAround(site);
+      case HUNG_SWITCH -> new PartialFailures(this, cluster).hangSwitch(site);
       case ONE_STRAY_EPOCH -> quarantine(site);
       case OLD_DISKS -> rollback.fromOldDisks();
       case FORCED_START -> rollback.byForcedStart();
@@ -223,6 +225,12 @@ record Finale(
     site.unattended().lastFor(DEAD_MICROS);
     site.killAgents();
     engine.runFor(SECOND / 10);
+    commitWithout(site);
+    settling.await("after " + site + " came back");
+  }
+
+  void commitWithout(SwitchNode site) {
+    Engine engine = cluster.engine();
     TenantHistory tenant = engine.dice().oneOf(referee.histories());
     requireCommittedUnlessFull(operators.submit(tenant, Amendment.NOTHING, Stage.COMMITTED));
     Conversation move = operators.moveOff(tenant, site.id());
@@ -239,7 +247,6 @@ record Finale(
         engine.runUntil(
             () -> referee.ledger().tenantOrUnborn(tenant.id()).live().size() == 1, 2 * SECOND),
         () -> site + " is evicted, and " + tenant + "'s old versions are still live");
-    settling.await("after " + site + " came back");
   }
 
   /**

@@ -1,0 +1,38 @@
+package dev.hitless.simulation.run;
+
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerProcess;
+import dev.hitless.simulation.cluster.SwitchNode;
+import dev.hitless.simulation.engine.Check;
+
+/** Trials in which something stops working while everything around it stays up. */
+record PartialFailures(Finale finale, Cluster cluster) {
+  /** By then an agent has forgotten how slow its switch was in the storm. */
+  private static final long CALM_MICROS = 10 * SECOND;
+
+  private static final long HANG_NOTICED_MICROS = 4 * SECOND;
+  private static final long HANG_MICROS = 12 * SECOND;
+
+  /** A hung switch under a live agent is treated as a dead one, and is back as soon as it wakes. */
+  void hangSwitch(SwitchNode site) {
+    cluster.engine().runFor(CALM_MICROS);
+    site.frozen().lastFor(HANG_MICROS);
+    cluster.engine().runFor(HANG_NOTICED_MICROS);
+    requireReached(site, false);
+    finale.commitWithout(site);
+    cluster.engine().runUntil(() -> !site.frozen().isOn(), HANG_MICROS);
+    cluster.engine().runFor(SECOND / 4);
+    requireReached(site, true);
+    finale.settling().await("after " + site + " woke");
+  }
+
+  private void requireReached(SwitchNode site, boolean expected) {
+    for (ControllerProcess process : cluster.runningControllers()) {
+      Check.REACHABLE_IS_TRUE.require(
+          process.core().reaches(site.id()) == expected,
+          () -> "%s takes %s for %sreachable".formatted(process, site, expected ? "un" : ""));
+    }
+  }
+}
