@@ -64,7 +64,7 @@ public final class Claimants {
   }
 
   private void onClaim(Claimant claimant) {
-    onLost(claimant.stream);
+    forget(claimant.stream);
     if (of(claimant.switchId).size() >= MAX_STREAMS_PER_SWITCH) {
       find(claimant.switchId, other -> other.state != State.ACCEPTED).ifPresent(this::close);
     }
@@ -74,6 +74,11 @@ public final class Claimants {
   }
 
   public void onLost(StreamId stream) {
+    around.switches().upgrades().fail(stream);
+    forget(stream);
+  }
+
+  private void forget(StreamId stream) {
     Claimant claimant = byStream.remove(stream);
     if (claimant != null) {
       claimant.state = State.GONE;
@@ -146,6 +151,9 @@ public final class Claimants {
     } else if (!claimant.isMaster() && (isBound || !claimant.isBlank())) {
       // Tables that are this switch's already can only be taken from this switch's own agent.
       admit(claimant);
+      if (isBound && !claimant.isBlank()) {
+        around.switches().expectSuccessor(claimant.switchId, claimant.stream);
+      }
     } else if (isBound) {
       succeedPredecessor(claimant, round);
     } else if (wasBound && binding.instance() != 0) {
@@ -235,6 +243,7 @@ public final class Claimants {
 
   private void suspend(Claimant claimant) {
     claimant.state = State.WAITING;
+    around.switches().upgrades().fail(claimant.stream);
     around.switches().onLost(claimant.stream);
   }
 

@@ -37,6 +37,7 @@ public final class Switchboard {
   private final Map<SwitchId, Line> lines = new LinkedHashMap<>();
   private final Map<StreamId, Line> byStream = new HashMap<>();
   private final QuarantineKeeper quarantines;
+  private final AgentUpgrades upgrades = new AgentUpgrades(() -> this.changes++);
   private final Gathering gathering = new Gathering(Integer.MAX_VALUE);
 
   /** The same wait, for writes. It begins again after a silence of the ledger. */
@@ -58,6 +59,24 @@ public final class Switchboard {
   public boolean reaches(SwitchId switchId) {
     Line line = lines.get(switchId);
     return line != null && line.open && !quarantines.isHeld();
+  }
+
+  /** Whether it is reachable, or will be in a moment since only its agent is being replaced. */
+  public boolean isUp(SwitchId switchId) {
+    return reaches(switchId)
+        || (upgrades.includes(switchId)
+            && !quarantines.isHeld()
+            && quarantines.find(switchId).isEmpty());
+  }
+
+  /** The agent on that stream has claimed the very hardware that the ledger binds to the id. */
+  public void expectSuccessor(SwitchId switchId, StreamId stream) {
+    changes += isUp(switchId) ? 0 : 1;
+    upgrades.begin(switchId, stream, out.nowMs());
+  }
+
+  public AgentUpgrades upgrades() {
+    return upgrades;
   }
 
   /** Whether it would be reachable but for the hold, through which only a restore may send. */
@@ -113,7 +132,7 @@ public final class Switchboard {
     return surveys.dueCount();
   }
 
-  /** Rises whenever some switch becomes reachable or unreachable. */
+  /** Rises whenever some switch becomes reachable or unreachable, other than by an upgrade. */
   public long changes() {
     return changes;
   }
@@ -275,7 +294,8 @@ public final class Switchboard {
     if (line.open != open) {
       line.open = open;
       openLines += open ? 1 : -1;
-      changes++;
+      boolean byUpgrade = open ? upgrades.finish(line.stream) : upgrades.includes(line.switchId);
+      changes += byUpgrade ? 0 : 1;
     }
     surveys.follow(line);
   }
@@ -301,6 +321,7 @@ public final class Switchboard {
   }
 
   public void flush() {
+    upgrades.expire(out.nowMs() - replica.lagMs());
     if ((isGathering() || doubtsLedger()) && replica.isInTouch()) {
       boolean doubted = doubtsLedger();
       int heard = openLines + quarantines.count();

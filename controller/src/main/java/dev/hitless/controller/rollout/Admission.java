@@ -106,7 +106,7 @@ final class Admission {
   private List<SwitchId> unreachable(Tenant tenant, Change difference, Policy result) {
     Fabric fabric = around.ledger().fabric();
     SortedSet<SwitchId> needed = tenant.neededFor(result, difference.edits().keySet(), fabric);
-    needed.removeIf(around.switches()::reaches);
+    needed.removeIf(around.switches()::isUp);
     for (SwitchId unready : around.ledger().unready()) {
       Edit edit = difference.edits().get(unready);
       boolean sentTo =

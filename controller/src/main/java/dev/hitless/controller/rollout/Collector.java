@@ -135,7 +135,7 @@ final class Collector {
     for (SwitchId id : doubtful) {
       Pin pin = tenant.pins().get(id);
       if ((pin == null || pin.isWidened())
-          && (!around.switches().reaches(id) || delivery.stampOf(id).isBefore(tooOld))) {
+          && (!around.switches().isUp(id) || delivery.stampOf(id).isBefore(tooOld))) {
         progress.addPin(
             PinRange.newBuilder().setSwitch(id.value()).setFrom(delivery.stampOf(id).value()));
       }

@@ -103,6 +103,8 @@ final class Delivery {
           && timer.reached(target.retryAtMs())
           && !mayWait(target)) {
         send(target);
+      } else if ((!target.isSatisfied() || isPinnedShut(target.id)) && !target.isWriting()) {
+        around.switches().upgrades().whenOver(target.id, onNews);
       }
     }
   }

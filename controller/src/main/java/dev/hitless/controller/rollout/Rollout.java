@@ -336,7 +336,7 @@ final class Rollout {
       record.setCommit(Commit.getDefaultInstance());
     } else if (timer.reached(phaseBeganMs + YIELD_MS)
         && (wave.steps().size() > 1 || backlog.hasMoreThan(wave))
-        && !unprepared(wave).stream().allMatch(around.switches()::reaches)) {
+        && !unprepared(wave).stream().allMatch(around.switches()::isUp)) {
       record.setAbort(Abort.getDefaultInstance());
     }
   }

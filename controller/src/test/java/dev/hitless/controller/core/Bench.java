@@ -128,10 +128,19 @@ final class Bench {
   }
 
   void connect(SwitchId id) {
+    connect(id, agent(id).hello());
+  }
+
+  StreamId connect(SwitchId id, Report first) {
     var stream = new StreamId(++lastId);
     streams.put(stream, id);
     agent(id).connected = true;
-    tellAll(new Event.AgentSaid(stream, agent(id).hello()));
+    tellAll(new Event.AgentSaid(stream, first));
+    return stream;
+  }
+
+  List<StreamId> streamsOf(SwitchId id) {
+    return streams.keySet().stream().filter(stream -> id.equals(streams.get(stream))).toList();
   }
 
   /** A stream to only those controllers, from an agent that need not be its switch's usual one. */
