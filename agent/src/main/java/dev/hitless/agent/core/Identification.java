@@ -108,6 +108,13 @@ final class Identification {
     return found.map(entry -> entry.cluster().equals(cluster)).orElse(true);
   }
 
+  /** Tells the controllers that the switch is not down when its present agent's streams end. */
+  void announce() {
+    if (found.isPresent()) {
+      report(List.of());
+    }
+  }
+
   /** Called on becoming master, before the tables are read again. */
   void write(Runnable then) {
     adopt(proven().orElseThrow(), then);

@@ -65,6 +65,18 @@ final class Suspicion {
     return all;
   }
 
+  int tenantPartCount() {
+    return parts.cardinality() - (parts.get(Part.FIXTURES.index()) ? 1 : 0);
+  }
+
+  /** The fixtures stay suspected, if they are. */
+  List<Part> takeTenantParts() {
+    List<Part> taken =
+        parts.stream().mapToObj(Part::new).filter(part -> !part.equals(Part.FIXTURES)).toList();
+    taken.forEach(this::remove);
+    return taken;
+  }
+
   /** For a part that is about to be read anyway. */
   void remove(Part part) {
     parts.clear(part.index());

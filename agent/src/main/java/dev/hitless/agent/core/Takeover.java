@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Takes a switch over from whichever agent has it.
  *
  * <p>Nobody serves the switch from the moment that the other agent is demoted until this one says
- * hello. So the tables are read beforehand, while the other may still write. Once master, this one
- * reads again only those parts that the flow monitor has named meanwhile.
+ * hello. So the tables are read beforehand, while the other may still write, and then again and
+ * again those parts that the flow monitor has named meanwhile. Little is left to read as master.
  */
 final class Takeover {
   private final Outbox outbox;
@@ -88,7 +88,7 @@ final class Takeover {
                         + " Upgrade to Open vSwitch 3.1 or later"));
           } else {
             suspicion.addAll();
-            readSuspected(this::chooseGeneration);
+            readSuspected(() -> catchUp(Part.COUNT));
           }
         });
   }
@@ -96,6 +96,22 @@ final class Takeover {
   /** What changes meanwhile stays suspected, so a writer who keeps on can't hold this up. */
   private void readSuspected(Runnable then) {
     unread.addAll(suspicion.takeAll());
+    readUnread(then);
+  }
+
+  /** Goes on for as long as each round leaves less to read than the one before. */
+  private void catchUp(int readBefore) {
+    int behind = suspicion.tenantPartCount();
+    if (behind == 0 || behind >= readBefore) {
+      chooseGeneration();
+    } else {
+      readChangedTenants(() -> catchUp(behind));
+    }
+  }
+
+  /** Nearly every write changes the mark among the fixtures, so those are left until the end. */
+  private void readChangedTenants(Runnable then) {
+    unread.addAll(suspicion.takeTenantParts());
     readUnread(then);
   }
 
@@ -157,6 +173,7 @@ final class Takeover {
                   .formatted(Layout.TABLE_COUNT - 1, strays)));
     } else if (identification.permits(disk.cluster(), this::chooseGeneration)) {
       memory = identification.isFamiliar() ? memory : null;
+      identification.announce();
       store(Math.max(stored, seenBySwitch) + 1);
     }
   }
@@ -172,9 +189,13 @@ final class Takeover {
             store(next + 1);
           } else {
             memory = memory != null && memory.generation() + 1 == next ? memory.under(next) : null;
-            outbox.askRole(Role.MASTER, next, () -> identification.write(this::readAsMaster));
+            readChangedTenants(this::becomeMaster);
           }
         });
+  }
+
+  private void becomeMaster() {
+    outbox.askRole(Role.MASTER, generation, () -> identification.write(this::readAsMaster));
   }
 
   private void readAsMaster() {

@@ -69,12 +69,13 @@ class IdentificationTest {
   }
 
   @Test
-  void anUpgradeAsksNobodyUnlessItsDiskNamesAnotherCluster() {
+  void anUpgradeWaitsForNobodyUnlessItsDiskNamesAnotherCluster() {
     rig.serving();
     rig.admits = false;
 
     Rig.Running successor = rig.serving();
-    assertThat(successor.reports).noneMatch(Report::hasClaim);
+    assertThat(successor.reports).anyMatch(Report::hasHello);
+    assertThat(successor.seen).doesNotContain(new Effect.AwaitingAdmission());
 
     rig.storedCluster = new ClusterId(8);
     Rig.Running stranger = rig.starting();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.agent.tables.Part;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.Match;
@@ -83,6 +84,35 @@ class TakeoverTest {
 
     assertThat(fresh.reports.getFirst().hasHello()).isTrue();
     assertThat(rig.flowsRead).isEqualTo(5);
+  }
+
+  @Test
+  void whatIsWrittenWhileASuccessorReadsIsReadAgainBeforeItBecomesMaster() {
+    Rig.Running old = rig.serving();
+    Rig.Running fresh = rig.starting();
+    fresh.runUntil(request -> request.equals(new Effect.ReadFlows(new Part(20).filter())));
+    IntStream.rangeClosed(1, 8).forEach(n -> old.ask(write(1, n, settled(1, forwarding(0, 10)))));
+    fresh.runUntil(Effect.StoreGeneration.class::isInstance);
+    old.ask(write(1, 9, settled(1, forwarding(0, 10))));
+    fresh.runUntil(request -> request.equals(new Effect.RequestRole(Role.MASTER, 2)));
+    rig.flowsRead = 0;
+
+    fresh.settle();
+
+    assertThat(fresh.reports.getFirst().hasHello()).isTrue();
+    assertThat(rig.flowsRead).isZero();
+  }
+
+  @Test
+  void aSuccessorClaimsTheSwitchAfterItHasReadItAndBeforeItDemotesAnybody() {
+    rig.serving();
+    rig.admits = false;
+    Rig.Running fresh = rig.starting();
+
+    fresh.runUntil(Effect.ReadDisk.class::isInstance);
+    assertThat(fresh.reports).isEmpty();
+    fresh.runUntil(request -> request.equals(new Effect.RequestRole(Role.MASTER, 2)));
+    assertThat(fresh.reports).singleElement().matches(Report::hasClaim);
   }
 
   @Test
