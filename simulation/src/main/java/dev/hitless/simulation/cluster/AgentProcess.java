@@ -110,6 +110,10 @@ public final class AgentProcess {
     reconnect();
   }
 
+  void stallOnceMaster(long micros) {
+    connection.stallOnceMaster(micros);
+  }
+
   /** Opens a second stream to a controller, soon after the first has stalled for that long. */
   public void redial(ControllerNode controller, long micros) {
     streams.keySet().stream()

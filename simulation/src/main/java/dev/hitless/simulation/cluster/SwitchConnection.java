@@ -34,6 +34,7 @@ final class SwitchConnection {
   private final Pipe toAgent;
   private boolean monitorPaused;
   private boolean closed;
+  private long stallOnceMasterMicros;
 
   SwitchConnection(Cluster cluster, AgentProcess agent, Roles<SwitchConnection> roles) {
     this.cluster = cluster;
@@ -55,6 +56,10 @@ final class SwitchConnection {
   /** Its requests are held up, while those of other connections are served. */
   Trouble stalled() {
     return stalled;
+  }
+
+  void stallOnceMaster(long micros) {
+    stallOnceMasterMicros = micros;
   }
 
   /** False once the switch has rebooted. */
@@ -166,9 +171,12 @@ final class SwitchConnection {
         case Effect.ReadFlows(var filter) ->
             new Event.FlowsRead(FlowDump.of(site.tables().flows(filter)));
         case Effect.RequestRole(var role, long generation) -> {
-          roles.request(this, role, generation).ifPresent(SwitchConnection::tellDemoted);
+          roles
+              .request(this, role, generation)
+              .ifPresent(old -> old.tellDemoted(stallOnceMasterMicros > 0));
           if (role == Role.MASTER) {
             site.tables().setFragmentMode(Layout.FRAGMENT_MODE);
+            stalled.lastFor(stallOnceMasterMicros);
           }
           yield new Event.RoleKnown(roles.state(this));
         }
@@ -202,9 +210,9 @@ final class SwitchConnection {
   }
 
   /** Not every switch says so, and no agent may depend on it. */
-  private void tellDemoted() {
+  private void tellDemoted(boolean surely) {
     site.disown(this);
-    if (engine.dice().percent(50)) {
+    if (surely || engine.dice().percent(50)) {
       toAgent.send(() -> agent.deliver(new Event.Demoted(), engine.nowMicros()));
     }
   }

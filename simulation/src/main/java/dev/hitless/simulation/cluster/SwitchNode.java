@@ -135,6 +135,12 @@ public final class SwitchNode {
     }
   }
 
+  /** Its switch answers it nothing for that long once it is master, as a weak one might. */
+  public void startSlowAgent(long gapMicros) {
+    startAgent();
+    agents.getLast().stallOnceMaster(gapMicros);
+  }
+
   public void startAgent() {
     agents.add(new AgentProcess(cluster, this, id(), ++agentsStarted));
     agents.getLast().start();

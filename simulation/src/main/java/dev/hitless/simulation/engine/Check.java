@@ -60,6 +60,8 @@ public enum Check {
   REPLICAS_AGREE,
   /** A healthy takeover, reconnection or agent restart reads back and rewrites nothing. */
   QUIET_HANDOVER,
+  /** While agents are upgraded and nothing else goes wrong, no commit is refused. */
+  UPGRADE_REFUSES_NOTHING,
   /** Once the faults stop, every request is answered and no garbage or pin is left. */
   SETTLES,
   /** A settled cluster writes nothing, and appends only one tick from each controller. */

@@ -43,6 +43,7 @@ record Finale(
     RESTART_CONTROLLER,
     RESTART_AGENTS,
     UPGRADE_AGENTS,
+    UPGRADE_AGENTS_UNDER_WIDE_COMMITS,
     REBOOT,
     RESTART_WITH_NO_CONTROLLER,
     CLONE,
@@ -78,6 +79,12 @@ record Finale(
           hold(Rest.Demand.QUIET_HANDOVER, () -> cluster.sites().forEach(SwitchNode::killAgents));
       case UPGRADE_AGENTS ->
           hold(Rest.Demand.QUIET_HANDOVER, () -> cluster.sites().forEach(SwitchNode::startAgent));
+      case UPGRADE_AGENTS_UNDER_WIDE_COMMITS -> {
+        emptyEveryTenant();
+        cluster.engine().runFor(AFTERMATH_MICROS);
+        new RollingAgentUpgrade(cluster, operators).play(engine.dice().oneOf(referee.histories()));
+        settling.await("after the agents' upgrades");
+      }
       case REBOOT -> reboot(site);
       case RESTART_WITH_NO_CONTROLLER -> restartWithNoController(site);
       case CLONE -> outlastClone(site);

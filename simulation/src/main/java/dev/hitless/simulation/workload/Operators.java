@@ -179,6 +179,18 @@ public final class Operators {
     return insisting.getLast();
   }
 
+  /** Makes the tenant's policy one rule on every switch, which differs with the number. */
+  public Conversation submitEverywhere(TenantHistory tenant, int number, int timeoutMs) {
+    var amendment =
+        Amendment.replacingWith(
+            cluster.sites().stream()
+                .flatMap(site -> Amendments.padding(site.id(), number, 1).stream())
+                .toList());
+    Call call = commit(tenant, amendment).setWait(Stage.IN_FORCE).setTimeoutMs(timeoutMs).build();
+    insisting.add(register(tenant, call, amendment).insist());
+    return insisting.getLast();
+  }
+
   /** Rules that no other change has, and that only take up room. */
   public static Amendment filling(SwitchId id, int rules) {
     return Amendment.putting(Amendments.padding(id, 1_000, rules));
