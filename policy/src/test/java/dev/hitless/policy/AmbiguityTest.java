@@ -70,7 +70,7 @@ class AmbiguityTest {
   /** Short, and mostly zeros, so that many prefixes of different lengths share an address. */
   private static Prefix crowded(Random random) {
     int length = random.nextInt(40) == 0 ? 0 : random.nextInt(2, 12);
-    int address = random.nextInt() & (random.nextInt() | random.nextInt());
+    int address = random.nextInt() & (random.nextInt() | ~random.nextInt());
     return new Prefix(address & new Prefix(0, length).mask(), length);
   }
 
