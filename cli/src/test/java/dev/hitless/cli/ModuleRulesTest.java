@@ -57,6 +57,7 @@ class ModuleRulesTest {
               "controller.reach",
               "controller.calls",
               "controller.ownership",
+              "controller.queue",
               "controller.rollout",
               "controller.reconcile",
               "controller.restore",

@@ -4,6 +4,7 @@ import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.queue.Shares;
 import dev.hitless.controller.reach.Resending;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Ownership;
@@ -25,13 +26,16 @@ import java.util.Map;
  */
 public final class Reception {
   private static final long SCAN_EVERY_MS = 50;
-  private static final long MOST_BYTES = 256L << 20;
+
+  /** It has room for what this many owners queue, so it is full only if some don't answer. */
+  private static final int OWNERS = 4;
 
   private static final class Open {
     final Call call;
     final TenantId tenant;
     final long takenMs;
     final long deadlineMs;
+    final Shares.Claim room;
 
     /** To the present owner. */
     long firstSentMs;
@@ -40,7 +44,8 @@ public final class Reception {
     long resendMs;
     int sendings;
 
-    Open(Call call, long nowMs) {
+    Open(Call call, long nowMs, Runnable onEvicted) {
+      this.room = new Shares.Claim(call, call.getSerializedSize(), onEvicted);
       this.call = call;
       this.tenant = new TenantId(call.getTenant());
       this.takenMs = nowMs;
@@ -51,11 +56,13 @@ public final class Reception {
 
   private final Surroundings around;
   private final Map<CallId, Open> calls = new LinkedHashMap<>();
-  private long bytes;
+  private final Shares shares;
   private long nextScanMs;
 
   public Reception(Surroundings around) {
     this.around = around;
+    int queuedCalls = around.tuning().queuedCalls();
+    shares = new Shares(OWNERS * queuedCalls, queuedCalls);
   }
 
   public int size() {
@@ -63,25 +70,23 @@ public final class Reception {
   }
 
   public void take(CallId id, Call call) {
-    if (calls.size() >= around.tuning().mostCalls() || bytes > MOST_BYTES) {
-      around.out().count(Counters.Name.CALLS_SHED);
-      around
-          .out()
-          .emit(
-              new Effect.Reply(
-                  id, Answers.undecided("this controller has too many requests under way")));
-      return;
-    }
-    var open = new Open(call, around.nowMs());
+    var open = new Open(call, around.nowMs(), () -> shed(id));
     calls.put(id, open);
-    bytes += call.getSerializedSize();
-    route(id, open);
+    open.room.moveTo(shares);
+    if (!open.room.isEvicted()) {
+      route(id, open);
+    }
+  }
+
+  private void shed(CallId id) {
+    around.out().count(Counters.Name.CALLS_SHED);
+    onAnswer(id, Answers.SHARE_FULL);
   }
 
   public void onAnswer(CallId id, Answer answer) {
     Open open = calls.remove(id);
     if (open != null) {
-      bytes -= open.call.getSerializedSize();
+      open.room.release();
       around.out().emit(new Effect.Reply(id, open.call.getTimed() ? timed(answer, open) : answer));
     }
   }
@@ -142,6 +147,7 @@ public final class Reception {
     if (!ownership.since(shard).equals(open.ownerSince)) {
       open.firstSentMs = nowMs;
     }
+    int leftMs = (int) Math.max(0, open.deadlineMs - nowMs);
     open.ownerSince = ownership.since(shard);
     open.resendMs = nowMs + Resending.waitMs(++open.sendings, open.call.getSerializedSize());
     around
@@ -153,6 +159,7 @@ public final class Reception {
                 .setCallId(id.value())
                 .setCall(
                     open.call.toBuilder()
-                        .setTimeoutMs((int) Math.max(0, open.deadlineMs - nowMs))));
+                        .setTimeoutMs(leftMs)
+                        .setTimeoutUsedMs(open.call.getTimeoutMs() - leftMs)));
   }
 }

@@ -17,6 +17,14 @@ public final class Answers {
 
   public static final int RETRY_AFTER_MS = 200;
 
+  public static final int MAX_RETRY_AFTER_MS = 1_000;
+
+  public static final Answer SHARE_FULL =
+      undecided(
+          "this token and tenant have as many requests waiting as there is room for. Send it again"
+              + " under the same requestId, and send fewer at a time",
+          MAX_RETRY_AFTER_MS);
+
   private Answers() {}
 
   public static Answer refused(Refusal refusal) {

@@ -8,13 +8,14 @@ public final class Counters {
   /** What is counted. */
   public enum Name {
     CALLS_FORWARDED_AGAIN("Requests sent to their owner again, after a handover or a silence"),
-    CALLS_SHED("Requests turned away with 503 because of overload"),
+    CALLS_SHED("Requests turned away with 503 because their share of memory was full"),
+    COMMITS_TOO_LATE("Commits turned away with 503 because their turn would have come too late"),
     COMMITS_BEGUN("Commits proposed to the ledger"),
     COMMITS_HELD_BACK("Commits that had to wait for room or for a switch"),
     COMMITS_OVERTAKING("Commits that passed a waiting one of their tenant"),
     COMMITS_REFUSED("Commits refused before they began"),
     WAVES_SHARED("Waves of more than one commit"),
-    WAVES_QUEUED("Wide waves that waited for the writes of others"),
+    WAVES_QUEUED("Waves that waited for their turn in the queue"),
     WAVES_ABORTED("Waves that began and were undone"),
     WAVES_INHERITED("Open waves taken over from another controller"),
     WAVES_OUTRUN("Waves that the ledger turned away at their begin"),

@@ -14,9 +14,9 @@ import dev.hitless.wire.ledger.Retention;
  * @param repairEntriesPerSecond that the cluster may send to put switches right
  * @param refillEntriesPerSecond that it may send, apart from those, to switches that came back
  *     blank
- * @param mostCalls under way at this controller, and {@code mostCallsPerTenant} queued for a tenant
+ * @param queuedCalls that may wait at an owner, from which all limits on calls are derived
  * @param fewEdges a tenant with no more than these flips them all before a commit is in force
- * @param writeWindow with this many orders unanswered, wide waves wait for their turn
+ * @param window the cost of the waves that an owner has under way at a time, in writes to a switch
  * @param restoreMargin by how much a restore skips past the versions, tenant numbers and revisions
  *     that it knows of, for those that only a silent switch or a client has seen
  */
@@ -26,23 +26,11 @@ public record Tuning(
     long graceMs,
     int repairEntriesPerSecond,
     int refillEntriesPerSecond,
-    int mostCalls,
-    int mostCallsPerTenant,
+    int queuedCalls,
     int fewEdges,
-    int writeWindow,
+    int window,
     Retention retention,
     int restoreMargin) {
   public static final Tuning DEFAULT =
-      new Tuning(
-          60,
-          400,
-          500,
-          50_000,
-          500_000,
-          20_000,
-          1_000,
-          16,
-          600,
-          Archive.USUAL_RETENTION,
-          1_000_000);
+      new Tuning(60, 400, 500, 50_000, 500_000, 6_000, 16, 600, Archive.USUAL_RETENTION, 1_000_000);
 }

@@ -171,10 +171,9 @@ final class ControllerOptions {
             graceMs,
             repairRate,
             refillRate,
-            usual.mostCalls(),
-            usual.mostCallsPerTenant(),
+            usual.queuedCalls(),
             usual.fewEdges(),
-            usual.writeWindow(),
+            usual.window(),
             Retention.newBuilder()
                 .setMs(keepMs)
                 .setVersions(keepVersions)

@@ -38,14 +38,13 @@ public final class Switchboard {
   private final Map<StreamId, Line> byStream = new HashMap<>();
   private final QuarantineKeeper quarantines;
   private final AgentUpgrades upgrades = new AgentUpgrades(() -> this.changes++);
-  private final Gathering gathering = new Gathering(Integer.MAX_VALUE);
+  private final HelloBarrier sinceStart = new HelloBarrier(Integer.MAX_VALUE);
 
   /** The same wait, for writes. It begins again after a silence of the ledger. */
-  private Gathering doubt = new Gathering(Integer.MAX_VALUE);
+  private HelloBarrier doubt = new HelloBarrier(Integer.MAX_VALUE);
 
   private long lastLedgerNewsMs;
   private int openLines;
-  private int unanswered;
   private long changes;
   private long lastOrderId;
 
@@ -120,12 +119,8 @@ public final class Switchboard {
   }
 
   /** Whether this controller has just started, and agents are still arriving. */
-  public boolean isGathering() {
-    return !gathering.isOver();
-  }
-
-  public int unansweredCount() {
-    return unanswered;
+  public boolean awaitsAgents() {
+    return !sinceStart.isOver();
   }
 
   public int unsurveyedCount() {
@@ -154,7 +149,6 @@ public final class Switchboard {
 
   private void send(Line line, Order.Builder order, Consumer<Optional<Report>> then) {
     line.awaited.put(++lastOrderId, then);
-    unanswered++;
     out.emit(
         new Effect.TellAgent(
             line.stream,
@@ -180,7 +174,6 @@ public final class Switchboard {
         onFenced(line, report.getFenced());
       }
       if (then != null) {
-        unanswered--;
         then.accept(report.hasFenced() ? Optional.empty() : Optional.of(report));
       }
     }
@@ -215,7 +208,7 @@ public final class Switchboard {
    */
   public void onLedgerNews() {
     if (out.nowMs() - lastLedgerNewsMs > MAX_LEDGER_SILENCE_MS + replica.lagMs() && openLines > 0) {
-      doubt = doubtsLedger() ? doubt : new Gathering(openLines + quarantines.count());
+      doubt = doubtsLedger() ? doubt : new HelloBarrier(openLines + quarantines.count());
       lines.values().stream().filter(line -> line.open).forEach(this::askAgain);
     }
     lastLedgerNewsMs = out.nowMs();
@@ -240,7 +233,6 @@ public final class Switchboard {
     if (line != null) {
       lines.remove(line.switchId);
       setOpen(line, false);
-      unanswered -= line.awaited.size();
       line.awaited.values().forEach(then -> then.accept(Optional.empty()));
     }
   }
@@ -322,11 +314,11 @@ public final class Switchboard {
 
   public void flush() {
     upgrades.expire(out.nowMs() - replica.lagMs());
-    if ((isGathering() || doubtsLedger()) && replica.isInTouch()) {
+    if ((awaitsAgents() || doubtsLedger()) && replica.isInTouch()) {
       boolean doubted = doubtsLedger();
       int heard = openLines + quarantines.count();
       int switches = replica.ledger().fabric().switches().size();
-      gathering.observe(heard, switches, out.nowMs(), replica.lagMs());
+      sinceStart.observe(heard, switches, out.nowMs(), replica.lagMs());
       doubt.observe(heard, switches, out.nowMs(), replica.lagMs());
       changes += doubted == doubtsLedger() ? 0 : 1;
     }

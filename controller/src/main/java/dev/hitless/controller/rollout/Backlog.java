@@ -1,11 +1,17 @@
 package dev.hitless.controller.rollout;
 
 import com.google.protobuf.ByteString;
+import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.queue.Budgets;
+import dev.hitless.controller.queue.Cost;
+import dev.hitless.controller.queue.FairQueue;
+import dev.hitless.controller.queue.Shares;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Obstacle;
+import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Change;
@@ -23,6 +29,7 @@ import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +42,15 @@ final class Backlog {
   private static final int MAX_MESSAGE_LENGTH = 1_000;
   private static final long LEAST_ROOM_POLL_MS = 10;
   private static final long MOST_ROOM_POLL_MS = 100;
-  private static final long LONGEST_TURN_WAIT_MS = 2_000;
+  private static final Answer TOO_LATE =
+      Answers.undecided(
+          "so many commits are queued that this one would miss its deadline, so it was not begun."
+              + " Send it again under the same requestId, or with a longer timeoutMs",
+          Answers.MAX_RETRY_AFTER_MS);
+  private static final Answer TOO_EARLY =
+      Answers.undecided(
+          "the controllers are still waiting to hear from the agents, so this commit was not begun."
+              + " Send it again under the same requestId");
   private static final Refusal NO_MAJORITY =
       Refusal.newBuilder()
           .setReason(Refusal.Reason.TIMED_OUT)
@@ -46,18 +61,18 @@ final class Backlog {
 
   private final Surroundings around;
   private final Timer timer;
-  private final Window.Place place;
+  private final FairQueue.Place place;
+  private final Budgets budgets;
   private final Runnable onNews;
   private final Admission admission;
   private final Map<String, Request> requests = new LinkedHashMap<>();
   private final Map<String, Binding> unbound = new LinkedHashMap<>();
   private final Map<String, Answer> unrecorded = new LinkedHashMap<>();
 
-  /** How many were waiting for a switch or for room when a wave was last planned. */
-  private int heldBack;
-
-  Backlog(Surroundings around, Timer timer, Window.Place place, Runnable onNews) {
+  Backlog(
+      Surroundings around, Timer timer, FairQueue.Place place, Budgets budgets, Runnable onNews) {
     this.place = place;
+    this.budgets = budgets;
     this.around = around;
     this.timer = timer;
     this.onNews = onNews;
@@ -68,16 +83,30 @@ final class Backlog {
     return requests.size();
   }
 
-  void countIn(Throttle throttle, int sign) {
-    throttle.count(requests.size(), heldBack, sign);
-  }
-
   Optional<Request> find(String requestId) {
     return Optional.ofNullable(requests.get(requestId));
   }
 
   void add(Call call) {
-    requests.computeIfAbsent(call.getRequestId(), _ -> new Request(call, around.nowMs()));
+    String requestId = call.getRequestId();
+    var request = new Request(call, around.nowMs());
+    if (requests.putIfAbsent(requestId, request) == null && !Rollback.isReserved(requestId)) {
+      request.early = around.switches().awaitsAgents();
+      var room = new Shares.Claim(call, call.getSerializedSize(), () -> shed(requestId));
+      request.room = Optional.of(room);
+      room.moveTo(budgets.ready());
+    }
+  }
+
+  private void shed(String requestId) {
+    around.out().count(Counters.Name.CALLS_SHED);
+    unrecorded.put(requestId, Answers.SHARE_FULL);
+    onNews.run();
+  }
+
+  /** Whether that request waits for a switch, or for room on one. */
+  boolean isBlocked(String requestId) {
+    return find(requestId).filter(request -> request.waitingFor.isPresent()).isPresent();
   }
 
   Optional<ByteString> fingerprintOf(String requestId) {
@@ -101,30 +130,36 @@ final class Backlog {
   }
 
   /** A request stays if its id has only been bound to it. */
-  void onRecorded(String requestId, Outcome outcome, Throttle throttle) {
+  void onRecorded(String requestId, Outcome outcome) {
     if (Archive.isDecided(outcome)
         || !fingerprintOf(requestId).equals(Optional.of(outcome.getFingerprint()))) {
-      remove(requestId, throttle);
+      remove(requestId);
     }
   }
 
-  private void remove(String requestId, Throttle throttle) {
-    Request decided = requests.remove(requestId);
-    if (decided != null && decided.waitingFor.isEmpty()) {
-      throttle.onDecided(around.nowMs() - decided.arrivedMs());
+  private void remove(String requestId) {
+    Request gone = requests.remove(requestId);
+    if (gone != null) {
+      gone.room.ifPresent(Shares.Claim::release);
     }
-    heldBack = Math.min(heldBack, requests.size());
+  }
+
+  void abandon() {
+    List.copyOf(requests.keySet()).forEach(this::remove);
   }
 
   boolean hasMoreThan(Wave wave) {
     return requests.keySet().stream().anyMatch(id -> !wave.includes(id));
   }
 
-  /** Refuses the requests whose time is up, other than those that the open wave decides. */
+  /** Ends the requests whose time is up, other than those that the open wave decides. */
   void expire(Tenant tenant, TenantRecord.Builder record) {
     for (Request request : requests.values()) {
-      if (timer.reached(request.deadlineMs())
-          && tenant.open().filter(wave -> wave.includes(request.id())).isEmpty()) {
+      if (tenant.open().filter(wave -> wave.includes(request.id())).isPresent()) {
+        continue;
+      } else if ((request.queued || request.early) && timer.reached(request.lastChanceMs())) {
+        turnAway(request);
+      } else if (timer.reached(request.deadlineMs())) {
         refuse(
             record,
             tenant,
@@ -137,6 +172,12 @@ final class Backlog {
                         .refusal()));
       }
     }
+  }
+
+  /** Nothing is recorded, since nothing is wrong with the commit, and it may be sent again. */
+  private void turnAway(Request request) {
+    around.out().count(Counters.Name.COMMITS_TOO_LATE);
+    unrecorded.put(request.id(), request.early ? TOO_EARLY : TOO_LATE);
   }
 
   void refuse(TenantRecord.Builder record, Tenant tenant, String requestId, Refusal found) {
@@ -174,15 +215,14 @@ final class Backlog {
         && around.replica().wasJustOutOfTouch();
   }
 
-  /** Drops the requests whose refusals there was no room for, and gives what to answer them. */
+  /** Drops the requests that end with no outcome, and gives what to answer them. */
   Map<String, Answer> takeUnrecorded() {
     if (unrecorded.isEmpty()) {
       return Map.of();
     }
     var taken = new LinkedHashMap<>(unrecorded);
     unrecorded.clear();
-    taken.keySet().forEach(requests::remove);
-    heldBack = Math.min(heldBack, requests.size());
+    taken.keySet().forEach(this::remove);
     return taken;
   }
 
@@ -191,28 +231,43 @@ final class Backlog {
    * commit needs only the switches that it changes.
    */
   void plan(Tenant tenant, TenantRecord.Builder record) {
-    if (isTurn(tenant)) {
+    int edges = tenant.committed().edges().size();
+    var tokens = new LinkedHashSet<String>();
+    long cost = 0;
+    for (Request request : requests.values()) {
+      tokens.add(Shares.tokenOf(request.call()));
+      cost = Math.max(cost, Cost.of(request.call().getChange(), edges));
+    }
+    if (around.switches().doubtsLedger()) {
+      place.leave();
+      keepWaiting(around.nowMs());
+    } else if (!place.ask(tokens, cost)) {
+      // The estimate is rough, so it must leave half as much again.
+      keepWaiting(place.expectedTurnMs() + (place.expectedTurnMs() - around.nowMs()) / 2);
+    } else {
       fill(tenant, record);
-      if (!record.hasBegin()) {
-        leaveWindow();
+      if (record.hasBegin()) {
+        place.begin(Cost.of(record.getBegin().getStepsList(), edges));
+      } else {
+        place.leave();
       }
     }
   }
 
-  /** No commit spends more than a fifth of its time waiting for a turn. */
-  private boolean isTurn(Tenant tenant) {
-    int writes = tenant.committed().edges().size();
-    long latestMs = Long.MAX_VALUE;
+  /** One that is blocked is refused at its deadline for that, and not for the queue. */
+  private void keepWaiting(long turnMs) {
     for (Request request : requests.values()) {
-      writes = Math.max(writes, request.call().getChange().getEditsCount());
-      long shareMs = (request.deadlineMs() - request.arrivedMs()) / 5;
-      latestMs = Math.min(latestMs, request.arrivedMs() + Math.min(shareMs, LONGEST_TURN_WAIT_MS));
+      if (request.room.isPresent() && request.waitingFor.isEmpty() && !isEnding(request)) {
+        request.queued = true;
+        if (timer.reached(request.lastChanceMs()) || turnMs > request.lastChanceMs()) {
+          turnAway(request);
+        }
+      }
     }
-    return place.ask(writes) || timer.reached(latestMs);
   }
 
-  void leaveWindow() {
-    place.leave();
+  private boolean isEnding(Request request) {
+    return around.nowMs() >= request.deadlineMs() || unrecorded.containsKey(request.id());
   }
 
   private void fill(Tenant tenant, TenantRecord.Builder record) {
@@ -223,9 +278,10 @@ final class Backlog {
     for (Request request : requests.values()) {
       if (begin.getStepsCount() == MOST_STEPS || bytes > MOST_SHARED_BYTES) {
         break;
-      } else if (around.nowMs() >= request.deadlineMs()) {
+      } else if (isEnding(request)) {
         continue;
       }
+      request.queued = false;
       switch (admission.judge(request, tenant, policy)) {
         case Admission.Go go when mayOvertake(request, go, waiting) -> {
           int skipped = go.result().version().value() - policy.version().value() - 1;
@@ -246,7 +302,11 @@ final class Backlog {
         }
       }
     }
-    heldBack = waiting.size();
+    for (Request request : waiting) {
+      if (request.waitingFor.isPresent()) {
+        request.room.ifPresent(room -> room.moveTo(budgets.blocked()));
+      }
+    }
     if (begin.getStepsCount() > 0) {
       record.setBegin(begin);
     }

@@ -19,8 +19,6 @@ import java.util.Optional;
  * rollback is never held up.
  */
 record Quota(Archive archive, Retention limits) {
-  private static final int RETRY_AFTER_MS = 1_000;
-
   static Quota of(Surroundings around) {
     return new Quota(around.ledger().archive(), around.tuning().retention());
   }
@@ -54,6 +52,6 @@ record Quota(Archive archive, Retention limits) {
             Answers.undecided(
                 "the refusals of %s in the last day take all the room that they may (--max-refusal-bytes), so this one can't be recorded. Valid changes still commit. It would be: %s"
                     .formatted(account, why),
-                RETRY_AFTER_MS));
+                Answers.MAX_RETRY_AFTER_MS));
   }
 }

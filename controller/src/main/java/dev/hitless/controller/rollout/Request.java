@@ -1,5 +1,6 @@
 package dev.hitless.controller.rollout;
 
+import dev.hitless.controller.queue.Shares;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Change;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A change that has no outcome yet, however many calls are waiting for it. */
 final class Request {
+  /** A commit that has only this part of its time left when its turn comes is not begun. */
+  private static final int LAST_FRACTION = 4;
+
   private final Call call;
   private final long arrivedMs;
   private @Nullable Change change;
@@ -36,6 +40,15 @@ final class Request {
   Optional<Refusal> waitingFor = Optional.empty();
 
   List<SwitchId> waitingForSwitches = List.of();
+
+  /** Empty for a dry run, and for a controller's own request, which is never turned away. */
+  Optional<Shares.Claim> room = Optional.empty();
+
+  /** It has waited for a turn, and has not had one since. */
+  boolean queued;
+
+  /** It came while the agents were still finding this controller, which is no fault of theirs. */
+  boolean early;
 
   private record Checked(Policy base, Fabric fabric, Change difference) {}
 
@@ -58,6 +71,11 @@ final class Request {
 
   long deadlineMs() {
     return arrivedMs + Integer.toUnsignedLong(call.getTimeoutMs());
+  }
+
+  /** After this it would be let out of the queue only to miss its deadline. */
+  long lastChanceMs() {
+    return deadlineMs() - ((long) call.getTimeoutMs() + call.getTimeoutUsedMs()) / LAST_FRACTION;
   }
 
   /**

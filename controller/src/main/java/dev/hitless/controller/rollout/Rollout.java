@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.queue.Budgets;
+import dev.hitless.controller.queue.Cost;
+import dev.hitless.controller.queue.FairQueue;
 import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Archive;
-import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.LiveSlice;
@@ -17,10 +19,8 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.CommitPhase;
 import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.ledger.Commit;
-import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Outcome;
-import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
@@ -31,7 +31,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +50,6 @@ final class Rollout {
   /** With more live versions than this, waves are spaced so that collection keeps up. */
   private static final int UNPACED_VERSIONS = 8;
 
-  private static final int ROLLBACK_TIMEOUT_MS = 10_000;
-  private static final long AGREEMENT_POLL_MS = 500;
-
   private final Surroundings around;
   private final Timer timer;
   private final Delivery delivery;
@@ -61,6 +57,8 @@ final class Rollout {
   private final Backlog backlog;
   private final Claims claims;
   private final Waiters waiters;
+  private final ConfirmTimer confirmTimer;
+  private final FairQueue.Place place;
   private final Runnable onNews;
   private Tenant tenant;
   private SortedSet<SwitchId> needed = Collections.emptySortedSet();
@@ -69,29 +67,28 @@ final class Rollout {
   private long phaseBeganMs;
   private long lastBeginMs;
   private OptionalLong flipBeganMs = OptionalLong.empty();
-  private long nextRollbackMs;
-  private long versionSeenMs;
   private long ownAttempt = -1;
 
   /** {@code onNews} asks for {@link #advance} to be called soon. */
-  Rollout(Surroundings around, Tenant tenant, Window window, Runnable onNews) {
+  Rollout(Surroundings around, Tenant tenant, FairQueue queue, Budgets budgets, Runnable onNews) {
     this.around = around;
     this.tenant = tenant;
     this.onNews = onNews;
     timer = new Timer(around.out());
     delivery = new Delivery(around, timer, tenant, onNews);
     collector = new Collector(around, timer, delivery);
-    backlog = new Backlog(around, timer, window.newPlace(onNews), onNews);
+    place = queue.newPlace(tenant.id());
+    backlog = new Backlog(around, timer, place, budgets, onNews);
     claims = new Claims(around, timer, delivery, tenant);
-    waiters = new Waiters(around, timer, delivery, claims);
+    waiters = new Waiters(around, timer, delivery, claims, budgets, onNews);
+    confirmTimer = new ConfirmTimer(around, timer);
     phaseBeganMs = around.nowMs();
-    versionSeenMs = around.nowMs();
     findNeeded();
     around.out().count(Counters.Name.WAVES_INHERITED, tenant.open().isPresent() ? 1 : 0);
   }
 
   /** Rule 10: the first outcome for a request id stands, so it is looked up before all else. */
-  void commit(Caller caller, Call call, Throttle throttle) {
+  void commit(Caller caller, Call call) {
     if (waiters.includes(caller)) {
       return;
     }
@@ -110,15 +107,10 @@ final class Rollout {
     boolean mustBind = other.isPresent() && recorded.isEmpty();
     String account = Quota.accountOf(tenant, call.getProvenance());
     Optional<Answer> objection =
-        objectionTo(call, isNew, throttle)
-            .or(
-                () ->
-                    mustBind
-                        ? Quota.of(around)
-                            .inPlaceOfRefusal(account, requestId, "the requestId is in use")
-                        : Optional.empty());
+        mustBind
+            ? Quota.of(around).inPlaceOfRefusal(account, requestId, "the requestId is in use")
+            : around.switches().quarantines().whyHeld().filter(_ -> isNew).map(Answers::undecided);
     if (objection.isPresent()) {
-      around.out().count(Counters.Name.CALLS_SHED);
       around.post().answer(caller, objection.get());
       return;
     }
@@ -129,36 +121,7 @@ final class Rollout {
       // turned away only once the ledger knows which change the id belongs to.
       backlog.bind(requestId, other.get(), account);
     }
-    waiters.add(caller, call, outcome);
-  }
-
-  /** Every reason for which a caller is told to come back later. */
-  private Optional<Answer> objectionTo(Call call, boolean isNew, Throttle throttle) {
-    if (hasTooManyWaiters() || (isNew && backlog.size() >= around.tuning().mostCallsPerTenant())) {
-      return Optional.of(tooManyCommits());
-    } else if (!isNew) {
-      return Optional.empty();
-    } else if (around.switches().quarantines().isHeld()) {
-      return around.switches().quarantines().whyHeld().map(Answers::undecided);
-    } else if (around.switches().isGathering()) {
-      return Optional.of(Answers.undecided("the controllers are waiting to hear from the agents"));
-    }
-    long lagMs = around.replica().lagMs();
-    OptionalInt delayMs =
-        throttle.isHopeless(call.getTimeoutMs(), lagMs)
-            ? OptionalInt.of((int) (4 * lagMs))
-            : throttle.delayFor(tenant.id(), backlog.size() > 0, around.nowMs());
-    return delayMs.isEmpty()
-        ? Optional.empty()
-        : Optional.of(Answers.undecided("too many commits are under way", delayMs.getAsInt()));
-  }
-
-  private boolean hasTooManyWaiters() {
-    return waiters.size() >= 4 * around.tuning().mostCallsPerTenant();
-  }
-
-  private Answer tooManyCommits() {
-    return Answers.undecided("too many commits are under way for tenant " + tenant.id());
+    waiters.add(caller, call, outcome, isNew);
   }
 
   /** Answers a lookup or a status call. A linearizable one needs a read of the ledger first. */
@@ -174,10 +137,8 @@ final class Rollout {
             : Optional.of(Outcome.newBuilder().setVersion(tenant.version().value()).build())
                 .filter(current -> current.getVersion() > 0);
     Optional<Wave> wave = tenant.open().filter(open -> open.includes(requestId));
-    if (call.getKind() == Call.Kind.AWAIT && hasTooManyWaiters()) {
-      around.post().answer(caller, tooManyCommits());
-    } else if (outcome.isPresent()) {
-      waiters.add(caller, call, outcome);
+    if (outcome.isPresent()) {
+      waiters.add(caller, call, outcome, false);
     } else if (wave.isPresent() || backlog.find(requestId).isPresent()) {
       List<SwitchId> pending =
           wave.map(this::unprepared)
@@ -197,21 +158,10 @@ final class Rollout {
     }
   }
 
-  void onOutcomes(Map<String, Outcome> outcomes, Throttle throttle) {
-    outcomes.forEach((requestId, outcome) -> backlog.onRecorded(requestId, outcome, throttle));
+  void onOutcomes(Map<String, Outcome> outcomes) {
+    outcomes.forEach(backlog::onRecorded);
     waiters.onOutcomes(outcomes);
-    tenant
-        .rollback()
-        .ifPresent(due -> outcomes.forEach((id, outcome) -> announce(due, id, outcome)));
-  }
-
-  private void announce(Rollback rollback, String requestId, Outcome outcome) {
-    if (outcome.hasRefusal() && rollback.isGivenUpAt(requestId, outcome.getRefusal())) {
-      String why = outcome.getRefusal().getMessage();
-      around.out().emit(new Effect.Alarm(tenant.id() + " could not be rolled back: " + why));
-    } else if (outcome.hasVersion() && rollback.isAttemptedBy(requestId)) {
-      around.out().emit(new Effect.RolledBack(tenant.id(), requestId, outcome.getVersion()));
-    }
+    outcomes.forEach((requestId, outcome) -> confirmTimer.onOutcome(tenant, requestId, outcome));
   }
 
   void repair(SwitchId switchId, boolean missing) {
@@ -231,9 +181,11 @@ final class Rollout {
       flipBeganMs = OptionalLong.empty();
     }
     waiters.answer(tenant);
+    backlog.takeUnrecorded().forEach(waiters::answerUndecided);
     if (proposal == null && !around.switches().quarantines().isHeld()) {
       decide();
     }
+    waiters.setAside(backlog::isBlocked);
     waiters.time(this::time);
   }
 
@@ -268,9 +220,7 @@ final class Rollout {
     Tenant latest = around.ledger().tenantOrUnborn(tenant.id());
     if (latest.revision() != tenant.revision()) {
       if (!latest.version().equals(tenant.version())) {
-        versionSeenMs = around.nowMs();
-        // The pause between attempts to undo one version must not delay the undoing of the next.
-        nextRollbackMs = 0;
+        confirmTimer.onNewVersion();
       }
       tenant = latest;
       delivery.follow(latest);
@@ -288,17 +238,21 @@ final class Rollout {
 
   private void decide() {
     var record = TenantRecord.newBuilder();
-    tenant.rollback().ifPresent(this::rollBackIfDue);
+    confirmTimer.takeRollback(tenant).ifPresent(backlog::add);
     backlog.addBindings(record);
     backlog.expire(tenant, record);
     Optional<Wave> open = tenant.open();
     if (open.isPresent()) {
       conclude(open.get(), record);
-    }
-    if (open.isEmpty() && backlog.size() > 0 && mayBegin()) {
+      if (open.get().attempt() == ownAttempt) {
+        place.limitTo(record.hasCommit() ? Long.MAX_VALUE : workLeftIn(open.get()));
+      } else {
+        place.leave();
+      }
+    } else if (backlog.size() > 0 && mayBegin()) {
       backlog.plan(tenant, record);
     } else {
-      backlog.leaveWindow();
+      place.leave();
     }
     backlog.takeUnrecorded().forEach(waiters::answerUndecided);
     collector
@@ -311,6 +265,18 @@ final class Rollout {
         || record.getStepCase() != TenantRecord.StepCase.STEP_NOT_SET) {
       propose(record);
     }
+  }
+
+  /**
+   * A wave that waits for a few switches leaves the queue's window to others. If the ledger was
+   * slow to begin it, the machines are busy, and it is longer before it counts as stuck.
+   */
+  private long workLeftIn(Wave wave) {
+    long stuckMs = phaseBeganMs + Math.max(STUCK_MS, 4 * (phaseBeganMs - lastBeginMs));
+    if (timer.reached(stuckMs + YIELD_MS)) {
+      return 0;
+    }
+    return unprepared(wave).size() + (timer.reached(stuckMs) ? 0 : Cost.OF_A_WAVE);
   }
 
   /** Live versions are bounded by holding commits back, which then share a wave. */
@@ -355,43 +321,6 @@ final class Rollout {
 
   private List<SwitchId> unprepared(Wave wave) {
     return needed.stream().filter(id -> !delivery.hasPrepared(id, wave)).toList();
-  }
-
-  /**
-   * None of the three is ever early. The stopwatch is exact until a handover, and the agreed time
-   * after it. The ledger's age needs no wall clock, and is coarse.
-   */
-  private boolean isOver(ConfirmWindow window) {
-    return timer.reached(versionSeenMs + window.getLengthMs())
-        || timer.reached(
-            around
-                .replica()
-                .clocks()
-                .toStopwatchMs(window.getAgreedEndMs())
-                .orElse(around.nowMs() + AGREEMENT_POLL_MS))
-        || around.ledger().ageMs() >= window.getEndAgeMs();
-  }
-
-  private void rollBackIfDue(Rollback rollback) {
-    if (isOver(rollback.window()) && timer.reached(nextRollbackMs)) {
-      nextRollbackMs = around.nowMs() + ROLLBACK_TIMEOUT_MS;
-      around.out().count(Counters.Name.AUTOMATIC_ROLLBACKS);
-      backlog.add(
-          Call.newBuilder()
-              .setRequestId(rollback.requestId(tenant.revision()))
-              .setRollbackTo(rollback.to().value())
-              .setBaseVersion(tenant.version().value())
-              .setTimeoutMs(ROLLBACK_TIMEOUT_MS)
-              .setProvenance(
-                  Provenance.newBuilder()
-                      .setAuthor("hitless")
-                      .setComment(
-                          "version "
-                              + tenant.version()
-                              + " was not confirmed in time; back to version "
-                              + rollback.to()))
-              .build());
-    }
   }
 
   private void propose(TenantRecord.Builder record) {
@@ -462,10 +391,6 @@ final class Rollout {
         && delivery.isIdle();
   }
 
-  void countIn(Throttle throttle, int sign) {
-    backlog.countIn(throttle, sign);
-  }
-
   /** The step that the tenant's newest commit is in; empty if it is only being collected. */
   Optional<Effect.Phase> phase() {
     if (tenant.open().isPresent()) {
@@ -480,7 +405,9 @@ final class Rollout {
 
   /** The shard has moved. The controllers that took its calls send them to the new owner. */
   void abandon() {
-    backlog.leaveWindow();
+    place.leave();
+    backlog.abandon();
+    waiters.abandon();
     if (proposal != null) {
       proposal.abandon();
     }

@@ -2,6 +2,8 @@ package dev.hitless.controller.rollout;
 
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.queue.Budgets;
+import dev.hitless.controller.queue.FairQueue;
 import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Applied;
@@ -34,46 +36,38 @@ public final class Rollouts {
   private record Parked(Caller caller, Call call, long untilMs) {}
 
   private final Surroundings around;
-  private final Throttle throttle;
-  private final Window window;
+  private final FairQueue queue;
+  private final Budgets budgets;
   private final Map<TenantId, Rollout> active = new LinkedHashMap<>();
   private final LinkedHashSet<TenantId> stirred = new LinkedHashSet<>();
   private final Deque<Parked> parked = new ArrayDeque<>();
   private Map<Integer, Epoch> ownedSince = Map.of();
-  private int reading;
   private long nextScanMs;
   private long nextStirMs;
   private long seenSwitchChanges;
 
   public Rollouts(Surroundings around) {
     this.around = around;
-    throttle = new Throttle(around.tuning().mostCalls());
-    window = new Window(around);
+    queue = new FairQueue(around.tuning().window(), around.out());
+    budgets = Budgets.of(around.tuning().queuedCalls());
   }
 
-  /** A call that there is no room to keep is dropped, and whoever took it sends it again. */
+  /**
+   * Whoever took a call sends it again until it is answered, and has room for only so many. So what
+   * is kept here only briefly needs no limit, and a read that would have to wait long is dropped.
+   */
   public void take(Caller caller, Call call) {
     var id = new TenantId(call.getTenant());
-    int most = around.tuning().mostCalls();
     if (!around.replica().owns(id)) {
-      if (parked.size() < most) {
-        parked.add(new Parked(caller, call, around.nowMs() + PARKED_MS));
-      }
+      parked.add(new Parked(caller, call, around.nowMs() + PARKED_MS));
     } else if (call.getKind() == Call.Kind.COMMIT) {
-      change(id, rollout -> rollout.commit(caller, call, throttle));
+      change(id, rollout -> rollout.commit(caller, call));
     } else if (call.getKind() == Call.Kind.AWAIT
         && around.ledger().archive().outcome(id, call.getRequestId()).isPresent()) {
       // An outcome never changes, so only its absence needs a read.
       read(id, caller, call);
-    } else if (reading < most) {
-      reading++;
-      around
-          .replica()
-          .afterRead(
-              () -> {
-                reading--;
-                read(id, caller, call);
-              });
+    } else if (around.replica().isInTouch()) {
+      around.replica().afterRead(() -> read(id, caller, call));
     }
   }
 
@@ -89,7 +83,7 @@ public final class Rollouts {
 
   public void onAdvanced(Applied.Advanced advanced) {
     if (around.replica().owns(advanced.tenant())) {
-      change(advanced.tenant(), rollout -> rollout.onOutcomes(advanced.outcomes(), throttle));
+      change(advanced.tenant(), rollout -> rollout.onOutcomes(advanced.outcomes()));
     }
   }
 
@@ -141,7 +135,6 @@ public final class Rollouts {
             each -> {
               boolean drop = gone.test(each.getKey());
               if (drop) {
-                each.getValue().countIn(throttle, -1);
                 each.getValue().abandon();
               }
               return drop;
@@ -171,34 +164,34 @@ public final class Rollouts {
     while (!parked.isEmpty() && parked.getFirst().untilMs() < nowMs) {
       parked.removeFirst();
     }
-    window.giveTurns();
-    while (!stirred.isEmpty()) {
-      TenantId id = stirred.removeFirst();
-      Rollout rollout = active.get(id);
-      if (rollout != null) {
-        counting(rollout, Rollout::advance);
-        if (rollout.isFinished()) {
-          active.remove(id);
-        }
+    do {
+      while (!stirred.isEmpty()) {
+        advance(stirred.removeFirst());
+      }
+      // One at a time, since only the planning of a wave shows what it costs.
+      queue.nextTurn().ifPresent(stirred::add);
+    } while (!stirred.isEmpty());
+  }
+
+  private void advance(TenantId id) {
+    Rollout rollout = active.get(id);
+    if (rollout != null) {
+      rollout.advance();
+      if (rollout.isFinished()) {
+        active.remove(id);
+        rollout.abandon();
       }
     }
   }
 
   private void change(TenantId id, Consumer<Rollout> change) {
-    counting(
-        active.computeIfAbsent(
-            id,
-            _ ->
-                new Rollout(
-                    around, around.ledger().tenantOrUnborn(id), window, () -> stirred.add(id))),
-        change);
+    change.accept(active.computeIfAbsent(id, this::newRollout));
     stirred.add(id);
   }
 
-  private void counting(Rollout rollout, Consumer<Rollout> change) {
-    rollout.countIn(throttle, -1);
-    change.accept(rollout);
-    rollout.countIn(throttle, 1);
+  private Rollout newRollout(TenantId id) {
+    return new Rollout(
+        around, around.ledger().tenantOrUnborn(id), queue, budgets, () -> stirred.add(id));
   }
 
   /** How many tenants' newest commits are in each step; under no step, those being collected. */

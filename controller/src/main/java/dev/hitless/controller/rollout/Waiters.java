@@ -2,6 +2,9 @@ package dev.hitless.controller.rollout;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.event.Answers;
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.queue.Budgets;
+import dev.hitless.controller.queue.Shares;
 import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Archive;
@@ -21,11 +24,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** The calls that wait for one tenant's commits to be decided, or to get further. */
 final class Waiters {
   /** For this long a new owner hears from the edges before it gives any call less than it might. */
   private static final long SETTLING_MS = 250;
+
+  /** A call that waits this long for a committed version to get further waits for a switch. */
+  private static final long BLOCKED_MS = 3_000;
 
   private static final class Waiter {
     final String requestId;
@@ -33,10 +40,18 @@ final class Waiters {
     final Stage wanted;
     final Call.Kind kind;
     final long deadlineMs;
+    final Shares.Claim room;
+
+    /** It brought the request, whose room it shares until there is an outcome. */
+    boolean first;
+
+    long decidedMs;
     Optional<Outcome> outcome;
     Optional<PhaseClock> clock = Optional.empty();
 
-    Waiter(Call call, Optional<Outcome> outcome, long nowMs) {
+    Waiter(Call call, Optional<Outcome> outcome, long nowMs, Runnable onEvicted) {
+      this.room = new Shares.Claim(call, 0, onEvicted);
+      this.decidedMs = nowMs;
       this.requestId = call.getRequestId();
       this.fingerprint = call.getFingerprint();
       this.wanted = call.getWait();
@@ -54,10 +69,20 @@ final class Waiters {
   private final Timer timer;
   private final Delivery delivery;
   private final Claims claims;
+  private final Budgets budgets;
+  private final Runnable onNews;
   private final Map<Caller, Waiter> waiters = new LinkedHashMap<>();
   private final long takenOverMs;
 
-  Waiters(Surroundings around, Timer timer, Delivery delivery, Claims claims) {
+  Waiters(
+      Surroundings around,
+      Timer timer,
+      Delivery delivery,
+      Claims claims,
+      Budgets budgets,
+      Runnable onNews) {
+    this.budgets = budgets;
+    this.onNews = onNews;
     this.around = around;
     this.timer = timer;
     this.delivery = delivery;
@@ -71,15 +96,6 @@ final class Waiters {
 
   boolean includes(Caller caller) {
     return waiters.containsKey(caller);
-  }
-
-  void add(Caller caller, Call call, Optional<Outcome> outcome) {
-    var waiter = new Waiter(call, outcome, around.nowMs());
-    if (call.getTimed()) {
-      waiter.clock =
-          clockOf(waiter.requestId).or(() -> Optional.of(new PhaseClock(around.nowMs())));
-    }
-    waiters.putIfAbsent(caller, waiter);
   }
 
   private Optional<PhaseClock> clockOf(String requestId) {
@@ -98,9 +114,51 @@ final class Waiters {
     }
   }
 
+  /** {@code first} if this call has just put the request in the backlog. */
+  void add(Caller caller, Call call, Optional<Outcome> outcome, boolean first) {
+    var waiter = new Waiter(call, outcome, around.nowMs(), onNews);
+    waiter.first = first;
+    if (call.getTimed()) {
+      waiter.clock =
+          clockOf(waiter.requestId).or(() -> Optional.of(new PhaseClock(around.nowMs())));
+    }
+    if (waiters.putIfAbsent(caller, waiter) == null && !first) {
+      waiter.room.moveTo(budgets.ready());
+    }
+  }
+
+  /** Moves the calls that may wait long to the budget for those. */
+  void setAside(Predicate<String> isBlocked) {
+    for (Waiter waiter : waiters.values()) {
+      if (waiter.outcome.isPresent()
+          ? timer.reached(waiter.decidedMs + BLOCKED_MS)
+          : !waiter.first && isBlocked.test(waiter.requestId)) {
+        waiter.room.moveTo(budgets.blocked());
+      }
+    }
+  }
+
+  void abandon() {
+    removeIf(_ -> true);
+  }
+
+  private void removeIf(Predicate<Map.Entry<Caller, Waiter>> isDone) {
+    waiters
+        .entrySet()
+        .removeIf(
+            each -> {
+              boolean done = isDone.test(each);
+              if (done) {
+                each.getValue().room.release();
+              }
+              return done;
+            });
+  }
+
   void onOutcomes(Map<String, Outcome> outcomes) {
     for (Waiter waiter : waiters.values()) {
       if (waiter.outcome.isEmpty()) {
+        waiter.decidedMs = around.nowMs();
         waiter.outcome =
             Optional.ofNullable(outcomes.get(waiter.requestId))
                 .filter(first -> Archive.isDecided(first) || waiter.isAnotherChangeThan(first));
@@ -109,21 +167,30 @@ final class Waiters {
   }
 
   void answerUndecided(String requestId, Answer answer) {
-    waiters
-        .entrySet()
-        .removeIf(
-            each -> {
-              boolean waits =
-                  each.getValue().requestId.equals(requestId) && each.getValue().outcome.isEmpty();
-              if (waits) {
-                around.post().answer(each.getKey(), answer);
-              }
-              return waits;
-            });
+    removeIf(
+        each -> {
+          boolean waits =
+              each.getValue().requestId.equals(requestId) && each.getValue().outcome.isEmpty();
+          if (waits) {
+            around.post().answer(each.getKey(), answer);
+          }
+          return waits;
+        });
   }
 
   void answer(Tenant tenant) {
-    waiters.entrySet().removeIf(each -> isDealtWith(tenant, each.getKey(), each.getValue()));
+    removeIf(
+        each ->
+            isDealtWith(tenant, each.getKey(), each.getValue())
+                || isShed(each.getKey(), each.getValue()));
+  }
+
+  private boolean isShed(Caller caller, Waiter waiter) {
+    if (waiter.room.isEvicted()) {
+      around.out().count(Counters.Name.CALLS_SHED);
+      around.post().answer(caller, Answers.SHARE_FULL);
+    }
+    return waiter.room.isEvicted();
   }
 
   private boolean isDealtWith(Tenant tenant, Caller caller, Waiter waiter) {

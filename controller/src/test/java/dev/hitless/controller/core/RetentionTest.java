@@ -108,10 +108,9 @@ class RetentionTest {
             usual.graceMs(),
             usual.repairEntriesPerSecond(),
             usual.refillEntriesPerSecond(),
-            usual.mostCalls(),
-            usual.mostCallsPerTenant(),
+            usual.queuedCalls(),
             usual.fewEdges(),
-            usual.writeWindow(),
+            usual.window(),
             retention.build(),
             usual.restoreMargin());
     return new Bench(Bench.oneSwitch(), tuning);

@@ -9,7 +9,6 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,12 +50,14 @@ class SheddingTest extends ThreeSwitches {
   }
 
   @Test
-  void aFloodFromManyTenantsIsShedUntilItIsOver() {
-    Function<Integer, CallId> send =
-        number -> submit(call(new Change.Builder(), Stage.COMMITTED).setTenant("t" + number));
-    List<CallId> flood = IntStream.range(0, 3_000).boxed().map(send).toList();
+  void aBurstWaitsInTheQueueAndNotAtTheClients() {
+    List<CallId> burst =
+        IntStream.range(0, 3_000)
+            .mapToObj(
+                number ->
+                    submit(call(new Change.Builder(), Stage.COMMITTED).setTenant("t" + number)))
+            .toList();
 
-    assertThat(flood.stream().map(bench::await).filter(Answer::hasUndecided)).hasSize(2_615);
-    assertThat(bench.await(send.apply(2_999)).hasCommitted()).isTrue();
+    assertThat(burst.stream().map(bench::await)).allMatch(Answer::hasCommitted);
   }
 }

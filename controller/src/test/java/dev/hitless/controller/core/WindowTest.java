@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** Tenants of one owner, whose wide changes each fill its window. */
 class WindowTest {
   private static final List<SwitchId> SWITCHES =
-      IntStream.range(0, Tuning.DEFAULT.writeWindow())
+      IntStream.range(0, Tuning.DEFAULT.window())
           .mapToObj(number -> new SwitchId("leaf-" + number))
           .toList();
 

@@ -54,10 +54,9 @@ class FailoverTest {
             usual.graceMs(),
             usual.repairEntriesPerSecond(),
             usual.refillEntriesPerSecond(),
-            usual.mostCalls(),
-            usual.mostCallsPerTenant(),
+            usual.queuedCalls(),
             usual.fewEdges(),
-            usual.writeWindow(),
+            usual.window(),
             usual.retention(),
             Tuning.DEFAULT.restoreMargin()));
   }

@@ -72,15 +72,14 @@ public record Scenario(
         graceMs,
         repairRate,
         10 * repairRate,
-        dice.percent(8) ? 24 : 20_000,
-        dice.percent(8) ? 4 : 1_000,
+        dice.percent(15) ? 24 : Tuning.DEFAULT.queuedCalls(),
         // No tenant here has many edges, so rule 12 is reached by lowering its threshold.
         shardCount == 2 || shardCount == 7 ? 0 : Tuning.DEFAULT.fewEdges(),
-        // Likewise, 4 makes every wave a wide one, and 16 those of more than two switches.
+        // Likewise, 4 lets out one wave at a time, and 48 makes those of over two switches wide.
         switch (shardCount) {
           case 1, 7 -> 4;
-          case 3 -> 16;
-          default -> Tuning.DEFAULT.writeWindow();
+          case 3 -> 48;
+          default -> Tuning.DEFAULT.window();
         },
         // A history this small loses steps that live versions were rebuilt from.
         repairRate == 500

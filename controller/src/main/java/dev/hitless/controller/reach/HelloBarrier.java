@@ -1,11 +1,11 @@
 package dev.hitless.controller.reach;
 
 /**
- * The time after a start in which the agents are still finding this controller. After a cold start
- * of a large fabric that can outlast a commit's deadline, so new commits are asked to come back.
- * Nothing is written meanwhile either, since a switch that is yet to come may bring a hold.
+ * Stays up until the agents have said hello. Nothing is written to any switch meanwhile, since one
+ * that is yet to come may show that the ledger is behind, and bring a hold. It turns no caller
+ * away: commits wait in the queue.
  */
-final class Gathering {
+final class HelloBarrier {
   /** If no more have come for this long, the rest are down. */
   private static final long QUIET_MS = 3_000;
 
@@ -17,7 +17,7 @@ final class Gathering {
   private boolean over;
 
   /** It waits for that many agents, or for those of the whole fabric if they are fewer. */
-  Gathering(int expected) {
+  HelloBarrier(int expected) {
     this.expected = expected;
   }
 
