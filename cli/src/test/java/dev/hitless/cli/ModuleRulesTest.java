@@ -61,6 +61,7 @@ class ModuleRulesTest {
               "controller.rollout",
               "controller.reconcile",
               "controller.restore",
+              "controller.work",
               "agent.core",
               "agent.pipeline",
               "agent.tables",

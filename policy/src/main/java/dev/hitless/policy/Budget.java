@@ -27,10 +27,15 @@ public final class Budget {
 
   /** Call it before the work that it pays for. What is too dear takes nothing. */
   public void spend(long cost) {
-    if (cost > steps - spent) {
+    if (!trySpend(cost)) {
       throw new ExhaustedException();
     }
-    spent += cost;
+  }
+
+  public boolean trySpend(long cost) {
+    boolean enough = cost <= steps - spent;
+    spent += enough ? cost : 0;
+    return enough;
   }
 
   long spent() {

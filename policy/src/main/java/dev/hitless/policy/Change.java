@@ -19,6 +19,8 @@ public record Change(SortedMap<SwitchId, Edit> edits, boolean replace) {
 
   public static final Change NOTHING = new Change(Collections.emptySortedMap(), false);
 
+  private static final int MAX_COMPARED_ENTRIES = 5_000;
+
   public int entryCount() {
     return edits.values().stream().mapToInt(edit -> edit.delete().size() + edit.put().size()).sum();
   }
@@ -28,6 +30,26 @@ public record Change(SortedMap<SwitchId, Edit> edits, boolean replace) {
     var inverse = new TreeMap<>(edits);
     inverse.replaceAll((_, edit) -> edit.inverse());
     return new Change(inverse, false);
+  }
+
+  /**
+   * Whether they name one rule, or attachments of one switch. It costs as much as the smaller is
+   * large, so of two large ones it is simply assumed.
+   */
+  public boolean mayInterfereWith(Change other) {
+    int mine = entryCount();
+    if (other.entryCount() < mine) {
+      return other.mayInterfereWith(this);
+    }
+    return replace
+        || other.replace
+        || mine > MAX_COMPARED_ENTRIES
+        || edits.entrySet().stream()
+            .anyMatch(
+                each -> {
+                  Edit theirs = other.edits.get(each.getKey());
+                  return theirs != null && each.getValue().interferesWith(theirs);
+                });
   }
 
   /** Collects entries in the operator's order. */

@@ -17,6 +17,18 @@ public record Edit(Slice delete, Slice put) {
     return new Edit(put, delete);
   }
 
+  boolean interferesWith(Edit larger) {
+    if (namesAttachments() || larger.namesAttachments()) {
+      return true;
+    }
+    return delete.with(put).rules().stream()
+        .anyMatch(rule -> larger.delete.indexOf(rule) >= 0 || larger.put.indexOf(rule) >= 0);
+  }
+
+  private boolean namesAttachments() {
+    return delete.attachmentCount() + put.attachmentCount() > 0;
+  }
+
   public boolean isEmpty() {
     return delete.isEmpty() && put.isEmpty();
   }

@@ -1,5 +1,7 @@
 package dev.hitless.policy;
 
+import java.util.Optional;
+
 /** Decides whether the policy that results from a change is valid, looking only at what changed. */
 public final class Validation {
   /** Some ten seconds of one core. See journal/ambiguity.md for what real lists take. */
@@ -63,6 +65,20 @@ public final class Validation {
         .edits()
         .forEach(
             (id, edit) -> checkSlice(fabric, fabric.require(id), edit, result.sliceOn(id), budget));
+  }
+
+  /** Whether two fabrics agree in all that checking those exact edits reads of them. */
+  public static boolean isAlike(Fabric one, Fabric other, Change difference) {
+    return difference.edits().keySet().stream()
+        .map(one::require)
+        .allMatch(
+            on ->
+                other.find(on.id()).equals(Optional.of(on))
+                    && on.links().values().stream()
+                        .map(link -> link.peer().switchId())
+                        .allMatch(
+                            peer ->
+                                one.require(peer).draining() == other.require(peer).draining()));
   }
 
   private static void checkSlice(

@@ -24,6 +24,7 @@ import dev.hitless.controller.reconcile.Reconciler;
 import dev.hitless.controller.restore.Acceptance;
 import dev.hitless.controller.restore.Restorer;
 import dev.hitless.controller.rollout.Rollouts;
+import dev.hitless.controller.work.Workers;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
@@ -49,6 +50,7 @@ import java.util.function.Function;
  */
 public final class Controller {
   private final Outbox out = new Outbox();
+  private final Workers workers = new Workers(out);
   private final Replica replica;
   private final Post post;
   private final Switchboard switches;
@@ -73,7 +75,7 @@ public final class Controller {
     replica = new Replica(self, incarnation, tuning.retention(), out);
     post = new Post(replica, out);
     switches = new Switchboard(replica, out, findings::add);
-    var around = new Surroundings(replica, switches, post, out, tuning);
+    var around = new Surroundings(replica, switches, post, workers, out, tuning);
     claimants = new Claimants(around);
     steward = new Steward(around, foundingKey);
     ticker = new Ticker(replica, out);
@@ -104,6 +106,7 @@ public final class Controller {
       case Event.AgentLost(StreamId stream) -> claimants.onLost(stream);
       case Event.PeerSaid(ControllerId from, PeerMessage message) -> onMessage(from, message);
       case Event.Called(CallId id, Call call) -> reception.take(id, call);
+      case Event.Computed(long id, Object result) -> workers.onComputed(id, result);
       case Event.Administered(CallId id, AdminRecord change) -> administrator.take(id, change);
       case Event.StartedByForce _ -> administrator.onStartedByForce();
       case Event.HandOver(CallId id, long forMs) -> steward.handOver(id, forMs);
@@ -131,6 +134,7 @@ public final class Controller {
     restorer.flush();
     reconciler.flush();
     rollouts.flush();
+    workers.flush();
     switches.flush();
     replica.flush();
     return out.drain();

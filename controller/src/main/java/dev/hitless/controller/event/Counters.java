@@ -14,6 +14,11 @@ public final class Counters {
     COMMITS_HELD_BACK("Commits that had to wait for room or for a switch"),
     COMMITS_OVERTAKING("Commits that passed a waiting one of their tenant"),
     COMMITS_REFUSED("Commits refused before they began"),
+    DRY_RUNS("Changes that were only to be checked and described"),
+    JOBS_RUN("Jobs that were too long for the deciding thread, and ran on a worker"),
+    JOBS_DROPPED("Jobs whose request had ended before they began, or before they did"),
+    DRAFTS_OUTDATED(
+        "Times that a large change had to be checked again, against a newer policy or fabric"),
     WAVES_SHARED("Waves of more than one commit"),
     WAVES_QUEUED("Waves that waited for their turn in the queue"),
     WAVES_ABORTED("Waves that began and were undone"),

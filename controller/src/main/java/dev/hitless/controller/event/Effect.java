@@ -7,6 +7,7 @@ import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.PeerMessage;
+import java.util.function.Supplier;
 
 /** Something that the core wants done. None of it needs to succeed, and none may block the core. */
 public sealed interface Effect {
@@ -31,6 +32,17 @@ public sealed interface Effect {
   record TellPeer(ControllerId to, PeerMessage message) implements Effect {}
 
   record Reply(CallId id, Answer answer) implements Effect {}
+
+  /** Run this on another thread, and deliver the event. Unlike the rest, it must not be lost. */
+  record Compute(long id, Supplier<?> work) implements Effect {
+    public Event.Computed run() {
+      try {
+        return new Event.Computed(id, work.get());
+      } catch (RuntimeException failure) {
+        return new Event.Computed(id, failure);
+      }
+    }
+  }
 
   /** Something that an operator must look at. */
   record Alarm(String message) implements Effect {}

@@ -47,6 +47,9 @@ public sealed interface Event {
   /** A request about a tenant, whose id is well formed. Answered exactly once. */
   record Called(CallId id, Call call) implements Event {}
 
+  /** What an {@link Effect.Compute} returned, or the exception that it threw. */
+  record Computed(long id, Object result) implements Event {}
+
   /** A change to the fabric, an eviction or a setting. Answered exactly once. */
   record Administered(CallId id, AdminRecord change) implements Event {}
 

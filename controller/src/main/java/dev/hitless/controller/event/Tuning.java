@@ -19,6 +19,7 @@ import dev.hitless.wire.ledger.Retention;
  * @param window the cost of the waves that an owner has under way at a time, in writes to a switch
  * @param restoreMargin by how much a restore skips past the versions, tenant numbers and revisions
  *     that it knows of, for those that only a silent switch or a client has seen
+ * @param inlineSteps that checking one wave may take on the deciding thread; workers do the rest
  */
 public record Tuning(
     int shardCount,
@@ -30,7 +31,19 @@ public record Tuning(
     int fewEdges,
     int window,
     Retention retention,
-    int restoreMargin) {
+    int restoreMargin,
+    long inlineSteps) {
   public static final Tuning DEFAULT =
-      new Tuning(60, 400, 500, 50_000, 500_000, 6_000, 16, 600, Archive.USUAL_RETENTION, 1_000_000);
+      new Tuning(
+          60,
+          400,
+          500,
+          50_000,
+          500_000,
+          6_000,
+          16,
+          600,
+          Archive.USUAL_RETENTION,
+          1_000_000,
+          400_000);
 }

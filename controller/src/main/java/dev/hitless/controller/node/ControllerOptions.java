@@ -181,7 +181,8 @@ final class ControllerOptions {
                 .setCommitIdBytes(maxCommitIdBytes)
                 .setRefusalBytes(maxRefusalBytes)
                 .build(),
-            usual.restoreMargin()));
+            usual.restoreMargin(),
+            usual.inlineSteps()));
   }
 
   Duration warmUp() {

@@ -23,6 +23,7 @@ import org.slf4j.Logger;
 /** Carries out the core's effects, with one message to each stream for each batch. */
 final class Dispatch implements Decider.Outside {
   private final Decider decider;
+  private final WorkerThreads workers;
   private final Parts parts;
   private final AuditLog audit;
   private final Logger logger;
@@ -30,8 +31,15 @@ final class Dispatch implements Decider.Outside {
   private final Counter alarms;
   private Epoch epoch = Epoch.NONE;
 
-  Dispatch(Decider decider, Parts parts, AuditLog audit, MeterRegistry meters, Logger logger) {
+  Dispatch(
+      Decider decider,
+      WorkerThreads workers,
+      Parts parts,
+      AuditLog audit,
+      MeterRegistry meters,
+      Logger logger) {
     this.decider = decider;
+    this.workers = workers;
     this.parts = parts;
     this.audit = audit;
     this.logger = logger;
@@ -64,6 +72,7 @@ final class Dispatch implements Decider.Outside {
           parts.agents().turnAway(stream, why);
       case Effect.TellPeer message -> parts.peers().tell(message);
       case Effect.Reply reply -> parts.desk().deliver(reply);
+      case Effect.Compute job -> workers.run(job);
       case Effect.Timed step -> parts.times().record(step);
       case Effect.Moving(String why) -> logger.info("moving shards, because {}", why);
       case Effect.RolledBack rollback -> audit.changed(entryFor(rollback));

@@ -50,6 +50,7 @@ public final class Node implements AutoCloseable {
   private final Credentials credentials;
   private final Health health = new Health();
   private final Decider decider;
+  private final WorkerThreads workers;
   private final Scrapes scrapes;
   private final AuditLog audit;
   private final LogFollower follower;
@@ -84,6 +85,7 @@ public final class Node implements AutoCloseable {
                 new DigestKey(random.nextLong(), random.nextLong()),
                 settings.tuning()),
             onFatal);
+    workers = new WorkerThreads(decider, onFatal);
     scrapes = new Scrapes(settings.name(), decider);
     audit = new AuditLog(settings.dataDirectory().resolve("audit"), name);
     var tokens = new Tokens(new AdminToken(settings.certificates()));
@@ -205,7 +207,7 @@ public final class Node implements AutoCloseable {
     if (parts.log().wasStartedByForce()) {
       decider.post(new Event.StartedByForce());
     }
-    decider.connect(new Dispatch(decider, parts, audit, scrapes.meters(), logger));
+    decider.connect(new Dispatch(decider, workers, parts, audit, scrapes.meters(), logger));
     health.started();
     joined = true;
     logger.info("serving on port {}", settings.listening().api().getPort());
@@ -263,6 +265,7 @@ public final class Node implements AutoCloseable {
     health.close();
     decider.disconnect();
     parts.desk().abandonAll();
+    workers.close();
     timers.close();
     api.close();
     newcomerPorts.release();

@@ -1,25 +1,19 @@
 package dev.hitless.controller.rollout;
 
-import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.reach.QuarantineKeeper;
 import dev.hitless.controller.reach.QuarantineText;
 import dev.hitless.controller.reach.Surroundings;
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Budget;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.Refusal;
-import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
-import dev.hitless.wire.peer.PeakUse;
-import dev.hitless.wire.peer.Preview;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -34,7 +28,10 @@ final class Admission {
   /** What is to be done with a change. */
   sealed interface Judgement {}
 
-  record Go(Change difference, Policy result) implements Judgement {}
+  record Go(Draft.Edits edits) implements Judgement {}
+
+  /** It is too large to be judged at once. */
+  record Pending() implements Judgement {}
 
   /** It can't begin now; the obstacle says whether it ever can. */
   record Stop(Obstacle obstacle, List<SwitchId> unreachable) implements Judgement {
@@ -50,36 +47,62 @@ final class Admission {
   }
 
   /** Judges it as the next step after {@code base}: the committed policy, or a wave's so far. */
-  Judgement judge(Request request, Tenant tenant, Policy base) {
-    Judgement judgement = validate(request, tenant, base);
-    if (!(judgement instanceof Go(Change difference, Policy result))) {
-      return judgement;
-    }
-    Optional<Obstacle> obstacle =
-        around.ledger().obstacleTo(tenant, result, difference.edits().keySet());
+  Judgement judge(Request request, Tenant tenant, Policy base, Budget budget) {
+    Optional<Obstacle> obstacle = obstacleToCall(request.call(), tenant, base);
     if (obstacle.isPresent()) {
       return new Stop(obstacle.get());
     }
-    // A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones.
-    List<SwitchId> unreachable = unreachable(tenant, difference, result);
-    return unreachable.isEmpty()
-        ? judgement
-        : new Stop(unreachableObstacle(unreachable, around.switches().quarantines()), unreachable);
+    return switch (request.drafter().draft(tenant, base, budget).orElse(null)) {
+      case null -> new Pending();
+      case Draft.Invalid invalid -> new Stop(invalid.obstacle());
+      case Draft.Edits edits -> judge(request, tenant, edits, budget);
+    };
   }
 
-  private Judgement validate(Request request, Tenant tenant, Policy base) {
-    Call call = request.call();
+  private Judgement judge(Request request, Tenant tenant, Draft.Edits edits, Budget budget) {
+    Optional<Stop> stop =
+        obstacleOnSwitches(tenant, edits)
+            .map(Stop::new)
+            .or(() -> stopForUnreachable(tenant, edits));
+    if (stop.isPresent() && cannotFit(stop.get().obstacle())) {
+      return stop.get();
+    }
+    return switch (request.drafter().examine(edits, budget).orElse(null)) {
+      case Draft.Invalid invalid -> new Stop(invalid.obstacle());
+      case Draft.Edits valid -> stop.isPresent() ? stop.get() : new Go(valid);
+      case null -> {
+        // One that is waiting anyway isn't examined again for each commit that passes it.
+        if (stop.isPresent() && stop.get().obstacle().passing() && request.waitingFor.isPresent()) {
+          yield stop.get();
+        }
+        request.drafter().examineOnWorker(tenant, edits);
+        yield new Pending();
+      }
+    };
+  }
+
+  /** Such a change is refused before its rules are examined. */
+  static boolean cannotFit(Obstacle obstacle) {
+    return !obstacle.passing() && obstacle.refusal().getReason() == Refusal.Reason.TABLE_FULL;
+  }
+
+  Optional<Obstacle> obstacleOnSwitches(Tenant tenant, Draft.Edits edits) {
+    return around.ledger().obstacleTo(tenant, edits.result(), edits.difference().edits().keySet());
+  }
+
+  /** What can be said against a call without looking at its change. */
+  Optional<Obstacle> obstacleToCall(Call call, Tenant tenant, Policy base) {
     if (!call.getMalformed().isEmpty()) {
-      return new Stop(Obstacle.lasting(Refusal.Reason.INVALID, call.getMalformed()));
+      return Optional.of(Obstacle.lasting(Refusal.Reason.INVALID, call.getMalformed()));
     }
     if (around.ledger().lacksToken(call.getTokenKey())) {
-      return new Stop(
+      return Optional.of(
           Obstacle.lasting(
               Refusal.Reason.CANCELLED,
               "its token was revoked while it waited. Send it with another token and request id"));
     }
     if (call.hasBaseVersion() && call.getBaseVersion() != base.version().value()) {
-      return new Stop(
+      return Optional.of(
           Obstacle.lasting(
               Refusal.Reason.CONFLICT,
               "tenant "
@@ -90,17 +113,16 @@ final class Admission {
                   + Integer.toUnsignedString(call.getBaseVersion())
                   + ". Read it again, and redo the change"));
     }
-    Optional<Obstacle> overQuota = Quota.of(around).obstacleToCommit(tenant, request.id());
-    if (overQuota.isPresent()) {
-      return new Stop(overQuota.get());
-    }
-    try {
-      Change difference = request.differenceTo(base, tenant, around.ledger());
-      return new Go(
-          difference, base.after(difference, around.ledger().versionAfter(base.version())));
-    } catch (InvalidPolicyException invalid) {
-      return new Stop(Obstacle.lasting(Refusal.Reason.INVALID, invalid.reason()));
-    }
+    return Quota.of(around).obstacleToCommit(tenant, call.getRequestId());
+  }
+
+  /** A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones. */
+  private Optional<Stop> stopForUnreachable(Tenant tenant, Draft.Edits edits) {
+    List<SwitchId> switches = unreachable(tenant, edits.difference(), edits.result());
+    return switches.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Stop(unreachableObstacle(switches, around.switches().quarantines()), switches));
   }
 
   private List<SwitchId> unreachable(Tenant tenant, Change difference, Policy result) {
@@ -146,39 +168,5 @@ final class Admission {
     return switches.size() > MOST_NAMED
         ? first + " and " + (switches.size() - MOST_NAMED) + " more"
         : first;
-  }
-
-  /**
-   * Checks and describes a change against the committed policy. What it would wait for is no
-   * refusal.
-   */
-  Answer preview(Call call, Tenant tenant) {
-    Judgement judgement = validate(new Request(call, around.nowMs()), tenant, tenant.committed());
-    if (!(judgement instanceof Go(Change difference, Policy result))) {
-      return Answers.refused(((Stop) judgement).obstacle().refusal());
-    }
-    Ledger ledger = around.ledger();
-    Optional<Obstacle> obstacle =
-        ledger
-            .obstacleTo(tenant, result, difference.edits().keySet())
-            .filter(found -> !found.passing());
-    if (obstacle.isPresent()) {
-      return Answers.refused(obstacle.get().refusal());
-    }
-    var preview =
-        Preview.newBuilder()
-            .setBaseVersion(tenant.version().value())
-            .setVersion(result.version().value())
-            .setDifference(PackedChanges.pack(difference));
-    difference
-        .edits()
-        .forEach(
-            (id, edit) ->
-                preview.addPeaks(
-                    PeakUse.newBuilder()
-                        .setSwitch(id.value())
-                        .setPeak(ledger.use(id).committedRules() + edit.put().ruleCount())
-                        .setCapacity(ledger.fabric().require(id).capacity())));
-    return Answer.newBuilder().setPreview(preview).build();
   }
 }

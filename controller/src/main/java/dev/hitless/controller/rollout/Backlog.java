@@ -14,13 +14,13 @@ import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
-import dev.hitless.policy.Change;
+import dev.hitless.policy.Budget;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Binding;
 import dev.hitless.wire.ledger.Outcome;
+import dev.hitless.wire.ledger.PackedChange;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
@@ -33,6 +33,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** One tenant's undecided requests in order of arrival, and the making of waves from them. */
@@ -89,7 +90,7 @@ final class Backlog {
 
   void add(Call call) {
     String requestId = call.getRequestId();
-    var request = new Request(call, around.nowMs());
+    var request = newRequest(call);
     if (requests.putIfAbsent(requestId, request) == null && !Rollback.isReserved(requestId)) {
       request.early = around.switches().awaitsAgents();
       var room = new Shares.Claim(call, call.getSerializedSize(), () -> shed(requestId));
@@ -107,6 +108,15 @@ final class Backlog {
   /** Whether that request waits for a switch, or for room on one. */
   boolean isBlocked(String requestId) {
     return find(requestId).filter(request -> request.waitingFor.isPresent()).isPresent();
+  }
+
+  private Request newRequest(Call call) {
+    BooleanSupplier isWanted =
+        () ->
+            find(call.getRequestId())
+                .filter(request -> request.call() == call && around.nowMs() < request.deadlineMs())
+                .isPresent();
+    return new Request(call, around.nowMs(), new Drafter(around, call, isWanted, onNews));
   }
 
   Optional<ByteString> fingerprintOf(String requestId) {
@@ -241,6 +251,8 @@ final class Backlog {
     if (around.switches().doubtsLedger()) {
       place.leave();
       keepWaiting(around.nowMs());
+    } else if (requests.values().iterator().next().drafter().isWorking()) {
+      place.leave();
     } else if (!place.ask(tokens, cost)) {
       // The estimate is rough, so it must leave half as much again.
       keepWaiting(place.expectedTurnMs() + (place.expectedTurnMs() - around.nowMs()) / 2);
@@ -275,6 +287,7 @@ final class Backlog {
     var waiting = new ArrayList<Request>();
     Policy policy = tenant.committed();
     long bytes = 0;
+    var budget = new Budget(around.tuning().inlineSteps());
     for (Request request : requests.values()) {
       if (begin.getStepsCount() == MOST_STEPS || bytes > MOST_SHARED_BYTES) {
         break;
@@ -282,13 +295,19 @@ final class Backlog {
         continue;
       }
       request.queued = false;
-      switch (admission.judge(request, tenant, policy)) {
+      Admission.Judgement judgement = admission.judge(request, tenant, policy, budget);
+      if (judgement instanceof Admission.Pending) {
+        // Whatever passed it would change the policy that it is being checked against.
+        break;
+      }
+      switch (judgement) {
+        case Admission.Pending _ -> {}
         case Admission.Go go when mayOvertake(request, go, waiting) -> {
-          int skipped = go.result().version().value() - policy.version().value() - 1;
-          Step step = stepOf(request, go.difference(), tenant).setSkipped(skipped).build();
+          int skipped = go.edits().result().version().value() - policy.version().value() - 1;
+          Step step = stepOf(request, go.edits().packed(), tenant).setSkipped(skipped).build();
           begin.addSteps(step);
           bytes += step.getSerializedSize();
-          policy = go.result();
+          policy = go.edits().result();
           around.out().count(Counters.Name.COMMITS_OVERTAKING, waiting.isEmpty() ? 0 : 1);
         }
         case Admission.Go _ -> waiting.add(request);
@@ -358,11 +377,11 @@ final class Backlog {
     return waiting.stream().noneMatch(request::interferesWith)
         || waiting.stream()
             .flatMap(other -> other.waitingForSwitches.stream())
-            .anyMatch(go.difference().edits()::containsKey)
+            .anyMatch(go.edits().difference().edits()::containsKey)
         || timer.reached((request.arrivedMs() + request.deadlineMs()) / 2);
   }
 
-  private Step.Builder stepOf(Request request, Change difference, Tenant tenant) {
+  private Step.Builder stepOf(Request request, PackedChange difference, Tenant tenant) {
     Call call = request.call();
     var provenance = call.getProvenance().toBuilder();
     if (call.hasRollbackTo()) {
@@ -378,7 +397,7 @@ final class Backlog {
         .setFingerprint(call.getFingerprint())
         .setTokenKey(call.getTokenKey())
         .setDeadlineMs(around.replica().clocks().toAgreedMs(request.deadlineMs()))
-        .setDifference(PackedChanges.pack(difference))
+        .setDifference(difference)
         .setProvenance(provenance)
         .setConfirmWithinMs(call.getConfirmWithinMs());
   }

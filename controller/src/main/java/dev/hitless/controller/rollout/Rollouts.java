@@ -38,6 +38,7 @@ public final class Rollouts {
   private final Surroundings around;
   private final FairQueue queue;
   private final Budgets budgets;
+  private final DryRuns dryRuns;
   private final Map<TenantId, Rollout> active = new LinkedHashMap<>();
   private final LinkedHashSet<TenantId> stirred = new LinkedHashSet<>();
   private final Deque<Parked> parked = new ArrayDeque<>();
@@ -50,6 +51,7 @@ public final class Rollouts {
     this.around = around;
     queue = new FairQueue(around.tuning().window(), around.out());
     budgets = Budgets.of(around.tuning().queuedCalls());
+    dryRuns = new DryRuns(around);
   }
 
   /**
@@ -73,9 +75,7 @@ public final class Rollouts {
 
   private void read(TenantId id, Caller caller, Call call) {
     if (call.getKind() == Call.Kind.VALIDATE) {
-      around
-          .post()
-          .answer(caller, new Admission(around).preview(call, around.ledger().tenantOrUnborn(id)));
+      dryRuns.take(caller, call);
     } else if (around.replica().owns(id)) {
       change(id, rollout -> rollout.describe(caller, call));
     }
@@ -126,6 +126,7 @@ public final class Rollouts {
   /** A snapshot skips records, and with them the outcomes that calls are waiting for. */
   public void dropAll() {
     drop(_ -> true);
+    dryRuns.dropAll();
   }
 
   private void drop(Predicate<TenantId> gone) {
@@ -154,6 +155,7 @@ public final class Rollouts {
       stirAll();
     } else if (nowMs >= nextScanMs) {
       nextScanMs = nowMs + SCAN_EVERY_MS;
+      dryRuns.expire();
       active.forEach(
           (id, rollout) -> {
             if (rollout.isDue()) {

@@ -58,6 +58,8 @@ final class Bench {
   final List<String> alarms = new ArrayList<>();
   final List<Effect.RolledBack> rollbacks = new ArrayList<>();
   final Map<ControllerId, Long> clockErrorsMs = new HashMap<>();
+  final Deque<Runnable> heldJobs = new ArrayDeque<>();
+  boolean holdsJobs;
   final List<LedgerRecord> records = new ArrayList<>();
   private final Map<ControllerId, MemoryStore> stores = new HashMap<>();
   private final Map<StreamId, SwitchId> streams = new LinkedHashMap<>();
@@ -301,9 +303,25 @@ final class Bench {
       case Effect.TellPeer(ControllerId to, PeerMessage message) ->
           tell(to, new Event.PeerSaid(from, message));
       case Effect.Reply(CallId id, Answer answer) -> assertThat(answers.put(id, answer)).isNull();
+      case Effect.Compute job -> compute(from, job);
       case Effect.Alarm(String message) -> alarms.add(message);
       case Effect.RolledBack rollback -> rollbacks.add(rollback);
       default -> {}
+    }
+  }
+
+  private void compute(ControllerId at, Effect.Compute job) {
+    Controller asker = controllers.get(at);
+    Runnable finish =
+        () -> {
+          if (controllers.get(at) == asker) {
+            tell(at, job.run());
+          }
+        };
+    if (holdsJobs) {
+      heldJobs.add(finish);
+    } else {
+      finish.run();
     }
   }
 

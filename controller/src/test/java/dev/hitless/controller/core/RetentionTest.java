@@ -112,7 +112,8 @@ class RetentionTest {
             usual.fewEdges(),
             usual.window(),
             retention.build(),
-            usual.restoreMargin());
+            usual.restoreMargin(),
+            usual.inlineSteps());
     return new Bench(Bench.oneSwitch(), tuning);
   }
 }

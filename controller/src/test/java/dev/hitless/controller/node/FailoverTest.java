@@ -58,6 +58,7 @@ class FailoverTest {
             usual.fewEdges(),
             usual.window(),
             usual.retention(),
-            Tuning.DEFAULT.restoreMargin()));
+            Tuning.DEFAULT.restoreMargin(),
+            Tuning.DEFAULT.inlineSteps()));
   }
 }

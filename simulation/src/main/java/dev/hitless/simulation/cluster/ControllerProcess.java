@@ -166,12 +166,26 @@ public final class ControllerProcess {
       case Effect.TellAgent(var id, var order) -> withStream(id, stream -> stream.order(order));
       case Effect.CloseStream(var id) -> withStream(id, AgentStream::closeAtController);
       case Effect.TellPeer tell -> tell(tell);
+      case Effect.Compute job -> compute(job);
       case Effect.Reply(var id, var answer) -> reply(id, answer);
       case Effect.Alarm(String message) -> engine.note(node, () -> "raises an alarm: " + message);
       case Effect.AgentTurnedAway(_, TurnAway why) -> engine.coverage().add(why.getReason(), 1);
       case Effect.AgentAccepted _ -> {}
       case Effect.Timed _, Effect.Moving _, Effect.RolledBack _ -> {}
     }
+  }
+
+  /** Jobs end in any order, and some take long enough for their tenant or the fabric to change. */
+  private void compute(Effect.Compute job) {
+    boolean isSlow =
+        cluster.isStormy() && !cluster.scenario().isCalm() && engine.dice().percent(10);
+    engine.after(
+        engine.dice().between(0, isSlow ? 400_000 : 2_000),
+        () -> {
+          if (alive) {
+            hear(job.run());
+          }
+        });
   }
 
   private void withStream(StreamId id, Consumer<AgentStream> action) {

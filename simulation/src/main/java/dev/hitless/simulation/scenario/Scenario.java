@@ -86,7 +86,13 @@ public record Scenario(
             ? Tuning.DEFAULT.retention().toBuilder().setHistoryBytes(2_000).build()
             : Tuning.DEFAULT.retention(),
         // The checks keep a place for every version.
-        400);
+        400,
+        // No change here is large, so with 0 all go to the workers, and with 400 about half.
+        switch (graceMs) {
+          case 20 -> 0;
+          case 100, 1_000 -> 400;
+          default -> Tuning.DEFAULT.inlineSteps();
+        });
   }
 
   public boolean isCalm() {

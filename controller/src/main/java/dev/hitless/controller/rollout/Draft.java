@@ -1,0 +1,138 @@
+package dev.hitless.controller.rollout;
+
+import dev.hitless.ledger.state.Archive;
+import dev.hitless.ledger.state.Obstacle;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Budget;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.Validation;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.ledger.PackedChange;
+import dev.hitless.wire.ledger.PackedEdit;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Call;
+import java.util.Optional;
+
+/**
+ * What a request comes to against one policy and fabric. All of it is worked out from immutable
+ * values, so on any thread.
+ */
+sealed interface Draft {
+  int STEPS_PER_SWITCH = 100;
+  int BYTES_PER_STEP = 4;
+
+  /**
+   * What a draft was worked out against.
+   *
+   * @param next the version that it would make
+   */
+  record Basis(Policy policy, Version next, Fabric fabric) {}
+
+  Basis basis();
+
+  /** Whether working it out again would give the same. */
+  default boolean holdsFor(Basis now) {
+    return basis().policy() == now.policy()
+        && basis().next().equals(now.next())
+        && (basis().fabric() == now.fabric()
+            || (this instanceof Edits edits
+                && Validation.isAlike(basis().fabric(), now.fabric(), edits.difference())));
+  }
+
+  record Invalid(Basis basis, String reason) implements Draft {
+    Obstacle obstacle() {
+      return Obstacle.lasting(Refusal.Reason.INVALID, reason);
+    }
+  }
+
+  /**
+   * @param asked the request's change, unpacked
+   * @param difference the exact edits that it makes, which {@code packed} holds too
+   * @param examined whether its rules have been found valid, or have yet to be looked at
+   */
+  record Edits(
+      Basis basis,
+      Change asked,
+      Change difference,
+      PackedChange packed,
+      Policy result,
+      boolean examined)
+      implements Draft {
+    /** Takes as long as any change may. */
+    Draft examine() {
+      return examineBy(
+          () -> Validation.examine(basis.fabric(), difference, result, Validation.MAX_STEPS));
+    }
+
+    /** Empty if the budget is too small. */
+    Optional<Draft> examineWithin(Budget budget) {
+      try {
+        return Optional.of(
+            examineBy(() -> Validation.examine(basis.fabric(), difference, result, budget)));
+      } catch (Budget.ExhaustedException _) {
+        return Optional.empty();
+      }
+    }
+
+    private Draft examineBy(Runnable examination) {
+      try {
+        examination.run();
+        return new Edits(basis, asked, difference, packed, result, true);
+      } catch (InvalidPolicyException invalid) {
+        return new Invalid(basis, invalid.reason());
+      }
+    }
+
+    Edits on(Basis alike) {
+      return new Edits(alike, asked, difference, packed, result, examined);
+    }
+  }
+
+  /**
+   * Pays for {@link #of}, if the budget is enough. For a rollback, which reads the disk, none is.
+   */
+  static boolean isAffordable(Call call, Policy base, Budget budget) {
+    PackedChange change = call.getChange();
+    if (call.hasRollbackTo()
+        || !budget.trySpend(
+            (long) STEPS_PER_SWITCH * change.getEditsCount() + base.switches().size())) {
+      return false;
+    }
+    long steps = change.getSerializedSize() / BYTES_PER_STEP;
+    for (PackedEdit edit : change.getEditsList()) {
+      steps += base.sliceOn(new SwitchId(edit.getSwitch())).size();
+    }
+    return budget.trySpend(steps + (change.getReplace() ? base.ruleCount() : 0));
+  }
+
+  /** The edits, not yet examined. The archive is read only for a rollback. */
+  static Draft of(Call call, Basis basis, Tenant tenant, Archive archive) {
+    try {
+      Change asked =
+          call.hasRollbackTo()
+              ? rewind(call.getRollbackTo(), tenant, archive)
+              : PackedChanges.unpack(call.getChange(), basis.fabric());
+      Change difference = Validation.difference(basis.fabric(), basis.policy(), asked);
+      Policy result = basis.policy().after(difference, basis.next());
+      return new Edits(basis, asked, difference, PackedChanges.pack(difference), result, false);
+    } catch (InvalidPolicyException invalid) {
+      return new Invalid(basis, invalid.reason());
+    }
+  }
+
+  private static Change rewind(int version, Tenant tenant, Archive archive) {
+    return archive
+        .policyAt(tenant, new Version(version))
+        .map(policy -> new Change(Policy.NONE.differenceTo(policy).edits(), true))
+        .orElseThrow(
+            () ->
+                new InvalidPolicyException(
+                    "version %s is not in the history. See what is: hitless history %s"
+                        .formatted(Integer.toUnsignedString(version), tenant.id())));
+  }
+}

@@ -1,0 +1,140 @@
+package dev.hitless.controller.rollout;
+
+import dev.hitless.controller.event.Answers;
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.reach.Caller;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Obstacle;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Budget;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.PeakUse;
+import dev.hitless.wire.peer.Preview;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Checks and describes changes that are not to be made. They have no place in a queue of commits,
+ * so all go to the workers, however small. What a change would wait for is no refusal.
+ */
+final class DryRuns {
+  private static final Answer TOO_LATE =
+      Answers.undecided("this change was not checked by its deadline. Give it a longer timeoutMs");
+
+  private final Surroundings around;
+  private final Admission admission;
+  private final Map<Caller, Run> runs = new LinkedHashMap<>();
+
+  DryRuns(Surroundings around) {
+    this.around = around;
+    admission = new Admission(around);
+  }
+
+  /** Call it after a read of the ledger. A call that is sent again joins its first sending. */
+  void take(Caller caller, Call call) {
+    if (!runs.containsKey(caller)) {
+      around.out().count(Counters.Name.DRY_RUNS);
+      var run = new Run(caller, call);
+      runs.put(caller, run);
+      run.advance();
+    }
+  }
+
+  void expire() {
+    runs.values().stream().filter(Run::isLate).toList().forEach(run -> run.answer(TOO_LATE));
+  }
+
+  /** Whoever took them sends them again. */
+  void dropAll() {
+    runs.clear();
+  }
+
+  private final class Run {
+    private final Caller caller;
+    private final Call call;
+    private final long deadlineMs;
+    private final Drafter drafter;
+
+    /** The answer if the rules are valid, as of the moment when their examination began. */
+    private Optional<Answer> preview = Optional.empty();
+
+    Run(Caller caller, Call call) {
+      this.caller = caller;
+      this.call = call;
+      deadlineMs = around.nowMs() + Integer.toUnsignedLong(call.getTimeoutMs());
+      drafter = new Drafter(around, call, () -> runs.get(caller) == this, this::advance);
+    }
+
+    boolean isLate() {
+      return around.nowMs() >= deadlineMs;
+    }
+
+    void advance() {
+      if (preview.isPresent()) {
+        answer(
+            drafter.latest().orElseThrow() instanceof Draft.Invalid invalid
+                ? refusal(invalid.obstacle())
+                : preview.get());
+        return;
+      }
+      Tenant tenant = around.ledger().tenantOrUnborn(new TenantId(call.getTenant()));
+      Optional<Obstacle> obstacle = admission.obstacleToCall(call, tenant, tenant.committed());
+      if (obstacle.isPresent()) {
+        answer(refusal(obstacle.get()));
+      } else {
+        drafter
+            .draft(tenant, tenant.committed(), new Budget(0))
+            .ifPresent(draft -> onDraft(tenant, draft));
+      }
+    }
+
+    private void onDraft(Tenant tenant, Draft draft) {
+      switch (draft) {
+        case Draft.Invalid invalid -> answer(refusal(invalid.obstacle()));
+        case Draft.Edits edits -> {
+          Optional<Obstacle> obstacle =
+              admission.obstacleOnSwitches(tenant, edits).filter(found -> !found.passing());
+          if (obstacle.filter(Admission::cannotFit).isPresent()) {
+            answer(refusal(obstacle.get()));
+          } else {
+            preview = obstacle.map(DryRuns::refusal).or(() -> Optional.of(describe(edits)));
+            drafter.examineOnWorker(tenant, edits);
+          }
+        }
+      }
+    }
+
+    void answer(Answer answer) {
+      runs.remove(caller);
+      around.post().answer(caller, answer);
+    }
+  }
+
+  private static Answer refusal(Obstacle obstacle) {
+    return Answers.refused(obstacle.refusal());
+  }
+
+  private Answer describe(Draft.Edits edits) {
+    Ledger ledger = around.ledger();
+    var preview =
+        Preview.newBuilder()
+            .setBaseVersion(edits.basis().policy().version().value())
+            .setVersion(edits.result().version().value())
+            .setDifference(edits.packed());
+    edits
+        .difference()
+        .edits()
+        .forEach(
+            (id, edit) ->
+                preview.addPeaks(
+                    PeakUse.newBuilder()
+                        .setSwitch(id.value())
+                        .setPeak(ledger.use(id).committedRules() + edit.put().ruleCount())
+                        .setCapacity(ledger.fabric().require(id).capacity())));
+    return Answer.newBuilder().setPreview(preview).build();
+  }
+}

@@ -1,0 +1,170 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Counters;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import org.junit.jupiter.api.Test;
+
+/** What is too long for the deciding thread goes to workers, which these tests hold up. */
+class LargeChangeTest {
+  private static final SwitchId LEAF = Bench.LEAF;
+  private static final SwitchId OTHER = new SwitchId("other");
+  private static final TenantId ACME = new TenantId("acme");
+  private static final Attachment HOST = new Attachment(1, 10, Attachment.NO_MAC);
+  private static final Rule DELIVER = new Rule(5, Match.ALL, new Action.Output(1, 10, -1));
+  private static final int LARGE = 70_000;
+
+  private final Bench bench = new Bench(fabric(false, 100));
+  private int requests;
+
+  private static Fabric fabric(boolean leafDraining, int otherCapacity) {
+    return new Fabric.Builder()
+        .add(LEAF, 100_000, leafDraining)
+        .add(OTHER, otherCapacity, false)
+        .build();
+  }
+
+  private static Change.Builder drops(SwitchId on, int count) {
+    var change = new Change.Builder();
+    for (int host = 0; host < count; host++) {
+      var match = new Match(-1, Prefix.ANY, new Prefix(host, 32), -1, -1, -1, -1);
+      change.put(on, new Rule(5, match, Action.DROP));
+    }
+    return change;
+  }
+
+  private Call.Builder call(TenantId tenant, Change.Builder change) {
+    return Bench.commitOf(tenant, "r" + ++requests, change.build(false), Stage.IN_FORCE);
+  }
+
+  private CallId submit(Call.Builder call) {
+    return bench.call(new ControllerId("c1"), call);
+  }
+
+  private CallId submitAndHold(Call.Builder call) {
+    bench.holdsJobs = true;
+    CallId id = submit(call);
+    bench.runUntil(() -> !bench.heldJobs.isEmpty());
+    return id;
+  }
+
+  private void finishOneJob() {
+    bench.heldJobs.remove().run();
+    bench.run(10);
+  }
+
+  private Answer releaseAndAwait(CallId id) {
+    bench.holdsJobs = false;
+    finishOneJob();
+    return bench.await(id);
+  }
+
+  private void putFabric(Fabric fabric) {
+    var put = PutFabric.newBuilder().setFabric(FabricSpecs.write(fabric));
+    assertThat(bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put))).hasDone())
+        .isTrue();
+  }
+
+  @Test
+  void smallCommitsNeedNoWorkerAndGoOnBesideALargeOne() {
+    CallId large = submitAndHold(call(ACME, drops(LEAF, LARGE)));
+    for (int each = 0; each < 12; each++) {
+      Answer small = bench.await(submit(call(new TenantId("t" + each), drops(LEAF, 3))));
+      assertThat(small.hasCommitted()).isTrue();
+    }
+    assertThat(bench.total(Counters.Name.JOBS_RUN)).isEqualTo(1);
+    assertThat(releaseAndAwait(large).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void itsOwnTenantsLaterCommitsWaitForIt() {
+    CallId large = submitAndHold(call(ACME, drops(LEAF, LARGE)));
+    CallId small = submit(call(ACME, drops(OTHER, 1)));
+    bench.run(500);
+    assertThat(releaseAndAwait(large).getCommitted().getVersion()).isEqualTo(1);
+    assertThat(bench.await(small).getCommitted().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void whatCannotFitIsRefusedWithoutBeingExamined() {
+    Change.Builder ambiguous = drops(OTHER, LARGE).put(OTHER, HOST).put(OTHER, DELIVER);
+    for (Call.Kind kind : new Call.Kind[] {Call.Kind.COMMIT, Call.Kind.VALIDATE}) {
+      Answer answer = bench.await(submit(call(ACME, ambiguous).setKind(kind)));
+      assertThat(answer.getRefused().getReason()).isEqualTo(Refusal.Reason.TABLE_FULL);
+    }
+    assertThat(bench.total(Counters.Name.JOBS_RUN)).isEqualTo(2);
+  }
+
+  @Test
+  void whatWasFoundValidBeforeItsSwitchWasDrainedIsExaminedAgain() {
+    CallId large = submitAndHold(call(ACME, drops(LEAF, LARGE)));
+    finishOneJob();
+    putFabric(fabric(true, 100));
+    assertThat(releaseAndAwait(large).getRefused().getMessage()).contains("draining");
+  }
+
+  @Test
+  void anEditElsewhereInTheFabricWastesNoWork() {
+    CallId large = submitAndHold(call(ACME, drops(LEAF, LARGE)));
+    putFabric(fabric(false, 200));
+    finishOneJob();
+    putFabric(fabric(false, 300));
+    assertThat(releaseAndAwait(large).hasCommitted()).isTrue();
+    assertThat(bench.total(Counters.Name.JOBS_RUN)).isEqualTo(2);
+  }
+
+  @Test
+  void aDryRunThatWasOvertakenIsJudgedAgainstTheNewVersion() {
+    CallId dry = submitAndHold(call(ACME, drops(LEAF, 10)).setKind(Call.Kind.VALIDATE));
+    Change.Builder deliverAll = new Change.Builder().put(LEAF, HOST).put(LEAF, DELIVER);
+    assertThat(bench.await(submit(call(ACME, deliverAll))).hasCommitted()).isTrue();
+    assertThat(releaseAndAwait(dry).getRefused().getMessage()).contains("ambiguous");
+  }
+
+  @Test
+  void aDryRunIsCountedOnceHoweverOftenItIsForwarded() {
+    CallId dry = submitAndHold(call(ACME, drops(LEAF, 10)).setKind(Call.Kind.VALIDATE));
+    bench.run(3_000);
+    assertThat(releaseAndAwait(dry).hasPreview()).isTrue();
+    assertThat(bench.total(Counters.Name.DRY_RUNS)).isEqualTo(1);
+  }
+
+  @Test
+  void nothingIsBegunAfterItsDeadline() {
+    CallId dry = submitAndHold(call(ACME, drops(LEAF, 10)).setKind(Call.Kind.VALIDATE));
+    CallId large = submit(call(ACME, drops(LEAF, LARGE)));
+    assertThat(bench.await(dry).hasUndecided()).isTrue();
+    assertThat(bench.await(large).hasCommitted()).isFalse();
+    finishOneJob();
+    assertThat(bench.heldJobs).isEmpty();
+    assertThat(bench.total(Counters.Name.JOBS_DROPPED)).isEqualTo(2);
+  }
+
+  @Test
+  void aRollbackIsRewoundOnAWorker() {
+    bench.await(submit(call(ACME, drops(LEAF, 1))));
+    bench.await(submit(call(ACME, drops(LEAF, 2))));
+    CallId rollback =
+        submitAndHold(call(ACME, new Change.Builder()).clearChange().setRollbackTo(1));
+    assertThat(releaseAndAwait(rollback).getCommitted().getVersion()).isEqualTo(3);
+    assertThat(bench.ledger().tenantOrUnborn(ACME).committed().ruleCount()).isEqualTo(1);
+  }
+}
