@@ -63,6 +63,8 @@ final class SpineLab implements AutoCloseable {
     }
     run("fabric apply -f " + Files.writeString(scratch.resolve("first.json"), fabric(2)))
         .succeeded();
+    // Until then an agent has made no folder, and its switch is bound to no hardware.
+    parts().agents().awaitServing(SWITCHES.subList(0, 4));
   }
 
   private static String fabric(int spines) {
