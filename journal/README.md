@@ -22,6 +22,7 @@ a commit of this repository. Read the first two entries first.
 ## The ledger
 
 - [The start gate](start-gate.md)
+- [A clean stop leaves its proof with a witness](clean-stop.md)
 - [A promotion could stop the ledger for good](promoting-a-member.md)
 - [A data folder names its cluster](folder-labels.md)
 - [How a ledger learns that it has gone back in time](ledger-marks.md)

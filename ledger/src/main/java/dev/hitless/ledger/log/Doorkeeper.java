@@ -53,6 +53,13 @@ final class Doorkeeper {
     transport.serve(Calls.TAKE_OVER, request -> completedFuture(takeOver(request)));
   }
 
+  /** Once this has returned, the member takes no entry, casts no vote and asks for none. */
+  void shut() {
+    synchronized (writing) {
+      standing.withdraw();
+    }
+  }
+
   AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     StartGate gate = gateFor(request.getServerRequest());
     if (!gate.mayFollow(request.getLeaderTerm())) {
@@ -67,6 +74,7 @@ final class Doorkeeper {
       reply = onDisk(() -> raft.server().appendEntries(withSafeCommit(request)));
     } else {
       synchronized (writing) {
+        requireTakingPart();
         reply = onDisk(() -> raft.server().appendEntries(withSafeCommit(request)));
         syncNames();
       }
@@ -111,6 +119,7 @@ final class Doorkeeper {
       return Ballots.refusal(gate, request);
     }
     synchronized (writing) {
+      requireTakingPart();
       RequestVoteReplyProto reply = onDisk(() -> decide(request));
       if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
         folder.sync();
@@ -130,6 +139,7 @@ final class Doorkeeper {
       throw new IOException(raft.name() + " knows of a later term");
     }
     synchronized (writing) {
+      requireTakingPart();
       InstallSnapshotReplyProto reply = raft.server().installSnapshot(request);
       if (request.getSnapshotChunk().getDone()) {
         // The entries that follow are of no use without the snapshot.
@@ -153,11 +163,14 @@ final class Doorkeeper {
       // Otherwise one member, reached at two addresses, would count twice.
       throw new IOException("this is " + raft.name() + ", not " + addressee);
     }
-    StartGate gate = standing.gate();
-    if (gate.phase() == Phase.SHUT || alarm.isStopped()) {
+    requireTakingPart();
+    return standing.gate();
+  }
+
+  private void requireTakingPart() throws IOException {
+    if (standing.gate().phase() == Phase.SHUT || standing.hasWithdrawn() || alarm.isStopped()) {
       throw new IOException(raft.name() + " takes no Raft traffic at the moment");
     }
-    return gate;
   }
 
   /** Possible only after an override, or after most disks were lost. */

@@ -65,6 +65,10 @@ final class LocalRaft {
     return division.getInfo().isLeader();
   }
 
+  boolean follows() {
+    return division.getInfo().isFollower();
+  }
+
   Optional<String> leader() {
     return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
   }

@@ -7,12 +7,14 @@ import dev.hitless.trust.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
-/** One member of the replicated log. Any thread may call, and only {@link #close} blocks. */
+/** One member of the replicated log. Any thread may call, and only its stopping blocks. */
 public final class ReplicatedLog implements AutoCloseable {
   /** What the operator must be told before {@link #overrideGate}. */
   public static final String OVERRIDE_RISK =
@@ -147,6 +149,17 @@ public final class ReplicatedLog implements AutoCloseable {
   /** Whether this member took part in a cold start whose gate somebody had overridden. */
   public boolean wasStartedByForce() {
     return parts.standing.wasStartedByForce();
+  }
+
+  /**
+   * Stops taking part for good, and tells witnesses how far this member had got. While they run,
+   * its next start needs no other voter. Blocks, and is for a member that has handed over the
+   * leadership.
+   *
+   * @return the witnesses, or nothing if the next start will be like one after a crash
+   */
+  public Optional<Set<String>> withdraw() throws InterruptedException {
+    return parts.withdraw();
   }
 
   /** No call reaches the state after this returns. Not to be called on the deciding thread. */

@@ -1,11 +1,16 @@
 package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.log.transport.Transport;
+import dev.hitless.wire.replication.RollCallAnswer;
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -22,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class Replication {
   private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
 
+  /** The first call to a member that has just restarted may fail while the connection is made. */
+  private static final Duration WITNESS_SEARCH = Duration.ofSeconds(1);
+
   final Alarm alarm;
   final Packer packer;
   final LogFolder folder;
@@ -37,6 +45,8 @@ final class Replication {
   private final LogSettings settings;
 
   private final Shelf shelf;
+  private final CleanStops cleanStops;
+  private final Doorkeeper doorkeeper;
   private final Applier applier;
   private final Transport transport;
   private final Runnable labelFolder;
@@ -76,7 +86,9 @@ final class Replication {
                 .build());
     var label = new FolderLabel(settings.directory(), alarm);
     labelFolder = () -> label.writeIfMissing(state.cluster());
-    rollCall = new RollCall(raft, standing, transport, label);
+    cleanStops = new CleanStops(transport);
+    rollCall = new RollCall(raft, standing, transport, label, cleanStops);
+    doorkeeper = new Doorkeeper(raft, folder, standing, alarm);
     handover = new Handover(raft, rollCall, standing, settings.tuning());
     var newcomerCheck = new NewcomerCheck(name, transport, otherPorts);
     membership = new Membership(raft, rollCall, handover, transport, newcomerCheck);
@@ -103,7 +115,7 @@ final class Replication {
     }
     refuseOutgrownDisk();
     var proposer = new Proposer(packer, standing, raft, transport);
-    new Doorkeeper(raft, folder, standing, alarm).serveOn(transport);
+    doorkeeper.serveOn(transport);
     try {
       port = transport.listen(settings.listen());
     } catch (IOException e) {
@@ -159,6 +171,24 @@ final class Replication {
             .daemon()
             .name(settings.name() + "-log-" + job)
             .start(() -> alarm.guard("running its " + job, body::run)));
+  }
+
+  Optional<Set<String>> withdraw() throws InterruptedException {
+    doorkeeper.shut();
+    var others = new HashSet<>(Roster.names(raft.voters()));
+    others.addAll(Roster.names(raft.outgoingVoters()));
+    others.remove(settings.name());
+    long endNanos = System.nanoTime() + WITNESS_SEARCH.toNanos();
+    Optional<Set<String>> witnesses = Optional.empty();
+    while (witnesses.isEmpty() && System.nanoTime() - endNanos < 0 && !alarm.isStopped()) {
+      Map<String, RollCallAnswer> answers = rollCall.askAll(others).join();
+      // Only a follower can promise nothing more: a candidate's votes may be on their way.
+      if (raft.follows()) {
+        witnesses = cleanStops.leave(RollCall.forGate(rollCall.own()), answers);
+      }
+      Thread.sleep(witnesses.isEmpty() ? settings.tuning().heartbeat() : Duration.ZERO);
+    }
+    return witnesses;
   }
 
   void stop() {

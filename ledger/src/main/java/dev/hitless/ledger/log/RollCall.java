@@ -2,7 +2,6 @@ package dev.hitless.ledger.log;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.protobuf.Empty;
 import dev.hitless.ledger.gate.Answer;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Phase;
@@ -13,7 +12,9 @@ import dev.hitless.protocol.Release;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
 import dev.hitless.wire.replication.RollCallAnswer.GatePhase;
+import dev.hitless.wire.replication.RollCallRequest;
 import io.grpc.Status;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -31,14 +32,22 @@ final class RollCall {
   private final Standing standing;
   private final Transport transport;
   private final FolderLabel label;
+  private final RollCallRequest request;
   private final Set<String> ofOtherClusters = ConcurrentHashMap.newKeySet();
 
-  RollCall(LocalRaft raft, Standing standing, Transport transport, FolderLabel label) {
+  RollCall(
+      LocalRaft raft, Standing standing, Transport transport, FolderLabel label, CleanStops stops) {
     this.label = label;
     this.raft = raft;
     this.standing = standing;
     this.transport = transport;
-    transport.serve(Calls.ROLL_CALL, _ -> CompletableFuture.completedFuture(own()));
+    transport.serve(
+        Calls.ROLL_CALL, asked -> CompletableFuture.completedFuture(stops.addTo(own(), asked)));
+    request =
+        RollCallRequest.newBuilder()
+            .setName(raft.name())
+            .setStartId(new SecureRandom().nextLong())
+            .build();
   }
 
   RollCallAnswer own() {
@@ -78,7 +87,10 @@ final class RollCall {
         wire.getLeads(),
         new LogPosition(wire.getLastTerm(), wire.getLastIndex()),
         new Voters(names(wire.getVotersList()), names(wire.getOutgoingVotersList())),
-        wire.getOverridden());
+        wire.getOverridden(),
+        Optional.of(wire.getAskersStop())
+            .filter(_ -> wire.hasAskersStop())
+            .map(CleanStops::fromWire));
   }
 
   /**
@@ -126,7 +138,7 @@ final class RollCall {
   }
 
   private CompletableFuture<RollCallAnswer> call(String member) {
-    return transport.call(member, Calls.ROLL_CALL, Empty.getDefaultInstance(), DEADLINE);
+    return transport.call(member, Calls.ROLL_CALL, request, DEADLINE);
   }
 
   /** The answers by name. */

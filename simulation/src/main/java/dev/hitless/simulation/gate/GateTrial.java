@@ -8,6 +8,7 @@ import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Dice;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Trouble;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,11 +21,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Members crash, are cut off, and come back with old or empty disks, never a majority of them at
- * once. No committed entry may be lost, and in the end every gate must open.
+ * Members crash or stop, are cut off, and come back with old or empty disks, never a majority of
+ * them at once. No committed entry may be lost, and in the end every gate must open.
  */
 public final class GateTrial {
   private static final long STORM_MICROS = 10 * SECOND;
+  private static final int CLEAN_STOP_ROUNDS = 3;
 
   private final Map<String, Voter> running = new TreeMap<>();
   private final Map<String, RaftDisk> backups = new HashMap<>();
@@ -38,6 +40,7 @@ public final class GateTrial {
   private List<RaftDisk.Entry> committed = List.of();
   private int lastId;
   private boolean stormy = true;
+  private boolean stopsCleanly;
 
   public GateTrial(Engine engine) {
     this.engine = engine;
@@ -54,11 +57,56 @@ public final class GateTrial {
     engine.repeat(() -> dice.between(0, (int) gapMicros), () -> stormy, this::strike);
     engine.repeat(() -> 200 * MILLISECOND, () -> stormy, this::write);
     engine.runFor(STORM_MICROS);
+    settle();
+  }
+
+  /**
+   * A storm seldom leaves a member open, and so able to stop cleanly, beside one that is behind.
+   */
+  public void playCleanStops() {
+    engine.note("scenario", () -> "clean stops, with " + names);
+    stopsCleanly = true;
+    names.forEach(name -> start(name, RaftDisk.EMPTY));
+    engine.repeat(() -> 200 * MILLISECOND, () -> stormy, this::write);
+    for (int round = 0; round < CLEAN_STOP_ROUNDS; round++) {
+      String name = dice.oneOf(names);
+      engine.runUntil(this::allAreOpen, STORM_MICROS);
+      if (dice.percent(50)) {
+        restart(name);
+        engine.runFor(dice.oneOf(5, 3_000) * MILLISECOND);
+      }
+      changeSides(name);
+      restart(name);
+      engine.runFor(3 * SECOND);
+      cuts.clear();
+    }
+    settle();
+  }
+
+  /** The member helps to commit without some others, and then finds itself among only them. */
+  private void changeSides(String name) {
+    var side = new ArrayList<>(dice.someOf(names, 40));
+    side.remove(name);
+    split(side, STORM_MICROS);
+    engine.runFor(2 * SECOND);
+    // Another may be left behind as well.
+    dice.someOf(names, 20).stream().filter(other -> !other.equals(name)).forEach(side::add);
+    split(side, STORM_MICROS);
+    engine.runFor(SECOND);
+    cuts.clear();
+    side.add(name);
+    split(side, STORM_MICROS);
+    engine.runFor(dice.between(0, 400) * MILLISECOND);
+  }
+
+  private boolean allAreOpen() {
+    return running.values().stream().filter(Voter::isOpen).count() == names.size();
+  }
+
+  private void settle() {
     stormy = false;
     Check.SETTLES.require(
-        engine.runUntil(
-            () -> running.values().stream().filter(Voter::isOpen).count() == names.size(),
-            60 * SECOND),
+        engine.runUntil(this::allAreOpen, 60 * SECOND),
         () -> "a start gate stays shut, though every member is there");
   }
 
@@ -102,6 +150,9 @@ public final class GateTrial {
     Voter dead = running.remove(name);
     if (dead == null) {
       return;
+    }
+    if (stopsCleanly && dice.percent(70)) {
+      dead.leaveCleanStop();
     }
     boolean mayForget = forgetful.contains(name) || 2 * (forgetful.size() + 1) < names.size();
     boolean forgets = mayForget && dice.percent(70);
@@ -187,6 +238,11 @@ public final class GateTrial {
           late ? dice.spread(10 * MILLISECOND, 2 * SECOND) : dice.between(100, 3_000),
           () -> Optional.ofNullable(running.get(to)).ifPresent(delivery));
     }
+  }
+
+  /** Once open, a member calls the roll only to find witnesses for its stop. */
+  boolean callsRoll(Voter voter) {
+    return isRunning(voter) && (stopsCleanly || !voter.isOpen());
   }
 
   boolean isRunning(Voter voter) {

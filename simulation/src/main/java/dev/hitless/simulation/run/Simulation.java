@@ -65,6 +65,9 @@ public final class Simulation {
         new GateTrial(gateEngine).play();
         engine.coverage().addAll(gateEngine.coverage());
       }
+      var stopsEngine = new Engine(seed, timeline);
+      new GateTrial(stopsEngine).playCleanStops();
+      engine.coverage().addAll(stopsEngine.coverage());
     } catch (Violation violation) {
       found = violation;
     } catch (RuntimeException crash) {

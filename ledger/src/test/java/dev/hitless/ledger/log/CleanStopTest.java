@@ -1,0 +1,98 @@
+package dev.hitless.ledger.log;
+
+import static dev.hitless.ledger.log.Cluster.eventually;
+import static dev.hitless.ledger.log.Cluster.staysTrue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.ledger.gate.Phase;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restarts of one member of three while another is gone. */
+class CleanStopTest {
+  private Cluster cluster;
+  private String leader;
+  private String second;
+  private String third;
+
+  @BeforeEach
+  void start(@TempDir Path root) throws LogFailure {
+    cluster = new Cluster(root, "a", "b", "c").startAll();
+    leader = cluster.leader().name;
+    List<Node> others = cluster.others(cluster.node(leader));
+    second = others.get(0).name;
+    third = others.get(1).name;
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.close();
+  }
+
+  private void stopCleanly(String name, String witness) throws InterruptedException {
+    cluster.node(name).log.handOverLeadership().join();
+    assertThat(cluster.node(name).log.withdraw()).contains(Set.of(witness));
+    cluster.stop(name);
+  }
+
+  @Test
+  void theTwoThatAreLeftRestartInTurnEvenOnAnEmptyDisk() throws Exception {
+    cluster.crash(third);
+    cluster.node(leader).commit("first");
+
+    stopCleanly(second, leader);
+    cluster.start(second).commit("second");
+    stopCleanly(leader, second);
+    cluster.emptyDisk(leader);
+
+    assertThat(cluster.start(leader).read()).containsExactly("first", "second");
+    assertThat(cluster.node(leader).log.wasStartedByForce()).isFalse();
+  }
+
+  @Test
+  void aStopServesOneStartOnly() throws Exception {
+    stopCleanly(second, leader);
+    cluster.copyDisk(second);
+    cluster.start(second).awaitCaughtUp();
+    cluster.isolate(leader);
+    cluster.node(third).commit("without the witness");
+    cluster.crash(third);
+    cluster.crash(second);
+    cluster.rollBackDisk(second);
+    cluster.heal();
+
+    Node restarted = cluster.start(second);
+    staysTrue("it waits", () -> restarted.phase() == Phase.SHUT);
+
+    assertThat(cluster.startAll().node(leader).read()).containsExactly("without the witness");
+  }
+
+  @Test
+  void aLostDiskWaitsForWhatItsWitnessNeverHad() throws Exception {
+    cluster.isolate(leader);
+    cluster.node(third).commit("without the witness");
+    cluster.node(second).log.handOverLeadership().join();
+    cluster.node(second).holdElectionTimer();
+    cluster.crash(third);
+    cluster.node(leader).log.parts.standing.standAside(Cluster.PATIENCE);
+    cluster.heal();
+    eventually(
+        "they talk", () -> cluster.node(second).log.parts.rollCall.ask(leader).join().isPresent());
+    eventually("it steps down", () -> !cluster.node(leader).log.parts.raft.leads());
+    stopCleanly(second, leader);
+    cluster.emptyDisk(second);
+    cluster.node(leader).log.parts.standing.standAside(Duration.ZERO);
+
+    Node restarted = cluster.start(second);
+    eventually("its stop is shown", () -> restarted.phase() == Phase.COLD_START);
+    staysTrue("nobody leads", () -> restarted.log.status().leader().isEmpty());
+
+    assertThat(cluster.startAll().node(leader).read()).containsExactly("without the witness");
+  }
+}
