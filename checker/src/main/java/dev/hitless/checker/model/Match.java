@@ -17,6 +17,7 @@ public record Match(
     int dscp,
     int laterFragment) {
   public static final int ANY = -1;
+  static final int PARTS = 70;
   public static final Match ALL = to(Prefix.ANY);
 
   public Match {
@@ -73,30 +74,21 @@ public record Match(
         && agree(laterFragment, other.laterFragment);
   }
 
-  /** Which fields it has and how long its prefixes are, as a match whose values are all 0. */
-  Match shape() {
-    return new Match(
-        Math.min(inPort, 0),
-        new Prefix(0, ipSrc.length()),
-        new Prefix(0, ipDst.length()),
-        Math.min(ipProto, 0),
-        Math.min(srcPort, 0),
-        Math.min(dstPort, 0),
-        Math.min(dscp, 0),
-        Math.min(laterFragment, 0));
+  /** One of its numbers, or one bit of a prefix. {@link #ANY} if it doesn't look at that. */
+  int part(int index) {
+    return switch (index) {
+      case 64 -> inPort;
+      case 65 -> ipProto;
+      case 66 -> srcPort;
+      case 67 -> dstPort;
+      case 68 -> dscp;
+      case 69 -> laterFragment;
+      default -> index < 32 ? bit(ipDst, index) : bit(ipSrc, index - 32);
+    };
   }
 
-  /** This match without the fields and bits that the other lacks. */
-  Match widenedTo(Match other) {
-    return new Match(
-        other.inPort == ANY ? ANY : inPort,
-        ipSrc.atMost(other.ipSrc.length()),
-        ipDst.atMost(other.ipDst.length()),
-        other.ipProto == ANY ? ANY : ipProto,
-        other.srcPort == ANY ? ANY : srcPort,
-        other.dstPort == ANY ? ANY : dstPort,
-        other.dscp == ANY ? ANY : dscp,
-        other.laterFragment == ANY ? ANY : laterFragment);
+  private static int bit(Prefix prefix, int index) {
+    return index < prefix.length() ? prefix.address() >>> (31 - index) & 1 : ANY;
   }
 
   private static boolean admits(int field, int value) {

@@ -28,6 +28,7 @@ import dev.hitless.lab.observe.Witnesses;
 import dev.hitless.lab.process.Supervisor;
 import dev.hitless.lab.report.Measurements;
 import dev.hitless.lab.report.Report;
+import dev.hitless.lab.report.RequestTiming;
 import dev.hitless.lab.report.Spread;
 import dev.hitless.lab.workload.Fault;
 import dev.hitless.lab.workload.Traffic;
@@ -79,6 +80,7 @@ public final class Run {
   private final TableWatch tables;
   private final Prober prober;
   private final Map<String, Spread> floors = new TreeMap<>();
+  private final List<RequestTiming> requestTimings = new ArrayList<>();
   private final List<String> troubles = new ArrayList<>();
 
   private Report.Moves moves = new Report.Moves(0, 0);
@@ -111,7 +113,8 @@ public final class Run {
   private Measurements drive() {
     try (var gauges =
             new Gauges(setup.supervisor()::children, setup.dir()::controllerDisk, tables);
-        var observer = new Observer(setup.lab(), recorder, prober, tables)) {
+        var observer = new Observer(setup.lab(), recorder, prober, tables);
+        var clients = new Clients(cluster.client(), setup.lab(), setup.traffic())) {
       Report.Load load = new Loader(cluster, this::onLoaded).load(setup.traffic().workload());
       prepare(observer);
       ClusterStatus before = cluster.status();
@@ -121,10 +124,11 @@ public final class Run {
           new CommitDriver(
               setup.traffic().commits(),
               new Submission.Context(
-                  cluster.client(), new JsonCommits(setup.lab()), recorder, activity, startNanos),
+                  clients, new JsonCommits(setup.lab()), recorder, activity, startNanos),
               setup.mostUnanswered());
       Tap tap = setup.faults().inFrontOf(observer.tap());
-      Parallel.run(() -> prober.run(tap), () -> play(commits, startNanos, observer));
+      var requests = new RequestDriver(clients, startNanos);
+      Parallel.run(() -> prober.run(tap), () -> play(commits, requests, startNanos, observer));
       var span = new Span(startWallNanos, WallClock.nanos());
       Coverage coverage = observer.tap().coverage();
       noting(() -> moves = movesSince(before));
@@ -135,6 +139,7 @@ public final class Run {
           moves,
           load,
           commits.submissions().stream().map(Submission::timing).toList(),
+          requestTimings,
           forgotten,
           floors,
           setup.faults().log().occurrences(),
@@ -186,7 +191,8 @@ public final class Run {
     observer.watchTables();
   }
 
-  private void play(CommitDriver commits, long startNanos, Observer observer) {
+  private void play(
+      CommitDriver commits, RequestDriver requests, long startNanos, Observer observer) {
     try (var timer = Executors.newSingleThreadScheduledExecutor()) {
       if (!setup.faults().schedule().isEmpty()) {
         // So that a fault that begins during an election knows who led last.
@@ -194,6 +200,7 @@ public final class Run {
       }
       Parallel.run(
           commits::submitAll,
+          () -> requestTimings.addAll(requests.sendAll(setup.traffic().requests())),
           () -> noting(() -> setup.faults().run(startNanos, observer, cluster::leader)));
     }
     Progress.say("Waiting for the fabric to settle");

@@ -1,7 +1,6 @@
 package dev.hitless.lab.drive;
 
 import dev.hitless.checker.history.Event;
-import dev.hitless.client.HitlessClient;
 import dev.hitless.client.Outcome;
 import dev.hitless.lab.observe.Activity;
 import dev.hitless.lab.observe.Recorder;
@@ -21,11 +20,7 @@ import java.util.stream.Stream;
 final class Submission {
   /** What all the submissions of a run share. */
   record Context(
-      HitlessClient client,
-      JsonCommits json,
-      Recorder recorder,
-      Activity activity,
-      long startNanos) {}
+      Clients clients, JsonCommits json, Recorder recorder, Activity activity, long startNanos) {}
 
   /** A refusal is answered before its prepared rules are undone. */
   private static final Executor AFTER_UNDOING =
@@ -112,7 +107,8 @@ final class Submission {
   private CompletableFuture<Outcome> commit(CommitRequest request) {
     double madeMs = nowMs();
     return context
-        .client()
+        .clients()
+        .of(line.tenant())
         .commitTimed(request)
         .thenApply(
             timed -> {
@@ -128,7 +124,8 @@ final class Submission {
   private void await(CommitState state) {
     if (!over) {
       context
-          .client()
+          .clients()
+          .of(line.tenant())
           .await(line.tenant(), requestId, state)
           .thenAccept(outcome -> onAnswer(outcome, () -> await(state)));
     }

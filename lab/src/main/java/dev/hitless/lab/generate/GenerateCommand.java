@@ -24,7 +24,8 @@ public final class GenerateCommand implements Runnable {
 
   @Parameters(
       paramLabel = "NAME",
-      description = "steady, release, burst, pressure, chaos, fairness, flood, soak or ramp.")
+      description =
+          "steady, release, peak, gray, burst, pressure, chaos, fairness, flood, soak or ramp.")
   private String name;
 
   @Option(

@@ -71,6 +71,9 @@ public final class Generator {
       write("tenants/extra.jsonl.gz", out -> writeAll(script.extraTenants(), out));
     }
     write("commits.jsonl.gz", out -> writeCommits(script.commits(), out));
+    if (!script.requests().isEmpty()) {
+      write("requests.jsonl.gz", out -> writeRequests(script.requests(), out));
+    }
     int probes = writeProbes(script.watchedProbes());
     List<Map<String, Object>> faults = script.faults();
     write(
@@ -114,6 +117,12 @@ public final class Generator {
   private static void writeAll(List<Change> policies, LineWriter out) throws IOException {
     for (Change policy : policies) {
       out.write(policy);
+    }
+  }
+
+  private static void writeRequests(List<Request> requests, LineWriter out) throws IOException {
+    for (Request request : requests) {
+      out.write(request);
     }
   }
 
@@ -176,7 +185,13 @@ public final class Generator {
           Files.delete(file);
         }
       }
-      for (String name : List.of("commits.jsonl", "probes.jsonl", "faults.jsonl.gz")) {
+      for (String name :
+          List.of(
+              "commits.jsonl",
+              "probes.jsonl",
+              "faults.jsonl.gz",
+              "requests.jsonl",
+              "requests.jsonl.gz")) {
         Files.deleteIfExists(folder.resolve(name));
       }
     } catch (IOException e) {

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 
@@ -55,7 +56,25 @@ final class LineWriter implements Closeable {
     json.writeNumberField("atMs", commit.atMs());
     json.writeStringField("class", commit.label());
     json.writeStringField("expect", commit.expectation().name().toLowerCase(Locale.ROOT));
+    for (var option : new TreeMap<>(commit.options()).entrySet()) {
+      json.writeNumberField(option.getKey(), option.getValue());
+    }
     fields(commit.change().get());
+    endLine();
+  }
+
+  void write(Request request) throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("atMs", request.atMs());
+    json.writeStringField("class", request.label());
+    switch (request) {
+      case Request.DryRun dryRun -> {
+        json.writeObjectFieldStart("validate");
+        fields(dryRun.change().get());
+        json.writeEndObject();
+      }
+      case Request.FabricEdit edit -> json.writeObjectField("editFabric", edit.body());
+    }
     endLine();
   }
 

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Draws everyday commits. They must be drawn in time order, since each follows from the last. */
 final class Operators {
   private static final int BUSY_TENANTS = 10;
   private static final int BUSY_PERCENT = 30;
   private static final int NEWCOMER_PERCENT = 1;
+  private static final int CLUMP_MS = 100;
 
   private record Choice(String tenant, int feature) {}
 
@@ -45,6 +47,23 @@ final class Operators {
   long[] arrivals(long fromMs, long lengthMs, double perSecond) {
     long count = Math.round(perSecond * lengthMs / 1000);
     return random.longs(count, fromMs, fromMs + Math.max(1, lengthMs)).sorted().toArray();
+  }
+
+  /**
+   * As {@link #arrivals}, but half of them come in clumps, as when one tool changes many tenants. A
+   * clump has up to a fifth of a second's commits, and takes a tenth of a second.
+   */
+  long[] clumpedArrivals(long lengthMs, double perSecond) {
+    var times = LongStream.builder();
+    LongStream.of(arrivals(0, lengthMs, perSecond / 2)).forEach(times);
+    long largest = Math.max(2, Math.round(perSecond / 5));
+    for (long left = Math.round(perSecond / 2 * lengthMs / 1000); left > 0; ) {
+      long size = Math.min(left, random.nextLong(2, largest + 1));
+      long fromMs = random.nextLong(Math.max(1, lengthMs - CLUMP_MS));
+      random.longs(size, fromMs, fromMs + CLUMP_MS).forEach(times);
+      left -= size;
+    }
+    return times.build().sorted().toArray();
   }
 
   Commit everyday(long atMs) {

@@ -48,6 +48,11 @@ final class Room {
             });
   }
 
+  /** Leaves room on that switch for so many rules more. */
+  synchronized void allowFor(String id, int rules) {
+    growth.merge(id, rules, Integer::sum);
+  }
+
   synchronized int load(String id) {
     return load.getOrDefault(id, 0);
   }

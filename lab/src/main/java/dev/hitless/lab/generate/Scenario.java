@@ -4,6 +4,9 @@ package dev.hitless.lab.generate;
 public enum Scenario {
   STEADY(120, 5),
   RELEASE(300, 20),
+  /** A run too short for its faults is made longer. */
+  PEAK(300, 500),
+  GRAY(300, 100),
   /** The length is that of each of its two rounds. */
   BURST(30, 500),
   PRESSURE(120, 20),

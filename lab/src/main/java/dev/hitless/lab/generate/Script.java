@@ -34,6 +34,7 @@ final class Script {
   private final Hindrances hindrances = new Hindrances();
   private final List<Slot> slots = new ArrayList<>();
   private final List<Commit> commits = new ArrayList<>();
+  private final List<Request> requests = new ArrayList<>();
   private final List<Change> extraTenants = new ArrayList<>();
 
   /** The room must already know the population's load. */
@@ -47,6 +48,8 @@ final class Script {
     switch (recipe.scenario()) {
       case STEADY -> everyday();
       case RELEASE -> release();
+      case PEAK -> peak();
+      case GRAY -> gray();
       case BURST -> burst();
       case PRESSURE -> pressure();
       case CHAOS -> chaos();
@@ -68,6 +71,10 @@ final class Script {
     return faults.lines();
   }
 
+  List<Request> requests() {
+    return requests;
+  }
+
   List<Change> extraTenants() {
     return extraTenants;
   }
@@ -87,6 +94,31 @@ final class Script {
     faults.add(around(0.35), "upgradeAgents", Map.of("batch", batch));
     faults.add(around(0.70), "killController", Map.of("target", "leader", "forMs", 3_000));
     faults.add(around(0.90), "pauseController", Map.of("target", "leader", "forMs", 10_000));
+  }
+
+  private void peak() {
+    var peak = new Peak(recipe, clos);
+    peak.addTo(faults);
+    for (long atMs : operators.clumpedArrivals(peak.lengthMs(), recipe.commitsPerSecond())) {
+      slots.add(new Slot(atMs, operators::everyday));
+    }
+  }
+
+  private void gray() {
+    var costly = new CostlyTenant(recipe, clos, population, operators, room, random);
+    var gray = new Gray(recipe, clos, costly.switches(), random);
+    gray.addTo(faults, hindrances);
+    gray.costlyPeriods().forEach(fromMs -> costly.addRound(fromMs, gray.periodMs()));
+    extraTenants.add(costly.firstPolicy());
+    commits.addAll(costly.commits());
+    requests.addAll(costly.dryRuns());
+    requests.addAll(gray.edits());
+    requests.sort(comparingLong(Request::atMs));
+    schedule(
+        0,
+        recipe.lengthMs(),
+        recipe.commitsPerSecond(),
+        atMs -> gray.labelled(operators.everyday(atMs)));
   }
 
   /** The second round has a label of its own, so that the first can be read off the classes. */

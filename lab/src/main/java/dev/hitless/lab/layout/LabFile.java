@@ -45,9 +45,13 @@ public record LabFile(
 
   /** A new client of the lab's controllers, for the caller to close. */
   public HitlessClient client() {
+    return client(token);
+  }
+
+  public HitlessClient client(String secret) {
     List<URI> urls = controllers.stream().map(one -> URI.create(one.url())).toList();
     return HitlessClient.connect(
-        new ClientSettings(urls, Optional.of(Path.of(ca)), Optional.of(token)));
+        new ClientSettings(urls, Optional.of(Path.of(ca)), Optional.of(secret)));
   }
 
   public void write(Path file) {

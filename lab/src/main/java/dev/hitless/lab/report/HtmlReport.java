@@ -61,6 +61,7 @@ public record HtmlReport(Report report, List<CommitTiming> commits) {
     parts.add(table(Tables.latency(report)));
     Tables.slowest(report).forEach(line -> parts.add("<p>" + escape(line) + "</p>"));
     if (!report.faults().isEmpty()) {
+      parts.add(table(Tables.bystanders(report)));
       parts.add(table(Tables.faults(report)));
     }
     if (report.timeline().stream().allMatch(moment -> moment.tables() != null)) {

@@ -19,6 +19,8 @@ public record Report(
     List<String> unobserved,
     Map<String, Long> commits,
     Map<String, Spread> inForceMs,
+    Map<String, Spread> bystandersMs,
+    Map<String, Spread> requestsMs,
     Spread collectedMs,
     Spread refusedMs,
     Spread sentLateMs,
@@ -72,7 +74,10 @@ public record Report(
       String hit,
       double atMs,
       double untilMs,
+      boolean endedUnderLoad,
       double slowestCommitMs,
+      Spread bystandersMs,
+      Spread bystandersFrom5sMs,
       Map<String, Double> recoveryMs,
       Repair repair) {}
 

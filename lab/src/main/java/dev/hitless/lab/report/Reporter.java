@@ -39,13 +39,19 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
   public Report report(Path workload, Minimums minimums) {
     List<String> failures = failures(minimums);
     double seconds = run.ms(run.span().untilNanos()) / 1000;
-    List<Report.FaultCost> faults = run.faults().stream().map(this::cost).toList();
+    var bystanders =
+        new Bystanders(
+            run.commits(), run.requests(), run.faults().stream().map(this::period).toList());
+    List<Report.FaultCost> faults =
+        run.faults().stream().map(fault -> cost(fault, bystanders)).toList();
     return new Report(
         failures.isEmpty() && run.unobserved().isEmpty(),
         failures,
         run.unobserved(),
         commits(),
         inForce(),
+        bystanders.byCompany(),
+        requests(),
         Spread.of(commits(CommitTiming::wasInForce).mapToDouble(CommitTiming::collectionMs)),
         Spread.of(commits(CommitTiming::wasRefused).mapToDouble(c -> c.answeredMs() - c.atMs())),
         Spread.of(commits(CommitTiming::wasSent).mapToDouble(c -> c.sentMs() - c.atMs())),
@@ -83,6 +89,9 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
       }
     }
     failures.addAll(run.troubles());
+    run.requests().stream()
+        .filter(one -> one.failure() != null)
+        .forEach(one -> failures.add(one.label() + " at " + one.atMs() + " ms: " + one.failure()));
     long judged = verdict.probesSent() - verdict.probesExcused();
     failures.addAll(minimums.shortfalls(verdict.committed(), judged, run.faults().size()));
     return failures;
@@ -116,7 +125,23 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
     return latencies;
   }
 
-  private Report.FaultCost cost(Occurrence fault) {
+  private Map<String, Spread> requests() {
+    Map<String, Spread> latencies = new TreeMap<>();
+    run.requests().stream()
+        .collect(groupingBy(RequestTiming::label))
+        .forEach(
+            (label, ofClass) ->
+                latencies.put(
+                    label, Spread.of(ofClass.stream().mapToDouble(RequestTiming::latencyMs))));
+    return latencies;
+  }
+
+  private Bystanders.Period period(Occurrence fault) {
+    return new Bystanders.Period(
+        run.ms(fault.span().fromNanos()), run.ms(fault.span().untilNanos()));
+  }
+
+  private Report.FaultCost cost(Occurrence fault, Bystanders bystanders) {
     double fromMs = run.ms(fault.span().fromNanos());
     double untilMs = run.ms(fault.span().untilNanos());
     Spread during =
@@ -138,7 +163,10 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
         hit.size() > NAMES_LISTED ? hit.size() + " switches" : String.join(", ", hit),
         fromMs,
         untilMs,
+        commits(CommitTiming::wasSent).anyMatch(one -> one.atMs() >= untilMs),
         during.max(),
+        bystanders.during(period(fault)),
+        bystanders.onceSettled(period(fault)),
         fault.restart().map(restart -> recovery(fault.fault(), restart)).orElse(Map.of()),
         repair(fault.span().fromNanos(), fault.span().untilNanos() + AFTERMATH.toNanos()));
   }

@@ -25,6 +25,26 @@ final class Tables {
               rows.add(row(label, spread, floor == null ? "" : ms(floor.p99())));
             });
     rows.add(row("(then collected)", report.collectedMs(), ""));
+    report.requestsMs().forEach((label, spread) -> rows.add(row("(" + label + ")", spread, "")));
+    return rows;
+  }
+
+  /** What the faults and the costly requests cost those whom they need not have touched. */
+  static List<List<String>> bystanders(Report report) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("Bystanders", "commits", "p50 ms", "p99 ms", "max ms", "p99 from 5 s"));
+    report.bystandersMs().forEach((company, spread) -> rows.add(row(company, spread, "")));
+    rows.removeIf(row -> row.get(1).equals("0"));
+    int number = 0;
+    for (Report.FaultCost fault : report.faults()) {
+      Spread settled = fault.bystandersFrom5sMs();
+      String label = ++number + ". " + fault.name() + " " + fault.hit();
+      rows.add(
+          row(
+              fault.endedUnderLoad() ? label : label + " (outlasted the commits)",
+              fault.bystandersMs(),
+              settled.count() == 0 ? "" : ms(settled.p99())));
+    }
     return rows;
   }
 

@@ -11,6 +11,7 @@ public final class TextReport {
     report.findings().forEach(finding -> text.append(finding).append("\n\n"));
     append(text, Tables.latency(report));
     if (!report.faults().isEmpty()) {
+      append(text, Tables.bystanders(report));
       append(text, Tables.faults(report));
     }
     if (!report.slowest().isEmpty()) {

@@ -10,6 +10,7 @@ import dev.hitless.lab.JsonFiles;
 import dev.hitless.wire.api.CommitRequest;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,12 @@ public record CommitLine(
     ByteString packed,
     @Nullable String unparsed) {
 
+  /** Begins the class of a request that is costly on purpose. Another client sends those. */
+  public static final String COSTLY = "costly";
+
+  /** The class of a commit that may have to wait for a troubled switch. */
+  public static final String AFFECTED = "affected";
+
   private static final int LARGE_BYTES = 8 << 10;
 
   static CommitLine parse(String text) throws IOException {
@@ -45,7 +52,11 @@ public record CommitLine(
     Expectation expectation = expectation(line.path("expect").asText("commit"));
     int switches =
         (int) line.findValues("switch").stream().map(JsonNode::asText).distinct().count();
-    line.retain("tenant", "put", "delete", "replace", "baseVersion", "timeoutMs");
+    line.retain("tenant", "put", "delete", "replace", "baseVersion", "timeoutMs", "rollbackTo");
+    if (line.has("rollbackTo")) {
+      // The change says what the rollback must do, and is for the checker alone.
+      line.remove(List.of("put", "delete", "replace"));
+    }
     try {
       var request = CommitRequest.newBuilder();
       JsonFormat.Parser strict = JsonFormat.parser();

@@ -59,6 +59,13 @@ public record Workload(Path dir, String fabricText, Fabric fabric) {
     return commitFile().parseAll(CommitLine::parse);
   }
 
+  public List<RequestLine> requests() {
+    try (Stream<JsonLines.Line> lines = JsonLines.in(dir, "requests").lines()) {
+      // One at a time, since a large one takes hundreds of megabytes while it is parsed.
+      return lines.map(line -> line.parse(RequestLine::parse)).toList();
+    }
+  }
+
   public List<ProbeLine> probes() {
     return JsonLines.in(dir, "probes")
         .parseAll(

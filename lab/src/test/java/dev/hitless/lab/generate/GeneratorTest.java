@@ -9,9 +9,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hitless.checker.model.Change;
 import dev.hitless.checker.model.Entry;
 import dev.hitless.checker.model.Policy;
+import dev.hitless.checker.model.Rule;
 import dev.hitless.checker.model.Validity;
 import dev.hitless.checker.model.Walk;
 import dev.hitless.checker.model.Walker;
+import dev.hitless.lab.workload.Workload;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,13 +51,15 @@ class GeneratorTest {
   @ParameterizedTest
   @EnumSource(Scenario.class)
   void commitsAreValidAndFitInAnyOrder(Scenario scenario) {
-    int rate = scenario == Scenario.FLOOD ? 3 : 60;
+    int rate = scenario == Scenario.FLOOD ? 3 : scenario == Scenario.PEAK ? 6 : 60;
     Generated workload = generate(Recipe.of(scenario, 0.001, 3).lasting(10).atRate(rate));
     var used = new HashMap<String, Integer>();
     Map<String, Policy> policies = workload.load(used);
     var commits = new ArrayList<>(workload.commits());
     commits.removeIf(
-        commit -> Set.of("race", "invalid", "overflow").contains(commit.path("class").asText()));
+        commit ->
+            Set.of("race", "invalid", "overflow", "costly-overflow")
+                .contains(commit.path("class").asText()));
     var random = new Random(4);
     commits.removeIf(_ -> random.nextInt(5) == 0);
     Collections.shuffle(commits, random);
@@ -175,6 +180,56 @@ class GeneratorTest {
         .filteredOn(commit -> commit.path("class").asText().equals("outage"))
         .last()
         .matches(commit -> commit.path("expect").asText().equals("commit"));
+  }
+
+  @Test
+  void aShortPeakIsMadeLongEnoughForItsFaultsAndComesInClumps() {
+    Generated workload = generate(Recipe.of(Scenario.PEAK, 0.0005, 13).lasting(1).atRate(100));
+
+    List<Long> times = workload.commits().stream().map(one -> one.path("atMs").asLong()).toList();
+    assertThat(workload.faults())
+        .hasSize(6)
+        .allMatch(fault -> fault.path("atMs").asLong() + 10_000 < times.getLast());
+    assertThat(workload.commits()).allMatch(one -> one.path("expect").asText().equals("commit"));
+    assertThat(times.stream().collect(groupingBy(atMs -> atMs / 100, counting())).values())
+        .anyMatch(commits -> commits > 35);
+  }
+
+  @Test
+  void grayHasAclsWithThousandsOfMasksAndExcusesOnlyTheHang() {
+    Generated workload = generate(Recipe.of(Scenario.GRAY, 0.005, 14).atRate(5));
+
+    Map<String, List<JsonNode>> classes =
+        workload.commits().stream().collect(groupingBy(one -> one.path("class").asText()));
+    Change acl = Generated.change(classes.getOrDefault("costly-acl", List.of()).getFirst());
+    assertThat(
+            acl.put().stream()
+                .flatMap(
+                    entry -> entry instanceof Rule rule ? Stream.of(rule.match()) : Stream.of())
+                .map(
+                    match ->
+                        List.of(
+                            match.ipSrc().length(),
+                            match.ipDst().length(),
+                            match.ipProto(),
+                            Math.min(0, match.srcPort()),
+                            Math.min(0, match.dstPort())))
+                .distinct())
+        .hasSizeGreaterThan(1_500);
+    assertThat(classes.get("costly-overflow"))
+        .allMatch(
+            line ->
+                Room.rulesBySwitch(Generated.change(line).put()).entrySet().stream()
+                    .anyMatch(rules -> rules.getValue() > workload.capacity(rules.getKey())));
+    assertThat(workload.commits())
+        .filteredOn(one -> one.path("expect").asText().equals("either"))
+        .allMatch(one -> one.path("class").asText().equals("affected"));
+    assertThat(workload.faults()).hasSize(7).allMatch(one -> one.path("forMs").asInt() == 20_000);
+    assertThat(Workload.in(folder).requests()).hasSize(20);
+    assertThat(Workload.in(folder).commits())
+        .filteredOn(line -> line.label().equals("costly-rollback"))
+        .hasSize(8)
+        .allMatch(line -> line.request("r").hasRollbackTo() && !line.request("r").hasPut());
   }
 
   @Test

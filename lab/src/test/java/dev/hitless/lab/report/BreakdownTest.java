@@ -67,6 +67,8 @@ class BreakdownTest {
 
   private static Report.FaultCost kill(String name, double atMs) {
     var none = new Report.Repair(0, 0, 0, 0L, 0, 0);
-    return new Report.FaultCost("killController", name, atMs, atMs + 100, 0, Map.of(), none);
+    var nobody = new Spread(0, 0, 0, 0);
+    return new Report.FaultCost(
+        "killController", name, atMs, atMs + 100, true, 0, nobody, nobody, Map.of(), none);
   }
 }
