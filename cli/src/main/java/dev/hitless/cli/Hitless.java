@@ -10,6 +10,7 @@ import dev.hitless.cli.admin.ClusterCommand;
 import dev.hitless.cli.admin.RestoreCommand;
 import dev.hitless.cli.admin.TokenCommand;
 import dev.hitless.cli.change.ApplyCommand;
+import dev.hitless.cli.change.CancelCommand;
 import dev.hitless.cli.change.ConfirmCommand;
 import dev.hitless.cli.change.PlanCommand;
 import dev.hitless.cli.change.RollbackCommand;
@@ -18,6 +19,7 @@ import dev.hitless.cli.fabric.SwitchCommand;
 import dev.hitless.cli.inspect.DiffCommand;
 import dev.hitless.cli.inspect.GetCommand;
 import dev.hitless.cli.inspect.HistoryCommand;
+import dev.hitless.cli.inspect.QueueCommand;
 import dev.hitless.cli.inspect.StatusCommand;
 import dev.hitless.cli.inspect.WatchCommand;
 import dev.hitless.cli.packet.ProbeCommand;
@@ -61,6 +63,8 @@ public final class Hitless {
           entry("apply", ApplyCommand.class),
           entry("confirm", ConfirmCommand.class),
           entry("rollback", RollbackCommand.class),
+          entry("queue", QueueCommand.class),
+          entry("cancel", CancelCommand.class),
           entry("get", GetCommand.class),
           entry("status", StatusCommand.class),
           entry("history", HistoryCommand.class),

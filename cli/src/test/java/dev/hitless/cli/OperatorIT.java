@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -178,6 +179,33 @@ class OperatorIT {
     assertThat(lab.run("diff careful 1").succeeded()).contains("No differences");
     assertThat(route("careful --from web-1 --to db --port 5432")).endsWith("leaf-3");
     lab.restart(owners.get(shard).asText());
+  }
+
+  @Test
+  void waitingCommitIsListedAndCancelled() throws IOException {
+    String network = shop("stuck", 29);
+    String first = "apply --timed --request-id one -f " + lab.write("stuck.yaml", network);
+    assertThat(lab.run(first + PATIENTLY).succeeded()).contains("version 1 is in force");
+    Path next = lab.write("stuck.yaml", network.replace("[80, 443]", "8080"));
+    lab.signalAgent("STOP", "leaf-4");
+    try {
+      var waiting =
+          CompletableFuture.supplyAsync(
+              () -> lab.run("apply --timed --request-id two -f " + next + PATIENTLY));
+      await()
+          .atMost(LONG)
+          .until(() -> lab.run("queue stuck").out().matches("(?s).*two .*leaf-4.*"));
+      assertThat(lab.run("cancel stuck --all").succeeded()).contains("Cancelled 1 commit.");
+      assertThat(waiting.join().exitedWith(REFUSED))
+          .contains("cancelled by admin", "carried out by");
+    } finally {
+      lab.signalAgent("CONT", "leaf-4");
+    }
+    assertThat(lab.run("cancel stuck two").succeeded()).contains("Version 1 stays in force");
+    assertThat(lab.run("cancel stuck one").exitedWith(REFUSED)).contains("too late");
+    await()
+        .atMost(LONG)
+        .until(() -> !lab.run("switch list --unreachable").out().contains("leaf-4"));
   }
 
   @Test

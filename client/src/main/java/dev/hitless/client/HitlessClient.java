@@ -1,17 +1,25 @@
 package dev.hitless.client;
 
 import com.google.protobuf.MessageLite;
+import dev.hitless.wire.api.CancelCommitRequest;
+import dev.hitless.wire.api.Cancellation;
+import dev.hitless.wire.api.Cancellations;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.GetCommitRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.QueuePage;
+import dev.hitless.wire.api.QueueRequest;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +117,50 @@ public final class HitlessClient implements AutoCloseable {
         GetCommitRequest.newBuilder().setTenant(tenant).setRequestId(requestId).build(),
         Timing.unhedged(CALL_PATIENCE),
         Problem::hasSwitchCount);
+  }
+
+  /**
+   * Has a request id refused, unless it has an outcome already, which the result then gives. The
+   * future fails with {@link CallFailure}.
+   */
+  public CompletableFuture<Cancellation> cancel(String tenant, String requestId) {
+    return call(
+        OperatorGrpc.getCancelCommitMethod(),
+        CancelCommitRequest.newBuilder().setTenant(tenant).setRequestId(requestId).build());
+  }
+
+  /** The commits that have no outcome yet and that the filter selects, from all of its pages. */
+  public CompletableFuture<QueuePage> queue(QueueRequest filter) {
+    return allPages(OperatorGrpc.getListQueueMethod(), filter, QueuePage::getNextPageToken)
+        .thenApply(
+            pages -> {
+              var all = QueuePage.newBuilder();
+              pages.forEach(all::mergeFrom);
+              return all.clearNextPageToken().build();
+            });
+  }
+
+  /** Cancels what {@link #queue} would list. The filter must name a tenant or a token. */
+  public CompletableFuture<Cancellations> cancelQueued(QueueRequest filter) {
+    return allPages(OperatorGrpc.getCancelQueuedMethod(), filter, Cancellations::getNextPageToken)
+        .thenApply(
+            pages -> {
+              var all = Cancellations.newBuilder();
+              pages.forEach(all::mergeFrom);
+              return all.clearNextPageToken().build();
+            });
+  }
+
+  private <R> CompletableFuture<List<R>> allPages(
+      MethodDescriptor<QueueRequest, R> method, QueueRequest filter, Function<R, String> next) {
+    return call(method, filter)
+        .thenCompose(
+            page ->
+                next.apply(page).isEmpty()
+                    ? CompletableFuture.completedFuture(List.of(page))
+                    : allPages(
+                            method, filter.toBuilder().setPageToken(next.apply(page)).build(), next)
+                        .thenApply(rest -> Stream.concat(Stream.of(page), rest.stream()).toList()));
   }
 
   /** As the other form, with patience for 30 seconds. */

@@ -184,7 +184,7 @@ final class Submission {
 
   private String howToFindOut() {
     return "The change takes effect everywhere or nowhere. To settle it, run the same command with"
-        + " --request-id %s, or look: hitless status %s %1$s"
+        + " --request-id %s, or look: hitless status %s %1$s. To call it off: hitless cancel %2$s %1$s"
             .formatted(request.getRequestId(), request.getTenant());
   }
 }

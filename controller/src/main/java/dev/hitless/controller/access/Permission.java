@@ -6,6 +6,7 @@ public enum Permission {
   READ("For any token. An operator sees only its own tenants."),
   READ_TENANT("For a viewer, an admin, or an operator of the tenant."),
   CHANGE_TENANT("For an admin, or an operator of the tenant."),
+  CHANGE_OWN("For an admin, or an operator, who reaches only its own tenants."),
   INSPECT("For an admin."),
   ADMINISTER("For an admin.");
 
@@ -25,6 +26,6 @@ public enum Permission {
 
   /** Whether such a call goes into the audit trail even when it is allowed. */
   public boolean changes() {
-    return this == CHANGE_TENANT || this == ADMINISTER;
+    return this == CHANGE_TENANT || this == CHANGE_OWN || this == ADMINISTER;
   }
 }

@@ -31,6 +31,7 @@ public record Principal(String name, Role role, List<String> tenants, String tok
       case READ -> role == Role.OPERATOR || seesAll();
       case READ_TENANT -> sees(tenant);
       case CHANGE_TENANT -> role == Role.ADMIN || operates(tenant);
+      case CHANGE_OWN -> role == Role.ADMIN || role == Role.OPERATOR;
       case INSPECT, ADMINISTER -> role == Role.ADMIN;
     };
   }
@@ -39,12 +40,21 @@ public record Principal(String name, Role role, List<String> tenants, String tok
     return seesAll() || operates(tenant);
   }
 
+  /** The names and prefixes of the tenants that it sees. */
+  public List<String> visible() {
+    return seesAll() ? List.of("*") : role == Role.OPERATOR ? tenants : List.of();
+  }
+
   private boolean seesAll() {
     return role == Role.ADMIN || role == Role.VIEWER;
   }
 
   private boolean operates(String tenant) {
-    return role == Role.OPERATOR && tenants.stream().anyMatch(pattern -> covers(pattern, tenant));
+    return role == Role.OPERATOR && covers(tenants, tenant);
+  }
+
+  public static boolean covers(List<String> patterns, String tenant) {
+    return patterns.stream().anyMatch(pattern -> covers(pattern, tenant));
   }
 
   private static boolean covers(String pattern, String tenant) {

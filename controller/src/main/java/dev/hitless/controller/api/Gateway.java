@@ -10,6 +10,8 @@ import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.wire.api.AuditEntry;
+import dev.hitless.wire.api.Cancellation;
+import dev.hitless.wire.api.Cancellations;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
@@ -244,6 +246,8 @@ public final class Gateway {
         switch (answer) {
           case Problem problem -> problem.getMessage();
           case CommitStatus status -> "version " + status.getVersion();
+          case Cancellation one -> one.getResult() + ": " + one.getMessage();
+          case Cancellations many -> describe(many, text(request, "token"));
           default ->
               request.getSerializedSize() > LONGEST_AUDIT_TEXT
                   ? ""
@@ -256,6 +260,20 @@ public final class Gateway {
         .setSubject(shortened(subject.toString()))
         .setOutcome(outcome(answer))
         .setDetail(shortened(detail.strip()));
+  }
+
+  private static String describe(Cancellations many, String token) {
+    List<String> cancelled =
+        many.getCancellationsList().stream()
+            .filter(one -> one.getResult() == Cancellation.Result.CANCELLED)
+            .map(one -> one.getTenant() + " " + one.getRequestId())
+            .toList();
+    return "cancelled %d of %d%s: %s"
+        .formatted(
+            cancelled.size(),
+            many.getCancellationsCount(),
+            token.isEmpty() ? "" : " sent by token %.80s".formatted(token),
+            String.join(", ", cancelled));
   }
 
   private static String shortened(String text) {

@@ -32,7 +32,9 @@ import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeerMessage;
@@ -239,6 +241,16 @@ public final class Controller {
   /** The switches of the fabric that a restore would have to go on without. */
   public List<SwitchId> unheardSwitches() {
     return new Acceptance(ledger(), switches.hellos(), restoreMargin).unheard();
+  }
+
+  /** The tenants that it owns and that have something under way. */
+  public List<TenantId> activeTenants() {
+    return rollouts.tenants();
+  }
+
+  /** The commits that have no outcome yet, if it owns the tenant. */
+  public List<QueuedCommit> queued(TenantId tenant) {
+    return rollouts.queued(tenant);
   }
 
   public Counters counters() {

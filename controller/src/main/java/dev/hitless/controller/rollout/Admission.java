@@ -95,12 +95,6 @@ final class Admission {
     if (!call.getMalformed().isEmpty()) {
       return Optional.of(Obstacle.lasting(Refusal.Reason.INVALID, call.getMalformed()));
     }
-    if (around.ledger().lacksToken(call.getTokenKey())) {
-      return Optional.of(
-          Obstacle.lasting(
-              Refusal.Reason.CANCELLED,
-              "its token was revoked while it waited. Send it with another token and request id"));
-    }
     if (call.hasBaseVersion() && call.getBaseVersion() != base.version().value()) {
       return Optional.of(
           Obstacle.lasting(

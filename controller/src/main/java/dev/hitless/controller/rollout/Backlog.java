@@ -21,6 +21,7 @@ import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Binding;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.PackedChange;
+import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
@@ -28,11 +29,14 @@ import dev.hitless.wire.ledger.Verdict;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -70,6 +74,9 @@ final class Backlog {
   private final Map<String, Binding> unbound = new LinkedHashMap<>();
   private final Map<String, Answer> unrecorded = new LinkedHashMap<>();
 
+  /** By the record that is being made. */
+  private final Set<String> refused = new HashSet<>();
+
   Backlog(
       Surroundings around, Timer timer, FairQueue.Place place, Budgets budgets, Runnable onNews) {
     this.place = place;
@@ -82,6 +89,10 @@ final class Backlog {
 
   int size() {
     return requests.size();
+  }
+
+  Collection<Request> requests() {
+    return requests.values();
   }
 
   Optional<Request> find(String requestId) {
@@ -165,7 +176,8 @@ final class Backlog {
   /** Ends the requests whose time is up, other than those that the open wave decides. */
   void expire(Tenant tenant, TenantRecord.Builder record) {
     for (Request request : requests.values()) {
-      if (tenant.open().filter(wave -> wave.includes(request.id())).isPresent()) {
+      if (refused.contains(request.id())
+          || tenant.open().filter(wave -> wave.includes(request.id())).isPresent()) {
         continue;
       } else if ((request.queued || request.early) && timer.reached(request.lastChanceMs())) {
         turnAway(request);
@@ -191,16 +203,33 @@ final class Backlog {
   }
 
   void refuse(TenantRecord.Builder record, Tenant tenant, String requestId, Refusal found) {
+    Optional<Step> begun = tenant.open().flatMap(wave -> wave.step(requestId));
+    Supplier<Call> call = () -> find(requestId).orElseThrow().call();
+    refuse(
+        record,
+        tenant,
+        requestId,
+        begun.map(Step::getFingerprint).orElseGet(() -> call.get().getFingerprint()),
+        begun.map(Step::getProvenance).orElseGet(() -> call.get().getProvenance()),
+        found);
+  }
+
+  void refuse(
+      TenantRecord.Builder record,
+      Tenant tenant,
+      String requestId,
+      ByteString fingerprint,
+      Provenance provenance,
+      Refusal found) {
+    if (!refused.add(requestId)) {
+      return;
+    }
     Refusal refusal = isForWantOfMajority(found) ? NO_MAJORITY : found;
     String stays =
         tenant.version().equals(Version.NONE)
             ? ". Nothing has changed."
             : ". Version " + tenant.version() + " stays in force.";
-    Optional<Step> begun = tenant.open().flatMap(wave -> wave.step(requestId));
-    Supplier<Call> call = () -> find(requestId).orElseThrow().call();
-    String account =
-        Quota.accountOf(
-            tenant, begun.map(Step::getProvenance).orElseGet(() -> call.get().getProvenance()));
+    String account = Quota.accountOf(tenant, provenance);
     String why = refusal.getMessage();
     why = why.length() > MAX_MESSAGE_LENGTH ? why.substring(0, MAX_MESSAGE_LENGTH) + "..." : why;
     Optional<Answer> instead = Quota.of(around).inPlaceOfRefusal(account, requestId, why);
@@ -211,8 +240,7 @@ final class Backlog {
     record.addRefusals(
         Verdict.newBuilder()
             .setRequestId(requestId)
-            .setFingerprint(
-                begun.map(Step::getFingerprint).orElseGet(() -> call.get().getFingerprint()))
+            .setFingerprint(fingerprint)
             .setAccount(account)
             .setRefusal(refusal.toBuilder().setMessage(why + stays)));
     around.out().count(Counters.Name.COMMITS_REFUSED);
@@ -227,6 +255,7 @@ final class Backlog {
 
   /** Drops the requests that end with no outcome, and gives what to answer them. */
   Map<String, Answer> takeUnrecorded() {
+    refused.clear();
     if (unrecorded.isEmpty()) {
       return Map.of();
     }
@@ -278,8 +307,15 @@ final class Backlog {
     }
   }
 
+  boolean isBeingRefused(String requestId) {
+    return refused.contains(requestId);
+  }
+
   private boolean isEnding(Request request) {
-    return around.nowMs() >= request.deadlineMs() || unrecorded.containsKey(request.id());
+    return around.nowMs() >= request.deadlineMs()
+        || unrecorded.containsKey(request.id())
+        || refused.contains(request.id())
+        || around.ledger().lacksToken(request.call().getTokenKey());
   }
 
   private void fill(Tenant tenant, TenantRecord.Builder record) {
@@ -350,14 +386,18 @@ final class Backlog {
             around.nowMs() + Math.clamp(waitedMs / 16, LEAST_ROOM_POLL_MS, MOST_ROOM_POLL_MS));
       }
     } else if (request.call().getMalformed().isEmpty()
-        && obstacle.refusal().getReason() != Refusal.Reason.CANCELLED
         && waiting.stream().anyMatch(request::interferesWith)) {
       // What is missing may be just what an earlier request is waiting to bring.
       request.waitingFor = Optional.of(obstacle.refusal());
       waiting.add(request);
-    } else if (request.fresh || !request.call().getMalformed().isEmpty()) {
+    } else if (!request.call().getMalformed().isEmpty() || isFresh(request)) {
       refuse(record, tenant, request.id(), obstacle.refusal());
-    } else if (!request.readAsked) {
+    }
+  }
+
+  /** Whether the ledger has been read since the request arrived. If not, it will be. */
+  boolean isFresh(Request request) {
+    if (!request.readAsked) {
       request.readAsked = true;
       around
           .replica()
@@ -367,6 +407,7 @@ final class Backlog {
                 onNews.run();
               });
     }
+    return request.fresh;
   }
 
   /**

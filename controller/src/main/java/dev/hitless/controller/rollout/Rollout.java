@@ -17,6 +17,7 @@ import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.CommitPhase;
+import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -57,6 +58,7 @@ final class Rollout {
   private final Backlog backlog;
   private final Claims claims;
   private final Waiters waiters;
+  private final Cancellations cancellations;
   private final ConfirmTimer confirmTimer;
   private final FairQueue.Place place;
   private final Runnable onNews;
@@ -81,6 +83,7 @@ final class Rollout {
     backlog = new Backlog(around, timer, place, budgets, onNews);
     claims = new Claims(around, timer, delivery, tenant);
     waiters = new Waiters(around, timer, delivery, claims, budgets, onNews);
+    cancellations = new Cancellations(around, backlog, waiters);
     confirmTimer = new ConfirmTimer(around, timer);
     phaseBeganMs = around.nowMs();
     findNeeded();
@@ -122,6 +125,29 @@ final class Rollout {
       backlog.bind(requestId, other.get(), account);
     }
     waiters.add(caller, call, outcome, isNew);
+  }
+
+  /** The call gets the first outcome that the ledger records for the id, whichever that is. */
+  void cancel(Caller caller, Call call) {
+    follow();
+    String requestId = call.getRequestId();
+    Optional<Outcome> outcome = around.ledger().archive().outcome(tenant.id(), requestId);
+    String account = Quota.accountOf(tenant, call.getProvenance());
+    Optional<Answer> objection =
+        Quota.of(around)
+            .inPlaceOfRefusal(account, requestId, "cancelled")
+            .or(() -> around.switches().quarantines().whyHeld().map(Answers::undecided));
+    if (outcome.isEmpty() && objection.isPresent()) {
+      around.post().answer(caller, objection.get());
+    } else {
+      waiters.add(caller, call, outcome, false);
+    }
+  }
+
+  /** The requests that have no outcome yet. */
+  List<QueuedCommit> queued() {
+    return new QueueListing(around, tenant, backlog, this::phaseOf)
+        .list(tenant.open().map(this::unprepared).orElse(List.of()));
   }
 
   /** Answers a lookup or a status call. A linearizable one needs a read of the ledger first. */
@@ -240,6 +266,7 @@ final class Rollout {
     var record = TenantRecord.newBuilder();
     confirmTimer.takeRollback(tenant).ifPresent(backlog::add);
     backlog.addBindings(record);
+    cancellations.addTo(record, tenant);
     backlog.expire(tenant, record);
     Optional<Wave> open = tenant.open();
     if (open.isPresent()) {
@@ -296,7 +323,7 @@ final class Rollout {
       wave.steps().stream()
           .filter(step -> deadlineOf(wave, step).map(timer::reached).orElse(false))
           .forEach(step -> backlog.refuse(record, tenant, step.getRequestId(), refusal));
-    } else if (around.ledger().hasRevokedToken(wave)) {
+    } else if (wave.steps().stream().map(Step::getRequestId).anyMatch(backlog::isBeingRefused)) {
       record.setAbort(Abort.getDefaultInstance());
     } else if (needed.stream().allMatch(id -> delivery.hasPrepared(id, wave))) {
       record.setCommit(Commit.getDefaultInstance());

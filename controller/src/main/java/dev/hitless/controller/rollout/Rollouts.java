@@ -12,6 +12,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.peer.Call;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -64,6 +65,8 @@ public final class Rollouts {
       parked.add(new Parked(caller, call, around.nowMs() + PARKED_MS));
     } else if (call.getKind() == Call.Kind.COMMIT) {
       change(id, rollout -> rollout.commit(caller, call));
+    } else if (call.getKind() == Call.Kind.CANCEL) {
+      change(id, rollout -> rollout.cancel(caller, call));
     } else if (call.getKind() == Call.Kind.AWAIT
         && around.ledger().archive().outcome(id, call.getRequestId()).isPresent()) {
       // An outcome never changes, so only its absence needs a read.
@@ -194,6 +197,15 @@ public final class Rollouts {
   private Rollout newRollout(TenantId id) {
     return new Rollout(
         around, around.ledger().tenantOrUnborn(id), queue, budgets, () -> stirred.add(id));
+  }
+
+  public List<TenantId> tenants() {
+    return List.copyOf(active.keySet());
+  }
+
+  public List<QueuedCommit> queued(TenantId id) {
+    Rollout rollout = active.get(id);
+    return rollout == null ? List.of() : rollout.queued();
   }
 
   /** How many tenants' newest commits are in each step; under no step, those being collected. */

@@ -39,6 +39,7 @@ final class Waiters {
     final ByteString fingerprint;
     final Stage wanted;
     final Call.Kind kind;
+    final String author;
     final long deadlineMs;
     final Shares.Claim room;
 
@@ -56,12 +57,15 @@ final class Waiters {
       this.fingerprint = call.getFingerprint();
       this.wanted = call.getWait();
       this.kind = call.getKind();
+      this.author = call.getProvenance().getAuthor();
       this.deadlineMs = nowMs + Integer.toUnsignedLong(call.getTimeoutMs());
       this.outcome = outcome;
     }
 
     boolean isAnotherChangeThan(Outcome first) {
-      return kind == Call.Kind.COMMIT && !fingerprint.equals(first.getFingerprint());
+      return kind == Call.Kind.COMMIT
+          && !fingerprint.equals(first.getFingerprint())
+          && !Cancellations.isInAdvance(first);
     }
   }
 
@@ -114,7 +118,10 @@ final class Waiters {
     }
   }
 
-  /** {@code first} if this call has just put the request in the backlog. */
+  /**
+   * {@code first} if this call has just put the request in the backlog. A cancellation takes no
+   * room, since it is most needed when there is none.
+   */
   void add(Caller caller, Call call, Optional<Outcome> outcome, boolean first) {
     var waiter = new Waiter(call, outcome, around.nowMs(), onNews);
     waiter.first = first;
@@ -122,9 +129,20 @@ final class Waiters {
       waiter.clock =
           clockOf(waiter.requestId).or(() -> Optional.of(new PhaseClock(around.nowMs())));
     }
-    if (waiters.putIfAbsent(caller, waiter) == null && !first) {
+    if (waiters.putIfAbsent(caller, waiter) == null && !first && waiter.kind != Call.Kind.CANCEL) {
       waiter.room.moveTo(budgets.ready());
     }
+  }
+
+  /** Who asks for which undecided request ids to be cancelled. */
+  Map<String, String> cancellations() {
+    Map<String, String> authors = new LinkedHashMap<>();
+    for (Waiter waiter : waiters.values()) {
+      if (waiter.kind == Call.Kind.CANCEL && waiter.outcome.isEmpty()) {
+        authors.putIfAbsent(waiter.requestId, waiter.author);
+      }
+    }
+    return authors;
   }
 
   /** Moves the calls that may wait long to the budget for those. */
@@ -132,7 +150,7 @@ final class Waiters {
     for (Waiter waiter : waiters.values()) {
       if (waiter.outcome.isPresent()
           ? timer.reached(waiter.decidedMs + BLOCKED_MS)
-          : !waiter.first && isBlocked.test(waiter.requestId)) {
+          : !waiter.first && waiter.kind != Call.Kind.CANCEL && isBlocked.test(waiter.requestId)) {
         waiter.room.moveTo(budgets.blocked());
       }
     }
@@ -267,7 +285,8 @@ final class Waiters {
         inForce.isBefore(version)
             ? Stage.COMMITTED
             : tenant.collected().isBefore(version) ? Stage.IN_FORCE : Stage.COLLECTED;
-    boolean settling = inDoubt && !timer.reached(takenOverMs + SETTLING_MS);
+    boolean settling =
+        inDoubt && waiter.kind != Call.Kind.CANCEL && !timer.reached(takenOverMs + SETTLING_MS);
     boolean enough = stage.getNumber() >= waiter.wanted.getNumber() && !settling;
     return enough || timer.reached(waiter.deadlineMs) || waitsOnlyForEvicted(version)
         ? Optional.of(standing(tenant, version, stage, inForce))

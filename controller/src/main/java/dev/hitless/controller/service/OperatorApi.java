@@ -1,6 +1,7 @@
 package dev.hitless.controller.service;
 
 import static dev.hitless.controller.access.Permission.ADMINISTER;
+import static dev.hitless.controller.access.Permission.CHANGE_OWN;
 import static dev.hitless.controller.access.Permission.CHANGE_TENANT;
 import static dev.hitless.controller.access.Permission.INSPECT;
 import static dev.hitless.controller.access.Permission.NONE;
@@ -30,6 +31,7 @@ public final class OperatorApi {
   public static List<Endpoint<?, ?>> endpoints(Parts parts) {
     var api = new OperatorApi(parts);
     api.addTenants();
+    api.addQueue();
     api.addFabric();
     api.addCluster();
     api.addQuarantine();
@@ -48,6 +50,13 @@ public final class OperatorApi {
     add(OperatorGrpc.getGetHistoryMethod(), READ_TENANT, (_, request) -> policies.history(request));
     add(OperatorGrpc.getGetDiffMethod(), READ_TENANT, (_, request) -> policies.diff(request));
     add(OperatorGrpc.getWatchMethod(), READ, watches::watch);
+  }
+
+  private void addQueue() {
+    var queue = new QueueCalls(parts.desk(), new Colleagues(parts.peers()));
+    add(OperatorGrpc.getListQueueMethod(), READ, queue::list);
+    add(OperatorGrpc.getCancelCommitMethod(), CHANGE_TENANT, queue::cancel);
+    add(OperatorGrpc.getCancelQueuedMethod(), CHANGE_OWN, queue::cancelPage);
   }
 
   private void addFabric() {

@@ -17,9 +17,11 @@ import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.ListTurnedAwayRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.TurnedAwayList;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.PeerQueriesGrpc;
+import dev.hitless.wire.peer.QueueQuery;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +125,11 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
   @Override
   public void listTurnedAway(ListTurnedAwayRequest request, StreamObserver<TurnedAwayList> reply) {
     answer(reply, () -> turnedAway.own(request));
+  }
+
+  @Override
+  public void listQueue(QueueQuery query, StreamObserver<QueuePage> reply) {
+    answer(reply, () -> new OwnQueue(desk).list(query));
   }
 
   private static <A> void answer(StreamObserver<A> reply, Supplier<A> work) {

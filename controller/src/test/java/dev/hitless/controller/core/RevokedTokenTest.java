@@ -36,6 +36,19 @@ class RevokedTokenTest extends ThreeSwitches {
   }
 
   @Test
+  void commitBehindAnotherTokensStuckWaveIsCancelledWithoutWaitingForIt() {
+    bench.agent(CORE).connected = false;
+    CallId stuck = submit(call(new Change.Builder().put(CORE, rule(4)), Stage.IN_FORCE));
+    bench.runUntil(() -> acme().open().isPresent());
+    CallId waiting = submitWithToken(3);
+    bench.run(10);
+    set(Setting.newBuilder().setKey(KEY));
+
+    assertThat(bench.await(waiting).getRefused().getReason()).isEqualTo(Refusal.Reason.CANCELLED);
+    assertThat(bench.isAnswered(stuck)).isFalse();
+  }
+
+  @Test
   void commitThatWaitsForASwitchToPrepareIsCancelled() {
     bench.agent(CORE).connected = false;
     CallId waiting = submitWithToken(3);

@@ -11,6 +11,7 @@ import dev.hitless.protocol.Problems;
 import dev.hitless.trust.Secrets;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.QueueRequest;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.MethodDescriptor;
@@ -38,7 +39,7 @@ class AccessTest {
   private static final String OPEN = "Ping";
   private static final String GENERAL =
       OPEN
-          + " ListTenants Watch GetFabric GetSwitch ListTurnedAway ListSwitches GetCluster GetActivity";
+          + " ListTenants ListQueue Watch GetFabric GetSwitch ListTurnedAway ListSwitches GetCluster GetActivity";
   private static final String READING = GENERAL + " GetCommit GetTenant GetHistory GetDiff";
 
   private final Map<String, String> secrets = new HashMap<>(Map.of("none", "", "forged", "x"));
@@ -79,9 +80,9 @@ class AccessTest {
     return Stream.of(
         Arguments.of("none", 401, OPEN),
         Arguments.of("forged", 401, OPEN),
-        Arguments.of("foreign", 403, GENERAL),
+        Arguments.of("foreign", 403, GENERAL + " CancelQueued"),
         Arguments.of("viewer", 403, READING),
-        Arguments.of("own", 403, READING + " Commit"),
+        Arguments.of("own", 403, READING + " Commit CancelCommit CancelQueued"),
         Arguments.of("root", 403, all));
   }
 
@@ -135,7 +136,9 @@ class AccessTest {
     Message.Builder request = Objects.requireNonNull(marshaller.getMessagePrototype()).toBuilder();
     for (Descriptors.FieldDescriptor field : request.getDescriptorForType().getFields()) {
       switch (field.getName()) {
-        case "tenant" -> request.setField(field, "acme-web");
+        // Over HTTP, too, only a tenant in the path is filled in.
+        case "tenant" ->
+            request.setField(field, request instanceof QueueRequest.Builder ? "" : "acme-web");
         case "revision" -> request.setField(field, 0);
         default -> {}
       }

@@ -61,6 +61,9 @@ public final class AnswerCheck {
               "%s was acknowledged as version %d, and is not"
                   .formatted(call.getRequestId(), version));
     }
+    if (call.getKind() == Call.Kind.CANCEL) {
+      engine.reach(RarePath.CANCELLATION_TOO_LATE);
+    }
     requireOwnOutcome();
     int inForce =
         Math.max(
@@ -98,6 +101,9 @@ public final class AnswerCheck {
       history.turnAway(call);
       return;
     }
+    Check.RIGHT_VERDICT.require(
+        call.getKind() != Call.Kind.CANCEL || history.wasRefused(call.getRequestId()),
+        () -> call.getRequestId() + " was said to be cancelled before the ledger had recorded it");
     requireOwnOutcome();
     history.refuse(call.getRequestId(), refusal);
     boolean late = TenantHistory.isForLateness(refusal);

@@ -36,7 +36,7 @@ final class LedgerWatch {
   private static final int AUDIT_EVERY_RECORDS = 16;
 
   /** By whom, and in which fabric, a tenant's latest wave was begun. */
-  private record Begun(long incarnation, Fabric fabric) {}
+  private record Begun(long incarnation, Fabric fabric, int steps) {}
 
   private Disk disk = new Disk();
   private Ledger ledger = new Ledger(disk);
@@ -117,7 +117,7 @@ final class LedgerWatch {
       engine.reach(RarePath.REQUEST_ID_BOUND);
       return;
     }
-    requireTokenFits(history.tokenKeyOf(requestId), requestId, outcome);
+    requireCancelledOnlyIfDue(history, requestId, outcome);
     if (outcome.hasRefusal()) {
       history.refuse(requestId, outcome.getRefusal());
       return;
@@ -139,13 +139,19 @@ final class LedgerWatch {
     }
   }
 
-  private void requireTokenFits(String tokenKey, String requestId, Outcome outcome) {
+  private void requireCancelledOnlyIfDue(TenantHistory history, String requestId, Outcome outcome) {
+    String tokenKey = history.tokenKeyOf(requestId);
     boolean revoked = !tokenKey.isEmpty() && ledger.setting(tokenKey).isEmpty();
     Check.REVOKED_TOKEN_COMMITS_NOTHING.require(
-        revoked
-            ? outcome.hasRefusal()
-            : outcome.getRefusal().getReason() != Refusal.Reason.CANCELLED,
-        () -> requestId + (revoked ? " committed after its token had gone" : " was cancelled"));
+        !revoked || outcome.hasRefusal(), () -> requestId + " committed after its token had gone");
+    if (outcome.getRefusal().getReason() == Refusal.Reason.CANCELLED) {
+      Check.RIGHT_VERDICT.require(
+          revoked || history.wasAskedToCancel(requestId),
+          () -> requestId + " was cancelled, and nobody asked for that");
+      if (outcome.getFingerprint().isEmpty()) {
+        engine.reach(RarePath.CANCELLED_IN_ADVANCE);
+      }
+    }
   }
 
   private static void requireValid(TenantHistory history, Fabric fabric) {
@@ -178,10 +184,18 @@ final class LedgerWatch {
   private void countPaths(LedgerRecord envelope, Tenant tenant, int decided) {
     TenantRecord record = envelope.getTenant();
     if (record.hasBegin()) {
-      begun.put(tenant.id(), new Begun(envelope.getIncarnation(), ledger.fabric()));
+      begun.put(
+          tenant.id(),
+          new Begun(envelope.getIncarnation(), ledger.fabric(), record.getBegin().getStepsCount()));
     }
     reachIf(record.hasBegin() && tenant.open().isEmpty(), RarePath.BEGIN_LOST_RACE);
     reachIf(record.hasAbort(), RarePath.WAVE_ABORTED);
+    reachIf(
+        record.hasAbort()
+            && record.getRefusalsCount() < Objects.requireNonNull(begun.get(tenant.id())).steps()
+            && record.getRefusalsList().stream()
+                .anyMatch(each -> each.getRefusal().getReason() == Refusal.Reason.CANCELLED),
+        RarePath.CANCELLED_OUT_OF_A_SHARED_WAVE);
     reachIf(record.getProgress().getWidenCount() > 0, RarePath.PIN_WIDENED);
     if (record.hasCommit()) {
       reachIf(tenant.live().size() == LiveSlice.MOST_ROWS, RarePath.LIVE_VERSIONS_AT_BOUND);

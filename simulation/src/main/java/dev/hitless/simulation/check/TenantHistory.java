@@ -46,6 +46,7 @@ public final class TenantHistory {
   private final Set<ByteString> turnedAway = new HashSet<>();
   private final Map<String, Integer> committed = new HashMap<>();
   private final Set<String> refused = new HashSet<>();
+  private final Set<String> toCancel = new HashSet<>();
   private final BitSet waveEnds = new BitSet();
   private final BitSet skipped = new BitSet();
   private final NavigableMap<Integer, Lost> lost = new TreeMap<>();
@@ -178,6 +179,14 @@ public final class TenantHistory {
     submitted.put(request.call().getFingerprint(), request);
   }
 
+  public void askToCancel(String requestId) {
+    toCancel.add(requestId);
+  }
+
+  boolean wasAskedToCancel(String requestId) {
+    return toCancel.contains(requestId);
+  }
+
   /** The ledger has given the request id to that change. It never gives it to another. */
   void bind(String requestId, ByteString fingerprint) {
     Check.ONE_CHANGE_PER_REQUEST_ID.require(
@@ -187,7 +196,10 @@ public final class TenantHistory {
   }
 
   boolean isFirstChange(Call call) {
-    return call.getFingerprint().equals(firstChanges.get(call.getRequestId()));
+    ByteString first = firstChanges.get(call.getRequestId());
+    // An id that is cancelled before any change has come under it belongs to them all.
+    return call.getFingerprint().equals(first)
+        || (ByteString.EMPTY.equals(first) && wasAskedToCancel(call.getRequestId()));
   }
 
   /** It was told that its request id is another change's. */

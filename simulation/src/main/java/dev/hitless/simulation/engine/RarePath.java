@@ -43,6 +43,11 @@ public enum RarePath {
   COMMIT_HEDGED,
   /** Another change came under a request id that had no outcome yet. */
   REQUEST_ID_BOUND,
+  /** A request id was cancelled while its owner knew nothing of it. */
+  CANCELLED_IN_ADVANCE,
+  CANCELLED_OUT_OF_A_SHARED_WAVE,
+  /** A cancellation lost to the commit. */
+  CANCELLATION_TOO_LATE,
   ANSWERED_WITH_PENDING_EDGES,
   /** A version was said to be in force before an edge that it doesn't concern had flipped. */
   IN_FORCE_AT_A_BYSTANDER,

@@ -36,6 +36,7 @@ public final class Operators {
   private final Dice dice;
   private final List<Amendments.Kind> kinds;
   private final int hastyPercent;
+  private final int cancellingPercent;
   private final Tokens tokens;
 
   public Operators(Cluster cluster, Referee referee) {
@@ -45,6 +46,7 @@ public final class Operators {
     dice = engine.dice();
     kinds = dice.lopsided(List.of(Amendments.Kind.values()));
     hastyPercent = dice.oneOf(0, 10, 50);
+    cancellingPercent = dice.oneOf(0, 5, 30);
     tokens = new Tokens(cluster);
   }
 
@@ -115,8 +117,22 @@ public final class Operators {
     if (dice.percent(40)) {
       engine.after(dice.spread(MILLISECOND, 2 * SECOND), () -> askAgain(conversation.call()));
     }
+    if (dice.percent(cancellingPercent)) {
+      engine.after(dice.spread(100, SECOND), () -> cancel(tenant, conversation.call()));
+    }
     if (dice.percent(8)) {
       engine.after(dice.spread(100, 2 * SECOND), () -> reuse(tenant, call.getRequestId()));
+    }
+  }
+
+  private void cancel(TenantHistory tenant, Call commit) {
+    tenant.askToCancel(commit.getRequestId());
+    Call.Builder call = question(commit, Call.Kind.CANCEL).toBuilder();
+    Conversation conversation = converse(call.setRequestId(commit.getRequestId()).build());
+    if (dice.percent(20)) {
+      conversation.askOnce();
+    } else {
+      insisting.add(conversation.insist());
     }
   }
 
