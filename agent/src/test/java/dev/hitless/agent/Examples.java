@@ -10,6 +10,7 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.DigestKeys;
@@ -62,13 +63,17 @@ public final class Examples {
   public static LiveSlice live(int stamp, Slice... slices) {
     List<LiveSlice.Row> rows =
         IntStream.range(0, slices.length)
-            .mapToObj(i -> new LiveSlice.Row(new Version(i + 1), slices[i]))
+            .mapToObj(i -> row(i + 1, slices[i], i + 1 < slices.length ? i + 1 : 0))
             .toList();
-    return new LiveSlice(rows, true, new Version(stamp));
+    return new LiveSlice(rows, true, Stamp.firstOf(new Version(stamp)));
+  }
+
+  public static LiveSlice.Row row(int version, Slice slice, int series) {
+    return new LiveSlice.Row(new Version(version), slice, new Version(series));
   }
 
   public static LiveSlice settled(int version, Slice slice) {
-    var stamp = new Version(slice.attachmentCount() > 0 ? version : 0);
+    var stamp = Stamp.firstOf(new Version(slice.attachmentCount() > 0 ? version : 0));
     return new LiveSlice(List.of(new LiveSlice.Row(new Version(version), slice)), true, stamp);
   }
 
@@ -89,13 +94,18 @@ public final class Examples {
     return new Probe(1, 0, vlan, address(0xffff), address(host), Match.UDP, 1, 2).toFrame();
   }
 
-  /** As tenant 7's frames are on a link: no VLAN tag, and the tenant and version as addresses. */
+  /** As tenant 7's frames are on a link: no VLAN tag, and the tenant and stamp as addresses. */
   public static byte[] tagged(int version, int host) {
+    return tagged(version, version, host);
+  }
+
+  public static byte[] tagged(int version, int series, int host) {
     byte[] frame = frame(20, host);
     return ByteBuffer.allocate(frame.length - 4)
         .putShort((short) 0x0200)
         .putInt(7)
-        .putShort((short) 0x0200)
+        .put((byte) (series >>> 8 << 2 | 2))
+        .put((byte) series)
         .putInt(version)
         .put(frame, 16, frame.length - 16)
         .array();
@@ -104,21 +114,27 @@ public final class Examples {
   /** Few enough distinct entries that the slices of one tenant share many. */
   public static LiveSlice randomLive(Random random, int tenant, List<Slice> reusable) {
     var rows = new ArrayList<LiveSlice.Row>();
+    boolean openEnded = random.nextInt(4) > 0;
     int version = 0;
+    int series = 1;
     for (int count = random.nextInt(10) == 0 ? LiveSlice.MOST_ROWS : random.nextInt(4);
         count > 0;
         count--) {
       version += 1 + random.nextInt(2);
       boolean reuse = !reusable.isEmpty() && random.nextInt(3) > 0 && count < 5;
       Slice slice = reuse ? pick(random, reusable) : randomSlice(random, tenant);
-      rows.add(new LiveSlice.Row(new Version(version), slice));
+      boolean endsSeries = random.nextBoolean() && (count > 1 || !openEnded);
+      rows.add(row(version, slice, endsSeries ? series : 0));
+      series = endsSeries ? version + 1 : series;
     }
     if (rows.isEmpty()) {
       return LiveSlice.ABSENT;
     }
     LiveSlice.Row stamped = pick(random, rows);
-    Version stamp = stamped.slice().attachmentCount() > 0 ? stamped.version() : Version.NONE;
-    return new LiveSlice(rows, random.nextInt(4) > 0, stamp);
+    var stamp =
+        new Stamp(stamped.version(), stamped.servesSeries() ? stamped.series() : stamped.version());
+    return new LiveSlice(
+        rows, openEnded, stamped.slice().attachmentCount() > 0 ? stamp : Stamp.NONE);
   }
 
   private static Slice randomSlice(Random random, int tenant) {

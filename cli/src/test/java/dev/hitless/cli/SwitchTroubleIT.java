@@ -170,6 +170,32 @@ class SwitchTroubleIT {
         .until(() -> lab.rules("spine-1", number).size() + lab.rules("leaf-2", number).size() == 2);
   }
 
+  /** Whether or not the hang is noticed before a commit comes, the later commits must succeed. */
+  @Test
+  void commitsThatFailOnHangingSwitchesStopNoOther() {
+    lab.committed(change(forward("spine-2", 2)).setWait(COLLECTED));
+    List<String> spines = List.of("spine-1", "spine-2");
+    lab.parts().switches().pause(spines);
+    try {
+      for (String spine : List.of("spine-1", "spine-1", "spine-2")) {
+        lab.refused(change(drop(spine, ROUTE)).setTimeoutMs(300));
+      }
+      assertThat(lab.committed(change(deliver(2)).setTimeoutMs(10_000)).getVersion()).isEqualTo(3);
+
+      // The switch carries out the failed commit's prepare, and no agent is there to undo it.
+      lab.silence("spine-1");
+    } finally {
+      lab.parts().switches().resume(spines);
+    }
+    try {
+      assertThat(probe()).contains("spine-1", "Delivered at leaf-2 port 2");
+      assertThat(lab.committed(change(deliver(1))).getVersion()).isEqualTo(4);
+      assertThat(probe()).contains("spine-1", "Delivered at leaf-2 port 1");
+    } finally {
+      lab.revive("spine-1");
+    }
+  }
+
   @Test
   void ofTenantsThatRaceForRoomExactlyOneWins() {
     var cluster = GetClusterRequest.getDefaultInstance();

@@ -5,36 +5,59 @@ import java.util.List;
 
 /**
  * Everything that one switch holds for one tenant: a row for each version that packets may carry,
- * and the version to stamp. A packet whose version has no row is dropped.
+ * and the stamp. A packet whose version has no row is dropped.
  *
  * @param rows in rising order of version, none of them empty
  * @param openEnded whether the last row also serves every later version; its own is then the floor
- * @param stamp the version given to packets that enter here, or {@link Version#NONE}. Only the
- *     attachments of that version's row admit packets; those of the other rows are reserved.
+ * @param stamp given to packets that enter here, or {@link Stamp#NONE}. Only the attachments of its
+ *     version's row admit packets; those of the other rows are reserved.
  */
-public record LiveSlice(List<Row> rows, boolean openEnded, Version stamp) {
+public record LiveSlice(List<Row> rows, boolean openEnded, Stamp stamp) {
   /** Bounds a tenant's live versions, the one being prepared included. */
   public static final int MOST_ROWS = 32;
 
-  public static final LiveSlice ABSENT = new LiveSlice(List.of(), false, Version.NONE);
+  public static final LiveSlice ABSENT = new LiveSlice(List.of(), false, Stamp.NONE);
 
-  /** What packets of one version see. */
-  public record Row(Version version, Slice slice) {}
+  /**
+   * What packets of one version see.
+   *
+   * @param series unless {@link Version#NONE}, the row also serves the later versions of that
+   *     series, ahead of the open-ended row. There are such versions only if the wave that followed
+   *     this one was aborted, which this switch may never have heard
+   */
+  public record Row(Version version, Slice slice, Version series) {
+    public Row(Version version, Slice slice) {
+      this(version, slice, Version.NONE);
+    }
+
+    public boolean servesSeries() {
+      return !series.equals(Version.NONE);
+    }
+  }
 
   /** Table entries, counting once those that several rows share. */
   public record Size(int rules, int attachments) {}
 
-  /** What a switch should hold, given the tenant's live policies from oldest to newest. */
+  /** What a switch should hold if every version is a series of its own. */
   public static LiveSlice of(SwitchId switchId, List<Policy> policies, Policy committed) {
+    return of(switchId, policies, committed, Stamps.UNSHARED);
+  }
+
+  /** What a switch should hold, given the tenant's live policies from oldest to newest. */
+  public static LiveSlice of(
+      SwitchId switchId, List<Policy> policies, Policy committed, Stamps stamps) {
     Policy newest = policies.getLast();
     Slice last = newest.sliceOn(switchId);
     Version floor = last.isEmpty() ? newest.version() : newest.changedAt(switchId);
     var rows = new ArrayList<Row>(2);
     for (Policy policy : policies) {
-      if (policy.version().isBefore(floor)) {
+      Version version = policy.version();
+      if (version.isBefore(floor)) {
         Slice slice = policy.sliceOn(switchId);
         if (!slice.isEmpty()) {
-          rows.add(new Row(policy.version(), slice));
+          Version series =
+              stamps.continuesAfter(version) ? Version.NONE : stamps.of(version).series();
+          rows.add(new Row(version, slice, series));
         }
       }
     }
@@ -44,7 +67,7 @@ public record LiveSlice(List<Row> rows, boolean openEnded, Version stamp) {
     boolean edge = (committed == newest ? last : committed.sliceOn(switchId)).attachmentCount() > 0;
     return rows.isEmpty()
         ? ABSENT
-        : new LiveSlice(rows, !last.isEmpty(), edge ? committed.version() : Version.NONE);
+        : new LiveSlice(rows, !last.isEmpty(), edge ? stamps.of(committed.version()) : Stamp.NONE);
   }
 
   public boolean isAbsent() {
@@ -56,7 +79,26 @@ public record LiveSlice(List<Row> rows, boolean openEnded, Version stamp) {
     return rows.isEmpty() || (openEnded && rows.size() == 1);
   }
 
-  /** What a packet of that version sees. */
+  /** What a packet with that stamp sees, even if the switch has missed an abort. */
+  public Slice seenBy(Stamp packet) {
+    Row taken = openEnded ? rows.getLast() : null;
+    for (Row row : rows) {
+      if (row.servesSeries()) {
+        taken = row.series().equals(packet.series()) ? row : taken;
+      } else if (!isOpenEnded(row) && row.version().equals(packet.version())) {
+        return row.slice();
+      }
+    }
+    return taken == null || packet.version().isBefore(taken.version())
+        ? Slice.EMPTY
+        : taken.slice();
+  }
+
+  public boolean isOpenEnded(Row row) {
+    return openEnded && row.version().equals(rows.getLast().version());
+  }
+
+  /** What it holds for that version, which is live or is the one being prepared. */
   public Slice at(Version version) {
     for (Row row : rows) {
       if (row.version().equals(version)) {
@@ -69,20 +111,23 @@ public record LiveSlice(List<Row> rows, boolean openEnded, Version stamp) {
   }
 
   /**
-   * This slice, with a row in front for each of those versions that shows its packets what {@code
+   * This slice, with a row in front for each of those stamps that shows its packets what {@code
    * held} shows them.
    *
-   * @param versions in rising order, and below this slice's
+   * @param stamps in rising order of version, and below this slice's
    * @param keepStamp whether to stamp as {@code held} does, if that version still has a row
    */
-  public LiveSlice keeping(LiveSlice held, List<Version> versions, boolean keepStamp) {
+  public LiveSlice keeping(LiveSlice held, List<Stamp> stamps, boolean keepStamp) {
     var all = new ArrayList<Row>();
-    versions.forEach(version -> all.add(new Row(version, held.at(version))));
+    stamps.forEach(kept -> all.add(new Row(kept.version(), held.seenBy(kept))));
     all.removeIf(row -> row.slice().isEmpty());
     all.addAll(rows);
     boolean stampHasRow =
         all.stream()
-            .anyMatch(row -> row.version().equals(held.stamp) && row.slice().attachmentCount() > 0);
+            .anyMatch(
+                row ->
+                    row.version().equals(held.stamp.version())
+                        && row.slice().attachmentCount() > 0);
     return all.isEmpty()
         ? ABSENT
         : new LiveSlice(List.copyOf(all), openEnded, keepStamp && stampHasRow ? held.stamp : stamp);
@@ -119,13 +164,18 @@ public record LiveSlice(List<Row> rows, boolean openEnded, Version stamp) {
     if (isAbsent()) {
       return 0;
     }
-    long[] words = new long[1 + 2 * rows.size()];
+    long[] words = new long[2 + 2 * rows.size()];
     int at = 0;
-    words[at++] = (long) tenant.value() << 32 | (long) stamp.value() << 1 | (openEnded ? 1 : 0);
+    words[at++] = (long) tenant.value() << 32 | (openEnded ? 1 : 0);
+    words[at++] = wordOf(stamp.version(), stamp.series());
     for (Row row : rows) {
-      words[at++] = row.version().value();
+      words[at++] = wordOf(row.version(), row.series());
       words[at++] = row.slice().digest(key);
     }
     return key.hash(words);
+  }
+
+  private static long wordOf(Version version, Version series) {
+    return (long) series.value() << 32 | Integer.toUnsignedLong(version.value());
   }
 }

@@ -5,10 +5,12 @@ import dev.hitless.policy.Edit;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.agent.Derivation;
 import dev.hitless.wire.agent.RowName;
+import dev.hitless.wire.agent.StampName;
 import dev.hitless.wire.agent.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,16 +32,16 @@ public final class SliceWrites {
    */
   public static Write.Builder describe(
       TenantNumber tenant, LiveSlice desired, List<Slice> held, DigestKey key) {
-    var write =
-        Write.newBuilder()
-            .setTenant(tenant.value())
-            .setOpenEnded(desired.openEnded())
-            .setStamp(desired.stamp().value());
+    var write = Write.newBuilder().setTenant(tenant.value()).setOpenEnded(desired.openEnded());
+    if (!desired.stamp().isNone()) {
+      write.setStamp(nameOf(desired.stamp()));
+    }
     var known = new ArrayList<>(held);
     for (LiveSlice.Row row : desired.rows()) {
       write.addRows(
           RowName.newBuilder()
               .setVersion(row.version().value())
+              .setSeries(row.series().value())
               .setDigest(row.slice().digest(key)));
       if (!known.contains(row.slice())) {
         Slice base = known.isEmpty() ? Slice.EMPTY : known.getLast();
@@ -53,6 +55,17 @@ public final class SliceWrites {
       }
     }
     return write;
+  }
+
+  public static StampName nameOf(Stamp stamp) {
+    return StampName.newBuilder()
+        .setVersion(stamp.version().value())
+        .setSeries(stamp.series().value())
+        .build();
+  }
+
+  public static Stamp stampOf(StampName name) {
+    return new Stamp(new Version(name.getVersion()), new Version(name.getSeries()));
   }
 
   /**
@@ -81,13 +94,15 @@ public final class SliceWrites {
       if (slice == null || slice.isEmpty()) {
         return Optional.empty();
       }
-      rows.add(new LiveSlice.Row(new Version(row.getVersion()), slice));
+      rows.add(
+          new LiveSlice.Row(new Version(row.getVersion()), slice, new Version(row.getSeries())));
     }
     var result =
         rows.isEmpty()
             ? LiveSlice.ABSENT
-            : new LiveSlice(List.copyOf(rows), write.getOpenEnded(), new Version(write.getStamp()));
-    if (write.getStamp() != 0 && result.at(result.stamp()).attachmentCount() == 0) {
+            : new LiveSlice(List.copyOf(rows), write.getOpenEnded(), stampOf(write.getStamp()));
+    if (write.getStamp().getVersion() != 0
+        && result.seenBy(result.stamp()).attachmentCount() == 0) {
       throw new InvalidPolicyException("a write stamps a version that has no attachment here");
     }
     return Optional.of(result);
@@ -96,33 +111,46 @@ public final class SliceWrites {
   /** Likewise, with the rows and the stamp that the write keeps of what the switch holds. */
   public static Optional<LiveSlice> resolveAgainst(Write write, LiveSlice held, DigestKey key) {
     Optional<LiveSlice> named = resolve(write, held.generations(), key);
-    if (write.getKeptVersionsCount() == 0 && !write.getKeepStamp()) {
+    if (write.getKeptStampsCount() == 0 && !write.getKeepStamp()) {
       return named;
     }
-    List<Version> kept = write.getKeptVersionsList().stream().map(Version::new).toList();
+    List<Stamp> kept = write.getKeptStampsList().stream().map(SliceWrites::stampOf).toList();
     return named.map(slice -> slice.keeping(held, kept, write.getKeepStamp()));
   }
 
   private static void requireSensible(Write write) {
     boolean sensible =
         write.getTenant() > 0
-            && write.getStamp() >= 0
+            && isSeriesOf(write.getStamp().getSeries(), write.getStamp().getVersion())
             && Math.max(
-                    write.getKeptVersionsCount() + write.getRowsCount(),
-                    write.getDerivationsCount())
+                    write.getKeptStampsCount() + write.getRowsCount(), write.getDerivationsCount())
                 <= LiveSlice.MOST_ROWS;
     int previous = 0;
-    for (int kept : write.getKeptVersionsList()) {
-      sensible &= kept > previous;
-      previous = kept;
+    for (StampName kept : write.getKeptStampsList()) {
+      sensible &= kept.getVersion() > previous;
+      previous = kept.getVersion();
     }
+    int previousSeries = 0;
     for (RowName row : write.getRowsList()) {
       sensible &= row.getVersion() > previous;
       previous = row.getVersion();
+      if (row.getSeries() != 0) {
+        boolean open =
+            write.getOpenEnded() && previous == write.getRowsList().getLast().getVersion();
+        sensible &=
+            !open && row.getSeries() > previousSeries && isSeriesOf(row.getSeries(), previous);
+        previousSeries = row.getSeries();
+      }
     }
     if (!sensible) {
       throw new InvalidPolicyException(
           "a write needs a tenant and at most %d rows, in order".formatted(LiveSlice.MOST_ROWS));
     }
+  }
+
+  private static boolean isSeriesOf(int series, int version) {
+    return 0 <= series
+        && series <= version
+        && Stamp.canShareSeries(new Version(series), new Version(version));
   }
 }

@@ -6,6 +6,7 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Release;
+import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Echoed;
@@ -101,7 +102,7 @@ final class Answers {
             (tenant, digest) ->
                 list.addTenants(tenant.value())
                     .addDigests(digest)
-                    .addStamps(tables.of(tenant).live().stamp().value()));
+                    .addStamps(SliceWrites.nameOf(tables.of(tenant).live().stamp())));
     return Report.newBuilder().setSliceList(list);
   }
 }

@@ -4,7 +4,9 @@ import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.flow.Match;
+import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
 import java.util.List;
 
 /**
@@ -12,9 +14,11 @@ import java.util.List;
  *
  * <pre>
  * Ethernet destination   02:00, then the tenant's number     written at the edge, and
- * Ethernet source        02:00, then the version             replaced on delivery
+ * Ethernet source        the series, then the version        replaced on delivery
+ *          0-31          the version
+ *          32-39, 42-47  the series' low bits, around the two that make an address local and unicast
  * metadata  0-31         one bit: the generation that this packet sees
- * metadata 32-63         the floor, on the way from VERSIONS to FLOOR
+ * metadata 32-63         the row's version, on the way from VERSIONS to FLOOR
  * metadata 32-47         the output port, from RULES on
  * cookie    0-31         the tenant's number; 0 for a fixture
  * cookie   32-63         in VERSIONS, half of the digest of the row's slice
@@ -30,10 +34,10 @@ public final class Layout {
   /** The tenant gives the version. A flip changes one entry here. */
   public static final int STAMPS = 2;
 
-  /** Tenant and version give the generation. */
+  /** Tenant and stamp give the generation. */
   public static final int VERSIONS = 3;
 
-  /** Drops a packet that reached the open-ended row with a version older than that row's. */
+  /** Drops a packet that is older than the row which it took, if that serves several versions. */
   public static final int FLOOR = 4;
 
   /** Exactly one entry for each distinct live rule. */
@@ -69,6 +73,11 @@ public final class Layout {
   static final long BROADCAST_ADDRESS = 0xffff_ffff_ffffL;
 
   static final int VERSION_BITS = 32;
+  static final long VERSION_MASK = 0xffff_ffffL;
+
+  /** The bits of the source address that all the stamps of one series have in common. */
+  static final long SERIES_MASK = 0xffff_ffff_ffffL >>> Stamp.SERIES_BITS << Stamp.SERIES_BITS;
+
   static final long PORT_MASK = 0xffffL << 32;
   private static final long TAG_PREFIX = 0x0200L << 32;
 
@@ -95,6 +104,18 @@ public final class Layout {
   /** The version that an entry of the stamps table writes into packets. */
   public static int versionStampedBy(Flow stamp) {
     return numberIn(Assigned.field(stamp, Field.ETH_SRC, 0));
+  }
+
+  static long source(Stamp stamp) {
+    long series = stamp.series().value();
+    return tag(stamp.version().value()) | (series & 0xff) << 32 | (series >>> 8 & 0x3f) << 42;
+  }
+
+  static Stamp stampIn(long source) {
+    int version = numberIn(source);
+    int low = (int) (source >>> 32 & 0xff | (source >>> 42 & 0x3f) << 8);
+    int high = version >>> Stamp.SERIES_BITS << Stamp.SERIES_BITS;
+    return new Stamp(new Version(version), new Version(high | low));
   }
 
   static long cookie(TenantNumber tenant) {

@@ -13,8 +13,8 @@ import dev.hitless.policy.Entry;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
-import dev.hitless.policy.Version;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +23,8 @@ import java.util.function.Consumer;
 /** The flow entries of one tenant on one switch. */
 public final class SliceFlows {
   static final int OPEN_ROW_PRIORITY = 1;
-  private static final int EXACT_ROW_PRIORITY = 2;
+  static final int SERIES_ROW_PRIORITY = 2;
+  static final int EXACT_ROW_PRIORITY = 3;
 
   private SliceFlows() {}
 
@@ -64,18 +65,16 @@ public final class SliceFlows {
 
   /** Most writes are this one: a new stamp at an edge where nothing else changes. */
   private static boolean isOnlyFlip(LiveSlice before, LiveSlice after) {
-    return !before.stamp().equals(Version.NONE)
-        && before.stamp().isBefore(after.stamp())
+    return !before.stamp().isNone()
+        && before.stamp().version().isBefore(after.stamp().version())
         && before.openEnded() == after.openEnded()
         && before.rows().equals(after.rows())
-        && before.at(before.stamp()).equals(after.at(after.stamp()));
+        && before.at(before.stamp().version()).equals(after.at(after.stamp().version()));
   }
 
-  private static Flow stamp(TenantNumber tenant, Version version) {
+  private static Flow stamp(TenantNumber tenant, Stamp stamp) {
     List<Action> actions =
-        List.of(
-            new SetField(Field.ETH_SRC, Layout.tag(version.value())),
-            new GotoTable(Layout.VERSIONS));
+        List.of(new SetField(Field.ETH_SRC, Layout.source(stamp)), new GotoTable(Layout.VERSIONS));
     return new Flow(Layout.STAMPS, 1, Layout.cookie(tenant), Layout.packetsOf(tenant), actions);
   }
 
@@ -123,28 +122,35 @@ public final class SliceFlows {
   private static void addRows(Consumer<Flow> flows, TenantNumber tenant, Placement placement) {
     LiveSlice live = placement.live();
     for (LiveSlice.Row row : live.rows()) {
-      boolean open = live.openEnded() && row.version().equals(live.rows().getLast().version());
       int version = row.version().value();
       Generation placed = placement.find(row.slice()).orElseThrow();
+      long cookie = Layout.rowCookie(tenant, placed.label());
       long generation = Layout.generationMetadata(placed.bit());
       Match packets = Layout.packetsOf(tenant);
-      flows.accept(
-          new Flow(
-              Layout.VERSIONS,
-              open ? OPEN_ROW_PRIORITY : EXACT_ROW_PRIORITY,
-              Layout.rowCookie(tenant, placed.label()),
-              open ? packets : packets.with(Field.ETH_SRC, Layout.tag(version)),
-              List.of(
-                  new WriteMetadata(generation | (open ? Layout.floorMetadata(version) : 0), -1L),
-                  new GotoTable(open ? Layout.FLOOR : Layout.RULES))));
+      List<Action> toFloor = onTo(Layout.FLOOR, generation | Layout.floorMetadata(version));
+      if (live.isOpenEnded(row)) {
+        flows.accept(new Flow(Layout.VERSIONS, OPEN_ROW_PRIORITY, cookie, packets, toFloor));
+      } else if (row.servesSeries()) {
+        long series = Layout.source(Stamp.firstOf(row.series())) & Layout.SERIES_MASK;
+        Match ofSeries = packets.with(Field.ETH_SRC, series, Layout.SERIES_MASK);
+        flows.accept(new Flow(Layout.VERSIONS, SERIES_ROW_PRIORITY, cookie, ofSeries, toFloor));
+      } else {
+        Match ofVersion = packets.with(Field.ETH_SRC, version, Layout.VERSION_MASK);
+        List<Action> toRules = onTo(Layout.RULES, generation);
+        flows.accept(new Flow(Layout.VERSIONS, EXACT_ROW_PRIORITY, cookie, ofVersion, toRules));
+      }
     }
   }
 
+  private static List<Action> onTo(int table, long metadata) {
+    return List.of(new WriteMetadata(metadata, -1L), new GotoTable(table));
+  }
+
   private static void addEdge(Consumer<Flow> flows, TenantNumber tenant, Placement placement) {
-    Version stamp = placement.live().stamp();
+    Stamp stamp = placement.live().stamp();
     Slice stamped = Slice.EMPTY;
-    if (!stamp.equals(Version.NONE)) {
-      stamped = placement.live().at(stamp);
+    if (!stamp.isNone()) {
+      stamped = placement.live().at(stamp.version());
       flows.accept(stamp(tenant, stamp));
     }
     var places = new HashSet<Integer>();

@@ -8,6 +8,7 @@ import dev.hitless.policy.Entry;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import java.util.ArrayList;
@@ -19,13 +20,13 @@ import java.util.Optional;
 
 /** Recovers a tenant's live slice from its flow entries. */
 public final class SliceReader {
-  private record Row(Version version, boolean open, int bit, int label) {}
+  private record Row(Version version, Version series, boolean open, int bit, int label) {}
 
   private record Versioned(Entry entry, int lacking) {}
 
   private final List<Row> rows = new ArrayList<>();
   private final List<Versioned> entries = new ArrayList<>();
-  private Version stamp = Version.NONE;
+  private Stamp stamp = Stamp.NONE;
 
   private SliceReader() {}
 
@@ -83,18 +84,23 @@ public final class SliceReader {
       case Layout.DELIVERY ->
           entries.add(new Versioned(AttachmentFlows.readDelivery(flow), lacking));
       case Layout.VERSIONS -> rows.add(rowOf(flow));
-      case Layout.STAMPS -> stamp = new Version(Layout.versionStampedBy(flow));
+      case Layout.STAMPS -> stamp = Layout.stampIn(Assigned.field(flow, Field.ETH_SRC, 0));
       default -> {} // Ingress entries follow from the others.
     }
   }
 
   private static Row rowOf(Flow flow) {
     long metadata = Assigned.metadata(flow);
-    boolean open = flow.priority() == SliceFlows.OPEN_ROW_PRIORITY;
-    int version =
-        open ? Layout.floorIn(metadata) : Layout.numberIn(flow.match().value(Field.ETH_SRC));
+    Stamp matched = Layout.stampIn(flow.match().value(Field.ETH_SRC));
+    int priority = flow.priority();
     return new Row(
-        new Version(version), open, Layout.generationsIn(metadata), Layout.labelIn(flow.cookie()));
+        priority == SliceFlows.EXACT_ROW_PRIORITY
+            ? matched.version()
+            : new Version(Layout.floorIn(metadata)),
+        priority == SliceFlows.SERIES_ROW_PRIORITY ? matched.series() : Version.NONE,
+        priority == SliceFlows.OPEN_ROW_PRIORITY,
+        Layout.generationsIn(metadata),
+        Layout.labelIn(flow.cookie()));
   }
 
   private Optional<Placement> placement() {
@@ -109,7 +115,7 @@ public final class SliceReader {
       if (Integer.bitCount(row.bit()) != 1 || slice.isEmpty()) {
         return Optional.empty();
       }
-      liveRows.add(new LiveSlice.Row(row.version(), slice));
+      liveRows.add(new LiveSlice.Row(row.version(), slice, row.series()));
     }
     var live = new LiveSlice(List.copyOf(liveRows), rows.getLast().open(), stamp);
     return Optional.of(new Placement(live, List.copyOf(generations.values())));

@@ -18,6 +18,7 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
@@ -73,8 +74,11 @@ final class Rehearsal {
   private void commit(int version) {
     LiveSlice.Row old = row(version - 1);
     LiveSlice.Row fresh = row(version);
-    write(new LiveSlice(List.of(old, fresh), true, old.version()), List.of());
-    write(new LiveSlice(List.of(fresh), true, fresh.version()), List.of(fresh.slice()));
+    var closed = new LiveSlice.Row(old.version(), old.slice(), old.version());
+    write(new LiveSlice(List.of(closed, fresh), true, Stamp.firstOf(old.version())), List.of());
+    write(
+        new LiveSlice(List.of(fresh), true, Stamp.firstOf(fresh.version())),
+        List.of(fresh.slice()));
   }
 
   private static LiveSlice.Row row(int version) {

@@ -12,6 +12,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -57,7 +58,14 @@ public sealed interface Holding {
     }
     Generation only = placement.generations().getFirst();
     int floor = live.rows().getFirst().version().value();
-    return new Tidy(only.slice(), only.bit(), only.label(), floor, live.stamp().value());
+    Stamp stamp = live.stamp();
+    return new Tidy(
+        only.slice(),
+        only.bit(),
+        only.label(),
+        floor,
+        stamp.version().value(),
+        stamp.series().value());
   }
 
   static Holding read(TenantNumber tenant, List<Flow> flows) {
@@ -102,7 +110,7 @@ public sealed interface Holding {
   }
 
   /** One open-ended row. Millions of slices are so at any time, hence the flat form. */
-  record Tidy(Slice slice, int bit, int label, int floor, int stamp) implements Intact {
+  record Tidy(Slice slice, int bit, int label, int floor, int stamp, int series) implements Intact {
     @Override
     public Usage usage() {
       return new Usage(slice.ruleCount(), slice.attachmentCount(), 1);
@@ -112,7 +120,7 @@ public sealed interface Holding {
     public Placement placement() {
       var row = new LiveSlice.Row(new Version(floor), slice);
       return new Placement(
-          new LiveSlice(List.of(row), true, new Version(stamp)),
+          new LiveSlice(List.of(row), true, new Stamp(new Version(stamp), new Version(series))),
           List.of(new Generation(slice, bit, label)));
     }
   }

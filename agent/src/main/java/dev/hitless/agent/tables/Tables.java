@@ -85,7 +85,7 @@ public final class Tables {
     return holdings.values().stream()
         .map(Holding::live)
         .filter(live -> !live.isAbsent())
-        .mapToInt(live -> live.rows().getLast().version().max(live.stamp()).value())
+        .mapToInt(live -> live.rows().getLast().version().max(live.stamp().version()).value())
         .max()
         .orElse(0);
   }

@@ -8,6 +8,7 @@ import static dev.hitless.agent.Examples.forward;
 import static dev.hitless.agent.Examples.forwarding;
 import static dev.hitless.agent.Examples.frame;
 import static dev.hitless.agent.Examples.live;
+import static dev.hitless.agent.Examples.row;
 import static dev.hitless.agent.Examples.rule;
 import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.Examples.tagged;
@@ -26,6 +27,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.softswitch.pipeline.Pipeline;
@@ -64,9 +66,10 @@ class SliceFlowsTest {
             """
             1,priority=1,in_port=1,vlan_vid=0x1014 actions=pop_vlan,::07->eth_dst,goto_table:2
             1,priority=1,in_port=2,vlan_vid=0x1014 actions=drop
-            2,priority=1,eth_dst=::07 actions=::01->eth_src,goto_table:3
+            2,priority=1,eth_dst=::07 actions=02:01:00:00:00:01->eth_src,goto_table:3
             3,priority=1,eth_dst=::07 actions=write_metadata:0x200000002,goto_table:4
-            3,priority=2,eth_dst=::07,eth_src=::01 actions=write_metadata:0x1,goto_table:5
+            3,priority=2,eth_dst=::07,eth_src=02:01:00:00:00:00/ff:ff:ff:ff:c0:00 \
+            actions=write_metadata:0x100000001,goto_table:4
             5,priority=100,eth_dst=::07,ipv4_dst=10.0.0.1 actions=push_vlan:0x8100,\
             0x1014->vlan_vid,write_metadata:0x100000000/0xffff00000000,goto_table:6
             5,priority=100,metadata=0x0/0x1,eth_dst=::07,ipv4_dst=10.0.0.2 actions=drop
@@ -79,6 +82,25 @@ class SliceFlowsTest {
             """
                 .lines()
                 .toList());
+  }
+
+  @Test
+  void aPreparedRowIsHiddenFromTheRestOfTheSeriesBeforeIt() {
+    int series = 3 * 16_384 + 9_000;
+    int committed = series + 2;
+    var rows =
+        List.of(
+            row(committed, Slice.of(forward(1)), series),
+            row(committed + 1, Slice.of(forward(2)), 0));
+    install(new LiveSlice(rows, true, Stamp.NONE));
+
+    assertThat(ports(LINK, tagged(committed + 1, series, 1))).containsExactly(LINK);
+    assertThat(ports(LINK, tagged(committed + 7_000, series, 1))).containsExactly(LINK);
+    assertThat(ports(LINK, tagged(committed - 1, series, 1))).isEmpty();
+    assertThat(ports(LINK, tagged(committed + 1, 1))).isEmpty();
+    // The same low bits of the series come round again.
+    assertThat(ports(LINK, tagged(series + 16_384, 2))).containsExactly(LINK);
+    assertThat(SliceReader.read(TENANT, SliceFlows.of(TENANT, placement))).contains(placement);
   }
 
   @Test
@@ -114,10 +136,11 @@ class SliceFlowsTest {
     install(live);
 
     for (int version = 1; version < 70; version++) {
-      Slice slice = live.at(new Version(version));
+      int series = Math.max(1, version - random.nextInt(4));
+      Slice slice = live.seenBy(new Stamp(new Version(version), new Version(series)));
       for (int host = 0; host < 8; host++) {
         int address = address(host);
-        assertThat(rulesHit(Pipeline.process(tables, LINK, tagged(version, host))))
+        assertThat(rulesHit(Pipeline.process(tables, LINK, tagged(version, series, host))))
             .isEqualTo(
                 slice.rules().stream().filter(r -> r.match().ipDst().contains(address)).toList());
       }

@@ -25,6 +25,7 @@ import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Surveyed;
@@ -149,7 +150,8 @@ class OpenVswitchTest {
 
     // A flip by itself changes one entry, which is sent outside any bundle.
     for (int version = 4; version <= 5; version++) {
-      var flipped = new LiveSlice(settled(3, slice).rows(), true, new Version(version));
+      var flipped =
+          new LiveSlice(settled(3, slice).rows(), true, Stamp.firstOf(new Version(version)));
       peer.ask(write(1, 7, flipped, slice)).join();
       assertAllStamped(version, edge, link);
     }
@@ -173,6 +175,20 @@ class OpenVswitchTest {
 
     peer.ask(write(1, 7, settled(2, next), old, next)).join();
     assertThat(passing(link, 1)).isZero();
+  }
+
+  @Test
+  void anAbortedPrepareIsHiddenFromTheSeriesBeforeIt() throws Exception {
+    ovs.addPorts(List.of(LINK), Map.of());
+    site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    Slice old = forwarding(0, CACHED_FLOWS / 2);
+    SocketChannel link = connect(LINK);
+    peer.ask(write(1, 7, live(0, old, forwarding(0, CACHED_FLOWS)))).join();
+
+    assertThat(passing(link, 2, 2)).isEqualTo(CACHED_FLOWS);
+    assertThat(passing(link, 2, 1)).isEqualTo(CACHED_FLOWS / 2);
+    assertThat(passing(link, 500, 1)).isEqualTo(CACHED_FLOWS / 2);
   }
 
   @Test
@@ -359,11 +375,15 @@ class OpenVswitchTest {
 
   /** Sends a frame to each host, the two halves mixed, and counts those that come back out. */
   private static int passing(SocketChannel link, int version) throws IOException {
+    return passing(link, version, version);
+  }
+
+  private static int passing(SocketChannel link, int version, int series) throws IOException {
     int passed = 0;
     for (int first = 0; first < CACHED_FLOWS / 2; first += WINDOW / 2) {
       for (int host = first; host < first + WINDOW / 2; host++) {
-        send(link, tagged(version, host));
-        send(link, tagged(version, host + CACHED_FLOWS / 2));
+        send(link, tagged(version, series, host));
+        send(link, tagged(version, series, host + CACHED_FLOWS / 2));
       }
       send(link, tagged(MARKER_VERSION, 0));
       while (nextVersion(link) != MARKER_VERSION) {

@@ -8,6 +8,8 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.agent.SliceList;
+import dev.hitless.wire.agent.StampName;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +23,7 @@ import java.util.TreeSet;
 final class Differences {
   private final Ledger ledger;
   private final SortedMap<TenantNumber, SortedSet<SwitchId>> differing = new TreeMap<>();
-  private final Map<TenantNumber, SortedSet<Version>> stamped = new HashMap<>();
+  private final Map<TenantNumber, SortedMap<Version, StampName>> stamped = new HashMap<>();
 
   Differences(Ledger ledger) {
     this.ledger = ledger;
@@ -40,9 +42,9 @@ final class Differences {
       if (number.value() > 0 && expected != list.getDigests(i)) {
         switchesOf(number).add(id);
       }
-      var stamp = new Version(list.getStamps(i));
-      if (Version.NONE.isBefore(stamp) && stamp.isBefore(ledger.skippedToVersion())) {
-        stamped.computeIfAbsent(number, _ -> new TreeSet<>()).add(stamp);
+      var version = new Version(list.getStamps(i).getVersion());
+      if (Version.NONE.isBefore(version) && version.isBefore(ledger.skippedToVersion())) {
+        stamped.computeIfAbsent(number, _ -> new TreeMap<>()).put(version, list.getStamps(i));
       }
     }
     missing.forEach(number -> switchesOf(number).add(id));
@@ -76,12 +78,10 @@ final class Differences {
     return switches;
   }
 
-  /** The versions from before the restore that packets still carry, or the latest that fit. */
-  List<Integer> versionsToKeep(TenantNumber number) {
-    SortedSet<Version> versions = stamped.getOrDefault(number, Collections.emptySortedSet());
-    return versions.stream()
-        .skip(Math.max(0, versions.size() - (LiveSlice.MOST_ROWS - 1)))
-        .map(Version::value)
-        .toList();
+  /** The stamps from before the restore that packets still carry, or the latest that fit. */
+  List<StampName> stampsToKeep(TenantNumber number) {
+    Collection<StampName> stamps =
+        stamped.getOrDefault(number, Collections.emptySortedMap()).values();
+    return stamps.stream().skip(Math.max(0, stamps.size() - (LiveSlice.MOST_ROWS - 1))).toList();
   }
 }

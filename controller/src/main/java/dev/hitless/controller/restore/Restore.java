@@ -238,7 +238,7 @@ final class Restore {
         SliceWrites.describe(
             number, slice, whole ? List.of() : slice.generations(), around.ledger().digestKey(id));
     if (next != Step.COLLECT) {
-      write.addAllKeptVersions(differences.versionsToKeep(number));
+      write.addAllKeptStamps(differences.stampsToKeep(number));
     }
     return next == Step.PREPARE ? write.clearStamp().setKeepStamp(true) : write;
   }

@@ -70,6 +70,7 @@ final class Backlog {
   private final Budgets budgets;
   private final Runnable onNews;
   private final Admission admission;
+  private final LivenessCheck liveness;
   private final Map<String, Request> requests = new LinkedHashMap<>();
   private final Map<String, Binding> unbound = new LinkedHashMap<>();
   private final Map<String, Answer> unrecorded = new LinkedHashMap<>();
@@ -85,6 +86,7 @@ final class Backlog {
     this.timer = timer;
     this.onNews = onNews;
     this.admission = new Admission(around);
+    this.liveness = new LivenessCheck(around, onNews);
   }
 
   int size() {
@@ -336,7 +338,7 @@ final class Backlog {
         // Whatever passed it would change the policy that it is being checked against.
         break;
       }
-      switch (judgement) {
+      switch (liveness.review(judgement, request, tenant)) {
         case Admission.Pending _ -> {}
         case Admission.Go go when mayOvertake(request, go, waiting) -> {
           int skipped = go.edits().result().version().value() - policy.version().value() - 1;

@@ -14,7 +14,6 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.PackedChanges;
-import dev.hitless.wire.agent.Write;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
@@ -84,10 +83,14 @@ class BystandersTest {
   void aBystanderIsFlippedAfterTheAnswer() {
     assertThat(changeOneRule().getStage()).isEqualTo(Stage.IN_FORCE);
 
-    assertThat(bench.agent(SENDER).writes).extracting(Write::getStamp).containsExactly(2);
+    assertThat(bench.agent(SENDER).writes)
+        .extracting(write -> write.getStamp().getVersion())
+        .containsExactly(2);
     assertThat(bench.agent(BYSTANDER).writes).isEmpty();
     bench.runUntil(() -> !bench.ledger().tenantOrUnborn(ACME).isUnfinished());
-    assertThat(bench.agent(BYSTANDER).writes).extracting(Write::getStamp).containsExactly(2);
+    assertThat(bench.agent(BYSTANDER).writes)
+        .extracting(write -> write.getStamp().getVersion())
+        .containsExactly(2);
   }
 
   @Test

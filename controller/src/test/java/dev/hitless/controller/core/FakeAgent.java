@@ -99,7 +99,7 @@ final class FakeAgent {
                 report
                     .getSliceListBuilder()
                     .addTenants(tenant)
-                    .addStamps(slice.stamp().value())
+                    .addStamps(SliceWrites.nameOf(slice.stamp()))
                     .addDigests(slice.digest(new TenantNumber(tenant), key));
               }
             });

@@ -9,6 +9,7 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.agent.Mark;
@@ -78,7 +79,9 @@ class RestoreTest extends ThreeSwitches {
   @Test
   void aSuccessorFinishesWithTheRowsThatPacketsStillUse() {
     startByForce();
-    var lost = new LiveSlice(List.of(new LiveSlice.Row(LOST, Slice.of(HOST, rule(9)))), true, LOST);
+    var lost =
+        new LiveSlice(
+            List.of(new LiveSlice.Row(LOST, Slice.of(HOST, rule(9)))), true, Stamp.firstOf(LOST));
     Map<Integer, LiveSlice> west = bench.agent(WEST).slices;
     int number = acme().number().value();
     west.put(number, lost);

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.CallId;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Stamp;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SilentSwitchTest extends ThreeSwitches {
@@ -27,6 +31,27 @@ class SilentSwitchTest extends ThreeSwitches {
         .isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
     assertThat(bench.await(stuck).getRefused().getMessage())
         .contains("core", "Version 2 stays in force");
+  }
+
+  @Test
+  void commitsThatFailAsSwitchesFallSilentStopNoOther() {
+    bench.agent(CORE).connected = false;
+    bench.agent(EAST).connected = false;
+    for (SwitchId silent : List.of(CORE, CORE, EAST)) {
+      Call.Builder doomed = call(new Change.Builder().put(silent, rule(2)), Stage.COMMITTED);
+      assertThat(bench.await(submit(doomed.setTimeoutMs(100))).hasRefused()).isTrue();
+    }
+
+    for (int version = 2; version < 5; version++) {
+      Answer answer = commit(new Change.Builder().put(WEST, rule(version)), Stage.COMMITTED);
+      assertThat(answer.getCommitted().getVersion()).isEqualTo(version);
+    }
+    assertThat(acme().stamp()).isEqualTo(new Stamp(new Version(4), new Version(1)));
+
+    List.of(CORE, EAST).forEach(bench::connect);
+    assertSettles();
+    commit(new Change.Builder().put(CORE, rule(2)), Stage.COLLECTED);
+    assertThat(acme().stamp()).isEqualTo(Stamp.firstOf(new Version(5)));
   }
 
   @Test

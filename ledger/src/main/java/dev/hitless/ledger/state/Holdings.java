@@ -4,9 +4,9 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
-import dev.hitless.policy.Version;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -93,7 +93,7 @@ final class Holdings {
   }
 
   /** An edge that a commit only flips: nothing moves but its digest. */
-  void restamp(TenantNumber tenant, LiveSlice flipped, Version before) {
+  void restamp(TenantNumber tenant, LiveSlice flipped, Stamp before) {
     var unflipped = new LiveSlice(flipped.rows(), flipped.openEnded(), before);
     digestByShard[tenant.shard(digestByShard.length)] +=
         flipped.digest(tenant, key) - unflipped.digest(tenant, key);

@@ -3,6 +3,8 @@ package dev.hitless.ledger.state;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Stamp;
+import dev.hitless.policy.Stamps;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
@@ -10,6 +12,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.PinRange;
 import dev.hitless.wire.ledger.Progress;
+import dev.hitless.wire.ledger.SharedSeries;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.StoredTenant;
 import java.util.ArrayList;
@@ -38,6 +41,8 @@ public final class Tenant {
   private List<Policy> live = List.of(Policy.NONE);
   private @Nullable Wave open;
   private SortedSet<SwitchId> leftovers = Collections.emptySortedSet();
+  private SortedSet<SwitchId> harmless = Collections.emptySortedSet();
+  private Stamps stamps = Stamps.UNSHARED;
   private SortedSet<SwitchId> untidy = Collections.emptySortedSet();
   private SortedMap<SwitchId, Pin> pins = Collections.emptySortedMap();
   private Version inForce = Version.NONE;
@@ -90,6 +95,19 @@ public final class Tenant {
     return leftovers;
   }
 
+  /**
+   * The leftovers that show their committed slice to every later version of the present series,
+   * whether or not they hold the wave that made them leftovers.
+   */
+  public SortedSet<SwitchId> harmless() {
+    return harmless;
+  }
+
+  /** What its edges should stamp. */
+  public Stamp stamp() {
+    return stamps.of(version());
+  }
+
   /** Switches that hold, or may hold, more than the committed slice. Includes the leftovers. */
   public SortedSet<SwitchId> untidy() {
     return untidy;
@@ -130,7 +148,7 @@ public final class Tenant {
   /** What that switch should hold. It includes the open wave, also on a rebuild (rule 9). */
   public LiveSlice sliceOn(SwitchId switchId) {
     return open == null
-        ? LiveSlice.of(switchId, live, committed())
+        ? LiveSlice.of(switchId, live, committed(), stamps)
         : sliceOn(switchId, open.result());
   }
 
@@ -138,19 +156,29 @@ public final class Tenant {
   LiveSlice sliceOn(SwitchId switchId, Policy prepared) {
     var policies = new ArrayList<>(live);
     policies.add(prepared);
-    return LiveSlice.of(switchId, policies, committed());
+    return LiveSlice.of(switchId, policies, committed(), stamps);
   }
 
   /**
    * The switches that must confirm before a policy can be committed: those that it touches (rule 1)
-   * and the leftovers (rule 2), except any that it leaves altogether.
+   * and the leftovers that could harm it (rule 2), except any that it leaves altogether.
    */
   public SortedSet<SwitchId> neededFor(Policy result, Collection<SwitchId> touched, Fabric fabric) {
     var needed = new TreeSet<>(leftovers);
+    if (continuesSeries(result)) {
+      needed.removeAll(harmless);
+    }
     needed.addAll(touched);
     needed.removeIf(
         each -> result.sliceOn(each).isEmpty() && !result.sendsTo(fabric.require(each)));
     return needed;
+  }
+
+  /** Whether that policy, which is the open wave's or the next one's, takes the present series. */
+  private boolean continuesSeries(Policy result) {
+    return open != null
+        ? stamps.continuesAfter(version())
+        : !harmless.isEmpty() && Stamp.canShareSeries(version(), result.version());
   }
 
   Tenant revised() {
@@ -174,6 +202,7 @@ public final class Tenant {
     return changed(
         next -> {
           next.leftovers = without(leftovers, confirmed::contains);
+          next.harmless = without(harmless, confirmed::contains);
           next.untidy = without(untidy, each -> confirmed.contains(each) && sliceOn(each).isTidy());
           next.pins = frozen(nextPins);
           next.inForce = inForce.max(new Version(progress.getInForce()));
@@ -185,19 +214,37 @@ public final class Tenant {
 
   Tenant collecting(List<Integer> versions) {
     return changed(
-        next ->
-            next.live =
-                live.stream()
-                    .filter(
-                        policy ->
-                            policy == committed() || !versions.contains(policy.version().value()))
-                    .toList());
+        next -> {
+          next.live =
+              live.stream()
+                  .filter(
+                      policy ->
+                          policy == committed() || !versions.contains(policy.version().value()))
+                  .toList();
+          next.stamps = stamps.among(next.live);
+        });
   }
 
+  /**
+   * If the wave begins a series, the committed version's row on each switch that it touches goes on
+   * serving the present one. That makes the switch harmless, unless it has no such row or may hold
+   * something else already.
+   */
   Tenant beginning(Wave wave) {
+    boolean continues = continuesSeries(wave.result());
+    var stillHarmless = new TreeSet<>(harmless);
+    for (SwitchId each : wave.touched()) {
+      if (continues || leftovers.contains(each) || committed().sliceOn(each).isEmpty()) {
+        stillHarmless.remove(each);
+      } else {
+        stillHarmless.add(each);
+      }
+    }
     return changed(
         next -> {
           next.open = wave;
+          next.harmless = frozen(stillHarmless);
+          next.stamps = continues ? stamps.endingAt(version(), wave.result().version()) : stamps;
           next.leftovers = union(leftovers, wave.touched());
           next.untidy = union(untidy, wave.touched());
         });
@@ -214,6 +261,7 @@ public final class Tenant {
                       Stream.of(wave.result()))
                   .toList();
           next.leftovers = without(leftovers, prepared::contains);
+          next.harmless = continuesSeries(wave.result()) ? harmless : Collections.emptySortedSet();
           Version before = version();
           for (Step step : wave.steps()) {
             Version made = before.plus(1 + step.getSkipped());
@@ -227,7 +275,11 @@ public final class Tenant {
   }
 
   Tenant aborting() {
-    return changed(next -> next.open = null);
+    return changed(
+        next -> {
+          next.open = null;
+          next.stamps = stamps.endingAt(version(), version());
+        });
   }
 
   /**
@@ -238,6 +290,7 @@ public final class Tenant {
   Tenant renewedAs(Version version, Fabric fabric) {
     var renewed =
         stored().toBuilder().clearOpen().clearInForce().clearCollected().setInForceExact(true);
+    renewed.clearHarmless().clearSeries();
     renewed.getPinsBuilderList().forEach(PinRange.Builder::clearFrom);
     committed().switches().forEach(each -> renewed.addUntidy(each.value()));
     return restored(id, renewed.build(), List.of(committed().renewedAs(version)), fabric).revised();
@@ -255,6 +308,7 @@ public final class Tenant {
         next -> {
           next.revision++;
           next.leftovers = without(leftovers, removed::contains);
+          next.harmless = without(harmless, removed::contains);
           next.untidy = without(untidy, removed::contains);
           next.pins = frozen(nextPins);
         });
@@ -271,6 +325,13 @@ public final class Tenant {
     live.forEach(policy -> stored.addLive(policy.version().value()));
     open().ifPresent(wave -> stored.setOpen(wave.begin()).setOpenedAtRevision(wave.attempt()));
     leftovers.forEach(each -> stored.addLeftovers(each.value()));
+    harmless.forEach(each -> stored.addHarmless(each.value()));
+    for (Stamps.Series series : stamps.shared()) {
+      stored.addSeries(
+          SharedSeries.newBuilder()
+              .setFirst(series.first().value())
+              .setLast(series.last().value()));
+    }
     untidy.forEach(each -> stored.addUntidy(each.value()));
     pins.forEach(
         (edge, pin) ->
@@ -293,6 +354,15 @@ public final class Tenant {
             ? Wave.of(stored.getOpenedAtRevision(), stored.getOpen(), live.getLast(), fabric)
             : null;
     tenant.leftovers = frozen(idsOf(stored.getLeftoversList()));
+    tenant.harmless = frozen(idsOf(stored.getHarmlessList()));
+    tenant.stamps =
+        Stamps.of(
+            stored.getSeriesList().stream()
+                .map(
+                    each ->
+                        new Stamps.Series(
+                            new Version(each.getFirst()), new Version(each.getLast())))
+                .toList());
     tenant.untidy = frozen(idsOf(stored.getUntidyList()));
     var pins = new TreeMap<SwitchId, Pin>();
     stored
@@ -320,6 +390,8 @@ public final class Tenant {
     next.live = live;
     next.open = open;
     next.leftovers = leftovers;
+    next.harmless = harmless;
+    next.stamps = stamps;
     next.untidy = untidy;
     next.pins = pins;
     next.inForce = inForce;

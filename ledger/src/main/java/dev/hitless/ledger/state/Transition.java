@@ -118,7 +118,7 @@ final class Transition {
     var touched = new HashSet<>(wave.touched());
     for (SwitchId edge : wave.result().edges()) {
       if (!touched.contains(edge)) {
-        tenants.on(edge).restamp(tenant.number(), committed.sliceOn(edge), tenant.version());
+        tenants.on(edge).restamp(tenant.number(), committed.sliceOn(edge), tenant.stamp());
       }
     }
     return tenants.recount(tenant, committed, wave.touched());

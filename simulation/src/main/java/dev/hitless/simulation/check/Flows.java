@@ -1,5 +1,6 @@
 package dev.hitless.simulation.check;
 
+import dev.hitless.openflow.flow.Action.GotoTable;
 import dev.hitless.openflow.flow.Action.Output;
 import dev.hitless.openflow.flow.Action.SetField;
 import dev.hitless.openflow.flow.Action.WriteMetadata;
@@ -21,6 +22,7 @@ final class Flows {
   static final int ATTACHMENTS = 1;
   static final int STAMPS = 2;
   static final int VERSIONS = 3;
+  static final int FLOOR = 4;
   static final int RULES = 5;
   static final int DELIVERY = 6;
   static final long NO_MAC = 0xffffffffffffL;
@@ -36,13 +38,27 @@ final class Flows {
     return (int) valueSet(stamp, Field.ETH_SRC, 0);
   }
 
+  /** All that an edge writes on a packet for the rows to match: the version and its series. */
+  static long sourceOf(Flow stamp) {
+    return valueSet(stamp, Field.ETH_SRC, 0);
+  }
+
+  static boolean takes(Flow row, long source) {
+    return (source & row.match().mask(Field.ETH_SRC)) == row.match().value(Field.ETH_SRC);
+  }
+
+  /** 0 if the row leaves the floor table out. */
+  static int floorOf(Flow row) {
+    return row.actions().contains(new GotoTable(FLOOR)) ? (int) (metadata(row) >>> 32) : 0;
+  }
+
   static boolean isOpenEnded(Flow row) {
     return !row.match().has(Field.ETH_SRC);
   }
 
-  /** Of an open-ended row, its floor. */
+  /** Of a row that serves several, the oldest. */
   static int versionOf(Flow row) {
-    return (int) (isOpenEnded(row) ? metadata(row) >>> 32 : row.match().value(Field.ETH_SRC));
+    return Math.max(floorOf(row), (int) row.match().value(Field.ETH_SRC));
   }
 
   /** Whether the packets that take that row see a rule or a delivery. */

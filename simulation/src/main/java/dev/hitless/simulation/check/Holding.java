@@ -18,6 +18,7 @@ final class Holding {
   private final Map<Flow, Set<Entry>> entriesByRow = new HashMap<>();
   private List<Flow> rows = List.of();
   private int stamp;
+  private long source;
 
   void change(Collection<Flow> removed, Collection<Flow> added) {
     removed.forEach(flows::remove);
@@ -25,6 +26,7 @@ final class Holding {
     entriesByRow.clear();
     rows = in(Flows.VERSIONS);
     stamp = in(Flows.STAMPS).stream().mapToInt(Flows::stampOf).max().orElse(0);
+    source = in(Flows.STAMPS).stream().mapToLong(Flows::sourceOf).max().orElse(0);
   }
 
   void clear() {
@@ -48,23 +50,32 @@ final class Holding {
     return stamp;
   }
 
+  /** The whole of its stamp, as packets carry it. */
+  long source() {
+    return source;
+  }
+
   SortedSet<Integer> admittedPlaces() {
     var places = new TreeSet<Integer>();
     in(Flows.ATTACHMENTS).stream().filter(Flows::admits).map(Flows::placeOf).forEach(places::add);
     return places;
   }
 
-  /** The rules and attachments that a packet of that version meets; empty if it is dropped. */
-  Optional<Set<Entry>> seenBy(int version) {
+  /** The rules and attachments that a packet with that stamp meets; empty if it is dropped. */
+  Optional<Set<Entry>> seenBy(long source) {
     Flow taken = null;
     for (Flow row : rows) {
-      if (Flows.isOpenEnded(row)
-          ? taken == null && Flows.versionOf(row) <= version
-          : Flows.versionOf(row) == version) {
+      if (Flows.takes(row, source) && (taken == null || taken.priority() < row.priority())) {
         taken = row;
       }
     }
-    return Optional.ofNullable(taken).map(row -> entriesByRow.computeIfAbsent(row, this::shownBy));
+    return Optional.ofNullable(taken)
+        .filter(row -> Flows.floorOf(row) <= (int) source)
+        .map(this::entriesOf);
+  }
+
+  Set<Entry> entriesOf(Flow row) {
+    return entriesByRow.computeIfAbsent(row, this::shownBy);
   }
 
   private Set<Entry> shownBy(Flow row) {

@@ -200,7 +200,8 @@ final class LedgerWatch {
     if (record.hasCommit()) {
       reachIf(tenant.live().size() == LiveSlice.MOST_ROWS, RarePath.LIVE_VERSIONS_AT_BOUND);
       reachIf(decided > record.getRefusalsCount() + 1, RarePath.WAVE_SHARED);
-      reachIf(!tenant.leftovers().isEmpty(), RarePath.MOVED_OFF_SILENT_SWITCH);
+      reachIf(!tenant.harmless().containsAll(tenant.leftovers()), RarePath.MOVED_OFF_SILENT_SWITCH);
+      reachIf(!tenant.harmless().isEmpty(), RarePath.COMMITTED_PAST_A_LEFTOVER);
       reachIf(
           Objects.requireNonNull(begun.get(tenant.id())).incarnation() != envelope.getIncarnation(),
           RarePath.WAVE_FINISHED_BY_NEW_OWNER);

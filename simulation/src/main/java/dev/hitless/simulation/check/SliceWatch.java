@@ -241,8 +241,9 @@ final class SliceWatch {
     return first;
   }
 
-  /** Judges what a packet of a version that was once stamped would meet, however late it came. */
-  void requireWhole(int version, boolean needed) {
+  /** Judges what a packet with a stamp that was once given would meet, however late it came. */
+  void requireWhole(long source, boolean needed) {
+    int version = (int) source;
     if (isExcused()
         || isKeptAway(version)
         || !tenant.reaches(version, on)
@@ -250,7 +251,7 @@ final class SliceWatch {
       return;
     }
     Set<Entry> intended = tenant.carriedBy(version).on(on);
-    Optional<Set<Entry>> seen = holding.seenBy(version);
+    Optional<Set<Entry>> seen = holding.seenBy(source);
     Check.ONE_VERSION_PER_PACKET.require(
         seen.isEmpty() || seen.get().equals(intended),
         () ->
@@ -277,14 +278,15 @@ final class SliceWatch {
     }
     for (Flow row : holding.rows()) {
       Check.COLLECTED_IS_TRUE.require(
-          Flows.versionOf(row) >= version || (Flows.isOpenEnded(row) && isStillWantedAt(version)),
+          Flows.versionOf(row) >= version
+              || (Flows.isOpenEnded(row) && isStillWantedAt(row, version)),
           () -> "version " + version + " was answered to be collected, yet " + this);
     }
   }
 
   /** Of the versions that share a wave, only the last ever reaches a switch. */
-  private boolean isStillWantedAt(int version) {
-    return holding.seenBy(version).orElseThrow().equals(tenant.afterWaveOf(version).on(on));
+  private boolean isStillWantedAt(Flow row, int version) {
+    return holding.entriesOf(row).equals(tenant.afterWaveOf(version).on(on));
   }
 
   /** Whether it holds the latest version, and not one flow besides. */
@@ -295,7 +297,8 @@ final class SliceWatch {
     }
     int attachments = intended.size() - tenant.at(tenant.latest()).ruleCountOn(on);
     int rowsAndStamps = attachments > 0 ? 2 : 1;
-    return holding.seenBy(tenant.latest()).equals(Optional.of(intended))
+    return holding.rows().stream().allMatch(Flows::isOpenEnded)
+        && holding.seenBy(tenant.latest()).equals(Optional.of(intended))
         && holding.stamp() == (attachments > 0 ? tenant.latest() : 0)
         && holding.flowCount() == intended.size() + attachments + rowsAndStamps;
   }

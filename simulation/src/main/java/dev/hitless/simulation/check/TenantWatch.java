@@ -24,7 +24,7 @@ final class TenantWatch {
   private final long graceMicros;
   private int neededAbove;
   private final Map<SwitchId, SliceWatch> slices = new TreeMap<>();
-  private final Set<Integer> everStamped = new TreeSet<>();
+  private final Set<Long> everStamped = new TreeSet<>();
 
   TenantWatch(Engine engine, Scenario scenario, TenantHistory history) {
     this.engine = engine;
@@ -53,13 +53,14 @@ final class TenantWatch {
     slice.change(removed, added, engine.nowMicros());
     engine.note(id, () -> "now holds " + slice);
     slice.requireStampInOrder();
-    for (int version : everStamped) {
-      slice.requireWhole(version, isNeeded(version));
+    for (long source : everStamped) {
+      slice.requireWhole(source, isNeeded((int) source));
     }
     int stamp = slice.holding().stamp();
     if (stamp > 0 && (stamp <= history.latest() || history.isLost(stamp))) {
-      everStamped.add(stamp);
-      slices().forEach(each -> each.requireWhole(stamp, isNeeded(stamp)));
+      long source = slice.holding().source();
+      everStamped.add(source);
+      slices().forEach(each -> each.requireWhole(source, isNeeded(stamp)));
     }
   }
 

@@ -25,7 +25,7 @@ public final class Transcript {
       return of((Message) order);
     }
     Write write = order.getWrite();
-    return "id: %d epoch: %d write #%d rows [%s%s] stamp %d, %d derived"
+    return "id: %d epoch: %d write #%d rows [%s%s] stamp %d of series %d, %d derived"
         .formatted(
             order.getId(),
             order.getEpoch(),
@@ -34,7 +34,8 @@ public final class Transcript {
                 .map(row -> "%d=%04x".formatted(row.getVersion(), row.getDigest() & 0xffff))
                 .collect(Collectors.joining(" ")),
             write.getOpenEnded() ? " ..." : "",
-            write.getStamp(),
+            write.getStamp().getVersion(),
+            write.getStamp().getSeries(),
             write.getDerivationsCount());
   }
 }

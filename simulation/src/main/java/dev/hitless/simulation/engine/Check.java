@@ -28,6 +28,8 @@ public enum Check {
   ONE_AGENT_STOPS_NO_OTHER,
   /** Every controller reaches a switch that works and that any of them reaches, and no other. */
   REACHABLE_IS_TRUE,
+  /** A commit that failed on silent switches stops no later one that leaves them alone. */
+  FAILED_COMMIT_BLOCKS_NO_OTHER,
   /** No tenant number, and no version of a tenant, is given out again after a restore. */
   NUMBERS_ARE_USED_ONCE,
   /** When a restore ends its hold, every trusted switch holds the ledger's policies and no more. */

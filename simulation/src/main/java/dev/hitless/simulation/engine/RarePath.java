@@ -15,6 +15,9 @@ public enum RarePath {
   WAVE_FINISHED_BY_NEW_OWNER,
   /** A commit left behind a switch that had not confirmed it. */
   MOVED_OFF_SILENT_SWITCH,
+  FAILED_COMMIT_LEFT_A_SILENT_SWITCH,
+  /** A commit continued a series, and went without a switch that may hold an aborted wave. */
+  COMMITTED_PAST_A_LEFTOVER,
   COLLECTED_PAST_A_PIN,
   PIN_WIDENED,
   PINNING_EDGE_EVICTED,

@@ -52,6 +52,7 @@ record Finale(
     OUTRUN_COLLECTION,
     DEAD_SWITCH,
     HUNG_SWITCH,
+    FAILED_COMMITS,
     ONE_STRAY_EPOCH,
     OLD_DISKS,
     FORCED_START,
@@ -93,6 +94,10 @@ record Finale(
       case OUTRUN_COLLECTION -> outrunCollection(engine.dice().oneOf(referee.histories()));
       case DEAD_SWITCH -> workAround(site);
       case HUNG_SWITCH -> new PartialFailures(this, cluster).hangSwitch(site);
+      case FAILED_COMMITS -> {
+        engine.runFor(AFTERMATH_MICROS);
+        new FailedCommits(this).play();
+      }
       case ONE_STRAY_EPOCH -> quarantine(site);
       case OLD_DISKS -> rollback.fromOldDisks();
       case FORCED_START -> rollback.byForcedStart();

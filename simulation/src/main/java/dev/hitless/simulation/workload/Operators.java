@@ -190,8 +190,16 @@ public final class Operators {
   }
 
   public Conversation submit(TenantHistory tenant, Amendment amendment, Stage wait) {
-    Call call = commit(tenant, amendment).setWait(wait).build();
-    insisting.add(register(tenant, call, amendment).insist());
+    return insistOn(tenant, commit(tenant, amendment).setWait(wait), amendment);
+  }
+
+  public Conversation submitWithin(TenantHistory tenant, Amendment amendment, int timeoutMs) {
+    Call.Builder call = commit(tenant, amendment).setWait(Stage.COMMITTED).setTimeoutMs(timeoutMs);
+    return insistOn(tenant, call, amendment);
+  }
+
+  private Conversation insistOn(TenantHistory tenant, Call.Builder call, Amendment amendment) {
+    insisting.add(register(tenant, call.build(), amendment).insist());
     return insisting.getLast();
   }
 
@@ -205,6 +213,11 @@ public final class Operators {
     Call call = commit(tenant, amendment).setWait(Stage.IN_FORCE).setTimeoutMs(timeoutMs).build();
     insisting.add(register(tenant, call, amendment).insist());
     return insisting.getLast();
+  }
+
+  /** One rule that no other change has, and a different one for each number. */
+  public static Amendment addingRule(SwitchId id, int number) {
+    return Amendment.putting(Amendments.padding(id, 2_000 + number, 1));
   }
 
   /** Rules that no other change has, and that only take up room. */
