@@ -1,6 +1,7 @@
 package dev.hitless.client;
 
 import dev.hitless.client.Health.State;
+import dev.hitless.client.HedgeBudget.Grounds;
 import dev.hitless.client.Link.Reply;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.Problem.Reason;
@@ -27,9 +28,10 @@ final class Call<R> {
       EnumSet.of(Status.Code.UNIMPLEMENTED, Status.Code.RESOURCE_EXHAUSTED);
   private static final long FIRST_BACKOFF_NANOS = Duration.ofMillis(10).toNanos();
   private static final long LONGEST_BACKOFF_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long CHANGE_WANTED_NANOS = Duration.ofMillis(200).toNanos();
   private static final int HEDGE_SPACING = 3;
 
-  private final Encoded<R> request;
+  private final Payload<R> payload;
   private final Timing timing;
   private final Predicate<Problem> isAnswer;
   private final Dispatcher dispatcher;
@@ -39,6 +41,8 @@ final class Call<R> {
   private final Attempts attempts = new Attempts(startedNanos);
   private long lastSentNanos;
   private long notBeforeNanos = startedNanos;
+  private long changeWantedUntilNanos = startedNanos;
+  private int failures;
   private boolean toldToWait;
   private @Nullable Link lastFailedAt;
   private @Nullable Problem lastProblem;
@@ -48,8 +52,8 @@ final class Call<R> {
    *
    * @param isAnswer which unknown outcomes to hand to the caller instead of trying again
    */
-  Call(Encoded<R> request, Timing timing, Predicate<Problem> isAnswer, Dispatcher dispatcher) {
-    this.request = request;
+  Call(Payload<R> payload, Timing timing, Predicate<Problem> isAnswer, Dispatcher dispatcher) {
+    this.payload = payload;
     this.timing = timing;
     this.isAnswer = isAnswer;
     this.dispatcher = dispatcher;
@@ -69,8 +73,10 @@ final class Call<R> {
       giveUp();
     } else if (nowNanos - notBeforeNanos >= 0) {
       Optional<Link> next = dispatcher.best(waitingOn, lastFailedAt);
-      if (next.isPresent() && (waitingOn.isEmpty() || shouldHedge(next.get(), nowNanos))) {
-        send(next.get(), nowNanos);
+      if (next.isPresent() && attempts.count() == 0) {
+        send(next.get(), payload.whole(), nowNanos);
+      } else if (next.isPresent()) {
+        groundsFor(next.get(), nowNanos).ifPresent(why -> repeat(next.get(), why, nowNanos));
       }
     }
   }
@@ -82,38 +88,63 @@ final class Call<R> {
     }
   }
 
-  private boolean shouldHedge(Link next, long nowNanos) {
-    State offered = next.health().state();
-    boolean healthier = true;
-    boolean allLost = true;
-    for (Link link : waitingOn) {
-      healthier &= offered.compareTo(link.health().state()) > 0;
-      allLost &= link.health().isLost();
-    }
-    if (healthier && allLost) {
-      return true;
-    }
-    if (timing.hedgeAfter().isEmpty()) {
-      return false;
-    }
-    if (healthier) {
-      return dispatcher.budget().spendOnEvidence(request.size());
-    }
-    long lateNanos =
-        timing.hedgeAfter().get().toNanos() * (attempts.count() > 1 ? HEDGE_SPACING : 1);
-    return offered == State.READY
-        && !toldToWait
-        && nowNanos - lastSentNanos >= lateNanos
-        && dispatcher.budget().spendOnGuess(request.size());
+  private void repeat(Link next, Grounds grounds, long nowNanos) {
+    Optional<Encoded<R>> form =
+        isChangeWanted(nowNanos)
+            ? Optional.of(payload.whole())
+            : payload.shortest(dispatcher.worker());
+    form.filter(request -> dispatcher.budget().spend(grounds, request.size()))
+        .ifPresent(request -> send(next, request, nowNanos));
   }
 
-  private void send(Link link, long nowNanos) {
+  /** The word soon goes stale, since an earlier attempt may be about to bring the change. */
+  private boolean isChangeWanted(long nowNanos) {
+    return nowNanos - changeWantedUntilNanos < 0;
+  }
+
+  /** Why to send it to that controller too, or again, if at all. */
+  private Optional<Grounds> groundsFor(Link next, long nowNanos) {
+    Health offered = next.health();
+    boolean healthier = holdsForAll(health -> offered.state().compareTo(health.state()) > 0);
+    if (healthier && holdsForAll(Health::isLost)) {
+      return Optional.of(Grounds.LOST);
+    } else if (timing.hedgeAfter().isEmpty()) {
+      return Optional.empty();
+    } else if (healthier) {
+      return Optional.of(holdsForAll(Health::isDown) ? Grounds.CONFIRMED : Grounds.SUSPECTED);
+    } else if (offered.state() != State.READY || toldToWait) {
+      return Optional.empty();
+    }
+    long lateNanos = timing.hedgeAfter().get().toNanos();
+    long waitedNanos = nowNanos - lastSentNanos;
+    if (isChangeWanted(nowNanos) || waitedNanos >= lateNanos) {
+      if (offered.hasJustAnswered() && holdsForAll(Health::isStalled)) {
+        return Optional.of(Grounds.CONFIRMED);
+      }
+      boolean spaced = attempts.count() == 1 || waitedNanos >= lateNanos * HEDGE_SPACING;
+      return Optional.of(Grounds.LATE).filter(_ -> spaced || isChangeWanted(nowNanos));
+    }
+    return Optional.empty();
+  }
+
+  /** True, too, if no attempt is unanswered. */
+  private boolean holdsForAll(Predicate<Health> condition) {
+    for (Link link : waitingOn) {
+      if (!condition.test(link.health())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void send(Link link, Encoded<R> request, long nowNanos) {
     dispatcher.count(
         attempts.count() == 0
             ? Counters.FIRST_ATTEMPT
             : waitingOn.isEmpty() ? Counters.RETRY : Counters.HEDGE);
     int number = attempts.onSent(link.address(), !waitingOn.isEmpty(), nowNanos);
     lastSentNanos = nowNanos;
+    changeWantedUntilNanos = nowNanos;
     waitingOn.add(link);
     link.send(request, timing.attemptLimit(), reply -> onReply(link, number, reply));
   }
@@ -137,6 +168,9 @@ final class Call<R> {
       fail(leavesDoubt(problem) ? afterDoubt(problem) : problem);
     } else if (isAnswer.test(problem) || HOPELESS.contains(reply.status().getCode())) {
       fail(problem);
+    } else if (problem.getSendChange()) {
+      changeWantedUntilNanos = System.nanoTime() + CHANGE_WANTED_NANOS;
+      advance(System.nanoTime());
     } else {
       retryLater(link, problem);
     }
@@ -155,6 +189,7 @@ final class Call<R> {
   }
 
   private void retryLater(Link link, Problem problem) {
+    failures++;
     lastFailedAt = link;
     lastProblem = problem;
     toldToWait = problem.getRetryAfterMs() > 0;
@@ -163,8 +198,8 @@ final class Call<R> {
       dispatcher.count(Counters.OVERLOAD);
       waitNanos = Duration.ofMillis(problem.getRetryAfterMs()).toNanos();
     } else {
-      long doubled = FIRST_BACKOFF_NANOS << Math.clamp(attempts.count() - 2, 0, 10);
-      waitNanos = attempts.count() == 1 ? 0 : Math.min(doubled, LONGEST_BACKOFF_NANOS);
+      long doubled = FIRST_BACKOFF_NANOS << Math.clamp(failures - 2, 0, 10);
+      waitNanos = failures == 1 ? 0 : Math.min(doubled, LONGEST_BACKOFF_NANOS);
     }
     long nowNanos = System.nanoTime();
     // The jitter keeps calls that were turned away together from coming back together.

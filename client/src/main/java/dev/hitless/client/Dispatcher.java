@@ -85,6 +85,7 @@ final class Dispatcher {
     Comparator<Link> preference =
         Comparator.<Link, State>comparing(link -> link.health().state())
             .thenComparing(link -> link != disliked)
+            .thenComparing(link -> !link.health().isStalled())
             .thenComparingInt(link -> -link.unanswered());
     Link best = null;
     for (int i = 0; i < links.size(); i++) {
@@ -105,6 +106,11 @@ final class Dispatcher {
   void finish(Call<?> call, Runnable completion) {
     open.remove(call);
     completions.execute(completion);
+  }
+
+  /** For work that would hold up the pings. */
+  Executor worker() {
+    return completions;
   }
 
   HedgeBudget budget() {

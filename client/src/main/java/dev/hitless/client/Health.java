@@ -1,8 +1,8 @@
 package dev.hitless.client;
 
 /**
- * What pings say about one controller. It counts the dispatcher's ticks rather than time, so a
- * pause of the client itself puts no controller under suspicion.
+ * What pings and answers say about one controller. It counts the dispatcher's ticks rather than
+ * time, so a pause of the client itself puts no controller under suspicion.
  */
 final class Health {
   /** Worst first. */
@@ -15,6 +15,9 @@ final class Health {
   }
 
   private static final int SILENT_AFTER_TICKS = 5;
+  private static final int DOWN_AFTER_TICKS = 15;
+  private static final int STALLED_AFTER_TICKS = 20;
+  private static final int JUST_ANSWERED_TICKS = 3;
   private static final int LOST_AFTER_TICKS = 100;
   private static final int BUSY_PING_TICKS = 2;
   private static final int IDLE_PING_TICKS = 50;
@@ -26,11 +29,15 @@ final class Health {
   private boolean unreachable;
   private long ticksSincePing = IDLE_PING_TICKS;
   private long ticksNotReady;
+  private long ticksSinceOutcome = STALLED_AFTER_TICKS;
+  private long ticksOwingAnOutcome;
   // A distant controller is given its round trip on top.
   private long quickestPongTicks = LOST_AFTER_TICKS;
 
   /** Says whether to send a ping now. */
-  boolean tick(boolean busy) {
+  boolean tick(boolean busy, boolean owesAnswers) {
+    ticksSinceOutcome++;
+    ticksOwingAnOutcome = owesAnswers ? ticksOwingAnOutcome + 1 : 0;
     ticksSincePing++;
     ticksNotReady = state == State.READY ? 0 : ticksNotReady + 1;
     if (awaitingPong) {
@@ -61,6 +68,25 @@ final class Health {
     unreachable = true;
     state = State.SILENT;
     complaint = why;
+  }
+
+  void onOutcome() {
+    ticksSinceOutcome = 0;
+    ticksOwingAnOutcome = 0;
+  }
+
+  boolean hasJustAnswered() {
+    return ticksSinceOutcome <= JUST_ANSWERED_TICKS;
+  }
+
+  /** It has calls and finishes none, whatever its pings say: it may be cut off, or stuck. */
+  boolean isStalled() {
+    return ticksOwingAnOutcome >= STALLED_AFTER_TICKS;
+  }
+
+  /** Not ready for longer than a busy machine delays a ping. */
+  boolean isDown() {
+    return ticksNotReady >= DOWN_AFTER_TICKS;
   }
 
   State state() {

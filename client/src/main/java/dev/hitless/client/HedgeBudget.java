@@ -1,11 +1,28 @@
 package dev.hitless.client;
 
+import dev.hitless.protocol.Fingerprints;
+
 /**
- * Keeps hedges to a tenth of the calls in the long run, so that a cluster that is slow because it
- * is busy doesn't get its load multiplied. A large request costs more, and a huge one more than
- * there ever is.
+ * Keeps doubtful hedges to a tenth of the calls in the long run, so that a cluster that is slow
+ * because it is busy doesn't get its load multiplied. A large request costs more, and a huge one
+ * more than there ever is.
  */
 final class HedgeBudget {
+  /** Why a call would be sent once more. */
+  enum Grounds {
+    /** No attempt is left that could still be answered. */
+    LOST,
+    /**
+     * Its controller is plainly doing nothing while another works. That moves load and adds none,
+     * so a small call needs no budget, however many there are.
+     */
+    CONFIRMED,
+    /** Its controller has only just missed a ping, or said that it isn't ready. */
+    SUSPECTED,
+    /** It is merely late. Such guesses leave half of the budget to the others. */
+    LATE
+  }
+
   static final int MOST_HEDGES_AT_ONCE = 400;
 
   private static final double EARNED_PER_CALL = 0.1;
@@ -17,17 +34,16 @@ final class HedgeBudget {
     balance = Math.min(MOST_HEDGES_AT_ONCE, balance + EARNED_PER_CALL);
   }
 
-  /** For a call whose controller shows signs of trouble. */
-  boolean spendOnEvidence(int bytes) {
-    return spend(bytes, 0);
+  boolean spend(Grounds grounds, int bytes) {
+    return switch (grounds) {
+      case LOST -> true;
+      case CONFIRMED -> bytes < Fingerprints.LARGE_BYTES || spendDownTo(0, bytes);
+      case SUSPECTED -> spendDownTo(0, bytes);
+      case LATE -> spendDownTo(MOST_HEDGES_AT_ONCE / 2.0, bytes);
+    };
   }
 
-  /** For a call that is merely late. Half the budget is kept for those with evidence. */
-  boolean spendOnGuess(int bytes) {
-    return spend(bytes, MOST_HEDGES_AT_ONCE / 2.0);
-  }
-
-  private boolean spend(int bytes, double reserve) {
+  private boolean spendDownTo(double reserve, int bytes) {
     int cost = 1 + bytes / BYTES_PER_HEDGE;
     if (balance - cost < reserve) {
       return false;

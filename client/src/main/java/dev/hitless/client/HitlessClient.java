@@ -80,8 +80,7 @@ public final class HitlessClient implements AutoCloseable {
         request.getRequestId().isEmpty()
             ? request.toBuilder().setRequestId(UUID.randomUUID().toString()).build()
             : request;
-    var encoded = Encoded.of(OperatorGrpc.getCommitMethod(), named);
-    var call = new Call<>(encoded, Timing.of(named, patience), _ -> false, dispatcher);
+    var call = new Call<>(Payload.of(named), Timing.of(named, patience), _ -> false, dispatcher);
     dispatcher.submit(call);
     return call.result()
         .handle(
@@ -190,7 +189,7 @@ public final class HitlessClient implements AutoCloseable {
 
   private <Q extends MessageLite, R> CompletableFuture<R> submit(
       MethodDescriptor<Q, R> method, Q request, Timing timing, Predicate<Problem> isAnswer) {
-    var call = new Call<>(Encoded.of(method, request), timing, isAnswer, dispatcher);
+    var call = new Call<>(Payload.of(Encoded.of(method, request)), timing, isAnswer, dispatcher);
     dispatcher.submit(call);
     return call.result();
   }

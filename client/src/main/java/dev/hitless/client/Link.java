@@ -65,7 +65,7 @@ final class Link {
   }
 
   void tick(boolean busy) {
-    if (health.tick(busy)) {
+    if (health.tick(busy, unanswered > 0)) {
       // gRPC would wait up to two minutes before dialling a controller that has come back.
       main.resetConnectBackoff();
       start(main, PING, PING_LIMIT, this::onPingReply);
@@ -93,6 +93,9 @@ final class Link {
         limit,
         reply -> {
           unanswered--;
+          if (reply.answer().isPresent()) {
+            health.onOutcome();
+          }
           onReply.accept(reply);
         });
   }

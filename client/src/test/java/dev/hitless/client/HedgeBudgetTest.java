@@ -2,6 +2,7 @@ package dev.hitless.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.client.HedgeBudget.Grounds;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,20 +14,21 @@ class HedgeBudgetTest {
     int hedges = 0;
     for (int call = 0; call < 100_000; call++) {
       budget.earn();
-      hedges += budget.spendOnEvidence(100) ? 1 : 0;
+      hedges += budget.spend(Grounds.SUSPECTED, 100) ? 1 : 0;
     }
     assertThat(hedges).isBetween(10_000, 10_000 + HedgeBudget.MOST_HEDGES_AT_ONCE);
   }
 
   @Test
   void guessesLeaveRoomForAControllerThatFallsSilent() {
-    IntStream.range(0, 10_000).forEach(_ -> budget.spendOnGuess(100));
-    assertThat(budget.spendOnGuess(100)).isFalse();
-    assertThat(budget.spendOnEvidence(100)).isTrue();
+    IntStream.range(0, 10_000).forEach(_ -> budget.spend(Grounds.LATE, 100));
+    assertThat(budget.spend(Grounds.LATE, 100)).isFalse();
+    assertThat(budget.spend(Grounds.SUSPECTED, 100)).isTrue();
   }
 
   @Test
   void hugeRequestIsNeverHedged() {
-    assertThat(budget.spendOnEvidence(4 << 20)).isFalse();
+    assertThat(budget.spend(Grounds.SUSPECTED, 4 << 20)).isFalse();
+    assertThat(budget.spend(Grounds.CONFIRMED, 4 << 20)).isFalse();
   }
 }

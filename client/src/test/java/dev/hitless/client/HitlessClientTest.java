@@ -6,11 +6,13 @@ import static dev.hitless.client.FakeController.failWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.client.FakeController.Behaviour;
 import dev.hitless.client.FakeController.Received;
 import dev.hitless.client.Outcome.Committed;
 import dev.hitless.client.Outcome.Refused;
 import dev.hitless.client.Outcome.Unknown;
+import dev.hitless.protocol.Fingerprints;
 import dev.hitless.trust.Authority;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Problem;
@@ -24,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -80,6 +83,52 @@ class HitlessClientTest {
   @Test
   void hugeCommitLeavesAPausedController() {
     assertSurvives(huge(), FakeController::pause);
+  }
+
+  @Test
+  void largeCommitIsRepeatedByItsIdAlone() {
+    assertSurvives(huge(), FakeController::pause);
+    List<CommitRequest> repeats = received().stream().skip(1).map(Received::request).toList();
+    assertThat(repeats)
+        .allSatisfy(
+            repeat -> {
+              assertThat(repeat.getSerializedSize()).isLessThan(200);
+              assertThat(ByteString.fromHex(repeat.getSameAs())).isEqualTo(Fingerprints.of(huge()));
+            });
+  }
+
+  @Test
+  void largeCommitIsSentWholeAgainIfTheClusterHasLostIt() {
+    var wholes = new AtomicInteger();
+    Behaviour lost = failWith(Problem.newBuilder().setSendChange(true));
+    Behaviour dropped = failWith(Problem.newBuilder());
+    behave(
+        (request, answer) ->
+            (!request.getSameAs().isEmpty()
+                    ? lost
+                    : wholes.getAndIncrement() == 0 ? dropped : COMMIT)
+                .accept(request, answer));
+    assertThat(client.commit(huge()).join()).isInstanceOf(Committed.class);
+    assertThat(received()).anyMatch(each -> !each.request().getSameAs().isEmpty());
+    assertThat(wholes).hasValue(2);
+  }
+
+  /** It holds more calls than the budget has hedges, and its pings say that all is well. */
+  @Test
+  void everyCallLeavesAControllerThatFinishesNoneWhileOthersWork() {
+    FakeController stuck = cluster.getFirst();
+    await().atMost(LONG).until(() -> isThoughtReady(stuck));
+    stuck.behaviour = HANG;
+    cluster.stream().skip(1).forEach(each -> each.ready = false);
+    await().atMost(LONG).until(() -> cluster.stream().skip(1).noneMatch(this::isThoughtReady));
+    var outcomes = Stream.generate(() -> client.commit(CHANGE)).limit(3_000).toList();
+    await().atMost(LONG).until(() -> stuck.received.size() > 2_000);
+
+    cluster.forEach(each -> each.ready = true);
+
+    await()
+        .atMost(LONG)
+        .until(() -> commitAll(1) > 0 && outcomes.stream().allMatch(Future::isDone));
   }
 
   @Test

@@ -22,13 +22,17 @@ import java.util.Map;
 
 /**
  * Takes calls about any tenant and sees each to an answer, sending it to whoever owns the tenant's
- * shard and again whenever that changes. The request id makes it safe to send twice.
+ * shard and again whenever that changes. The request id makes it safe to send twice. A large call
+ * goes without its change, which the owner asks for if it doesn't have it.
  */
 public final class Reception {
   private static final long SCAN_EVERY_MS = 50;
 
   /** It has room for what this many owners queue, so it is full only if some don't answer. */
   private static final int OWNERS = 4;
+
+  private static final Answer ASK_ELSEWHERE =
+      Answers.undecided("this controller can't reach a majority of the ledger. Ask another", 0);
 
   private static final class Open {
     final Call call;
@@ -43,6 +47,7 @@ public final class Reception {
     Epoch ownerSince = Epoch.NONE;
     long resendMs;
     int sendings;
+    boolean changeWithheld;
 
     Open(Call call, long nowMs, Runnable onEvicted) {
       this.room = new Shares.Claim(call, call.getSerializedSize(), onEvicted);
@@ -84,6 +89,16 @@ public final class Reception {
   }
 
   public void onAnswer(CallId id, Answer answer) {
+    Open open = calls.get(id);
+    if (open == null || !answer.getUndecided().getSendChange() || open.call.getById()) {
+      end(id, answer);
+    } else if (open.changeWithheld) {
+      around.out().count(Counters.Name.CHANGES_FORWARDED_ON_REQUEST);
+      send(id, open, true);
+    }
+  }
+
+  private void end(CallId id, Answer answer) {
     Open open = calls.remove(id);
     if (open != null) {
       open.room.release();
@@ -120,15 +135,16 @@ public final class Reception {
             route(id, open);
           }
         });
-    String why =
+    Answer answer =
         cutOff
-            ? "this controller can't reach a majority of the ledger"
-            : around
-                .switches()
-                .quarantines()
-                .whyHeld()
-                .orElse("the tenant's owner did not answer in time");
-    hopeless.forEach(id -> onAnswer(id, Answers.undecided(why)));
+            ? ASK_ELSEWHERE
+            : Answers.undecided(
+                around
+                    .switches()
+                    .quarantines()
+                    .whyHeld()
+                    .orElse("the tenant's owner did not answer in time"));
+    hopeless.forEach(id -> end(id, answer));
   }
 
   private void route(CallId id, Open open) {
@@ -147,19 +163,31 @@ public final class Reception {
     if (!ownership.since(shard).equals(open.ownerSince)) {
       open.firstSentMs = nowMs;
     }
-    int leftMs = (int) Math.max(0, open.deadlineMs - nowMs);
     open.ownerSince = ownership.since(shard);
-    open.resendMs = nowMs + Resending.waitMs(++open.sendings, open.call.getSerializedSize());
+    open.sendings++;
+    send(id, open, !open.call.getLarge());
+  }
+
+  private void send(CallId id, Open open, boolean whole) {
+    Ownership ownership = around.ledger().ownership();
+    int leftMs = (int) Math.max(0, open.deadlineMs - around.nowMs());
+    Call.Builder call =
+        open.call.toBuilder()
+            .setTimeoutMs(leftMs)
+            .setTimeoutUsedMs(open.call.getTimeoutMs() - leftMs);
+    if (!whole) {
+      call.setById(true).clearChange().getProvenanceBuilder().clearSource();
+    }
+    open.changeWithheld = !whole;
+    open.resendMs =
+        around.nowMs() + Resending.waitMs(open.sendings, whole ? open.call.getSerializedSize() : 0);
     around
         .post()
         .send(
-            ownership.owners().get(shard),
+            ownership.owners().get(ownership.shardOf(open.tenant)),
             PeerMessage.newBuilder()
                 .setIncarnation(around.replica().incarnation())
                 .setCallId(id.value())
-                .setCall(
-                    open.call.toBuilder()
-                        .setTimeoutMs(leftMs)
-                        .setTimeoutUsedMs(open.call.getTimeoutMs() - leftMs)));
+                .setCall(call));
   }
 }

@@ -25,6 +25,14 @@ public final class Answers {
               + " under the same requestId, and send fewer at a time",
           MAX_RETRY_AFTER_MS);
 
+  public static final Answer SEND_CHANGE =
+      Answer.newBuilder()
+          .setUndecided(
+              Undecided.newBuilder()
+                  .setMessage("the tenant's owner doesn't have that change. Send the request whole")
+                  .setSendChange(true))
+          .build();
+
   private Answers() {}
 
   public static Answer refused(Refusal refusal) {

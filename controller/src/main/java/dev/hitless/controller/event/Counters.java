@@ -8,6 +8,8 @@ public final class Counters {
   /** What is counted. */
   public enum Name {
     CALLS_FORWARDED_AGAIN("Requests sent to their owner again, after a handover or a silence"),
+    CALLS_JOINED_BY_ID("Repeats of large commits that needed only their request id"),
+    CHANGES_FORWARDED_ON_REQUEST("Large changes sent to their owner, which did not have them"),
     CALLS_SHED("Requests turned away with 503 because their share of memory was full"),
     COMMITS_TOO_LATE("Commits turned away with 503 because their turn would have come too late"),
     COMMITS_BEGUN("Commits proposed to the ledger"),

@@ -93,6 +93,12 @@ final class Backlog {
     return requests.size();
   }
 
+  /** A wave that an earlier owner began has steps that no request here stands for. */
+  boolean isUnderWay(Tenant tenant, String requestId) {
+    return requests.containsKey(requestId)
+        || tenant.open().filter(wave -> wave.includes(requestId)).isPresent();
+  }
+
   Collection<Request> requests() {
     return requests.values();
   }

@@ -43,18 +43,13 @@ record Cancellations(Surroundings around, Backlog backlog, Waiters waiters) {
         .cancellations()
         .forEach(
             (requestId, by) -> {
-              if (isUnderWay(tenant, requestId)) {
+              if (backlog.isUnderWay(tenant, requestId)) {
                 reasons.putIfAbsent(requestId, "it was cancelled by " + by);
               } else {
                 refuseInAdvance(record, tenant, requestId, by);
               }
             });
     reasons.forEach((requestId, why) -> backlog.refuse(record, tenant, requestId, cancelled(why)));
-  }
-
-  private boolean isUnderWay(Tenant tenant, String requestId) {
-    return backlog.find(requestId).isPresent()
-        || tenant.open().filter(wave -> wave.includes(requestId)).isPresent();
   }
 
   /** The request may be with its client, or with a controller that is looking for the new owner. */

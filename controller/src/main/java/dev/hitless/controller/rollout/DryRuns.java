@@ -36,7 +36,11 @@ final class DryRuns {
 
   /** Call it after a read of the ledger. A call that is sent again joins its first sending. */
   void take(Caller caller, Call call) {
-    if (!runs.containsKey(caller)) {
+    if (runs.containsKey(caller)) {
+      return;
+    } else if (call.getById()) {
+      around.post().answer(caller, Answers.SEND_CHANGE);
+    } else {
       around.out().count(Counters.Name.DRY_RUNS);
       var run = new Run(caller, call);
       runs.put(caller, run);

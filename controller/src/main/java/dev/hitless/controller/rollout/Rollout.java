@@ -107,6 +107,16 @@ final class Rollout {
     Optional<Outcome> outcome =
         recorded.filter(first -> other.isPresent() || Archive.isDecided(first));
     boolean isNew = outcome.isEmpty() && other.isEmpty() && backlog.find(requestId).isEmpty();
+    if (call.getById()) {
+      // Only the change itself can begin a request, or be told that its id is another's.
+      if (other.isEmpty() && (outcome.isPresent() || isUnderWay(requestId))) {
+        around.out().count(Counters.Name.CALLS_JOINED_BY_ID);
+        waiters.add(caller, call, outcome, false);
+      } else {
+        around.post().answer(caller, Answers.SEND_CHANGE);
+      }
+      return;
+    }
     boolean mustBind = other.isPresent() && recorded.isEmpty();
     String account = Quota.accountOf(tenant, call.getProvenance());
     Optional<Answer> objection =
@@ -125,6 +135,10 @@ final class Rollout {
       backlog.bind(requestId, other.get(), account);
     }
     waiters.add(caller, call, outcome, isNew);
+  }
+
+  private boolean isUnderWay(String requestId) {
+    return backlog.isUnderWay(tenant, requestId);
   }
 
   /** The call gets the first outcome that the ledger records for the id, whichever that is. */
@@ -207,6 +221,7 @@ final class Rollout {
       flipBeganMs = OptionalLong.empty();
     }
     waiters.answer(tenant);
+    waiters.askForLostChanges(this::isUnderWay);
     backlog.takeUnrecorded().forEach(waiters::answerUndecided);
     if (proposal == null && !around.switches().quarantines().isHeld()) {
       decide();

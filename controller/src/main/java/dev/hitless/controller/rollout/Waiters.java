@@ -40,6 +40,7 @@ final class Waiters {
     final Stage wanted;
     final Call.Kind kind;
     final String author;
+    final boolean byId;
     final long deadlineMs;
     final Shares.Claim room;
 
@@ -57,6 +58,7 @@ final class Waiters {
       this.fingerprint = call.getFingerprint();
       this.wanted = call.getWait();
       this.kind = call.getKind();
+      this.byId = call.getById();
       this.author = call.getProvenance().getAuthor();
       this.deadlineMs = nowMs + Integer.toUnsignedLong(call.getTimeoutMs());
       this.outcome = outcome;
@@ -193,6 +195,20 @@ final class Waiters {
             around.post().answer(each.getKey(), answer);
           }
           return waits;
+        });
+  }
+
+  /** A call that joined an inherited wave by its id must bring its change if that is aborted. */
+  void askForLostChanges(Predicate<String> isUnderWay) {
+    removeIf(
+        each -> {
+          Waiter waiter = each.getValue();
+          boolean lost =
+              waiter.byId && waiter.outcome.isEmpty() && !isUnderWay.test(waiter.requestId);
+          if (lost) {
+            around.post().answer(each.getKey(), Answers.SEND_CHANGE);
+          }
+          return lost;
         });
   }
 

@@ -1,11 +1,13 @@
 package dev.hitless.controller.service;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.Fingerprints;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.CommitRequest;
@@ -45,6 +47,9 @@ final class CommitCalls {
             .setTokenKey(caller.tokenKey())
             .setProvenance(Provenance.newBuilder().setAuthor(caller.name()))
             .setWait(Stage.IN_FORCE);
+    if (!request.getSameAs().isEmpty()) {
+      return byId(call, request);
+    }
     try {
       Change change =
           PolicyReader.read(request.getPut(), request.getDelete(), request.getReplace());
@@ -56,7 +61,20 @@ final class CommitCalls {
         call.setFingerprint(Fingerprints.ofMalformed(request));
       }
     }
-    return call.build();
+    return call.setLarge(request.getSerializedSize() >= Fingerprints.LARGE_BYTES).build();
+  }
+
+  /** Whatever is wrong with it speaks for this request only, as it holds no change to refuse. */
+  private static Call byId(Call.Builder call, CommitRequest request) {
+    require(
+        !request.getRequestId().isEmpty()
+            && request.getSameAs().matches("[0-9a-f]{64}")
+            && request.equals(Fingerprints.byId(request, request.getSameAs())),
+        "sameAs must be 64 hex digits, and goes only with requestId, wait, timeoutMs and timed");
+    return call.setById(true)
+        .setFingerprint(ByteString.fromHex(request.getSameAs()))
+        .setWait(stage(request.getWait()))
+        .build();
   }
 
   /** Refuses names under which nothing can ever have been recorded. */

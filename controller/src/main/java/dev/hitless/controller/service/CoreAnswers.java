@@ -48,6 +48,9 @@ final class CoreAnswers {
     if (undecided.getRetryAfterMs() > 0) {
       problem.setRetryAfterMs(undecided.getRetryAfterMs());
     }
+    if (undecided.getSendChange()) {
+      problem.setSendChange(true);
+    }
     if (undecided.getSwitchCount() > 0) {
       problem.setSwitchCount(undecided.getSwitchCount());
     }

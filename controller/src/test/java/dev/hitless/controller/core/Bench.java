@@ -70,6 +70,7 @@ final class Bench {
   private final Tuning tuning;
   private long nowMs = 1_800_000_000_000L;
   private long lastId;
+  int changesForwarded;
 
   Bench(Fabric fabric) {
     this(fabric, Tuning.DEFAULT);
@@ -300,8 +301,10 @@ final class Bench {
           tell(from, new Event.AgentSaid(stream, agent.answer(order)));
         }
       }
-      case Effect.TellPeer(ControllerId to, PeerMessage message) ->
-          tell(to, new Event.PeerSaid(from, message));
+      case Effect.TellPeer(ControllerId to, PeerMessage message) -> {
+        changesForwarded += message.getCall().hasChange() ? 1 : 0;
+        tell(to, new Event.PeerSaid(from, message));
+      }
       case Effect.Reply(CallId id, Answer answer) -> assertThat(answers.put(id, answer)).isNull();
       case Effect.Compute job -> compute(from, job);
       case Effect.Alarm(String message) -> alarms.add(message);

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hitless.protocol.Fingerprints;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.OperatorGrpc;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -94,6 +98,35 @@ class QueueApiTest {
     own.join().problem(422, "CANCELLED");
     assertThat(foreign).isNotDone();
     assertThat(admin.get("/v1/audit").text()).contains("CancelCommit", "bobs mine");
+  }
+
+  @Test
+  void aCommitThatWaitsIsJoinedByItsFingerprintThroughAnotherController() {
+    var request =
+        CommitRequest.newBuilder().setTenant("large").setRequestId("r").setTimeoutMs(3_600_000);
+    for (int priority = 1; priority <= 900; priority++) {
+      request
+          .getPutBuilder()
+          .addRulesBuilder()
+          .setSwitch("dead")
+          .setPriority(priority)
+          .getActionBuilder()
+          .setDrop(true);
+    }
+    CommitRequest whole = request.setSource("x".repeat(Fingerprints.LARGE_BYTES)).build();
+    String byId =
+        "{'requestId': 'r', 'sameAs': '%s'}"
+            .formatted(HexFormat.of().formatHex(Fingerprints.of(whole).toByteArray()));
+    String path = "/v1/tenants/large/commits";
+    assertThat(admin.sendOnce("POST", path, byId).json().path("sendChange").asBoolean()).isTrue();
+    admin.send("POST", path, byId.replace("}", ", 'replace': true}")).problem(400, "INVALID");
+
+    OperatorGrpc.newFutureStub(cluster.grpc(1, admin.token())).commit(whole);
+    awaitListed("?tenant=large", 1);
+    var joined = CompletableFuture.supplyAsync(() -> cluster.api(2).sendOnce("POST", path, byId));
+    admin.send("POST", path + "/r/cancel", "").ok();
+
+    joined.join().problem(422, "CANCELLED");
   }
 
   private void awaitListed(String query, int count) {

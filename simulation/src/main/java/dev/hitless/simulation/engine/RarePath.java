@@ -44,6 +44,8 @@ public enum RarePath {
   FLOW_MONITOR_PAUSED,
   /** A commit was sent again while an earlier attempt had no answer yet. */
   COMMIT_HEDGED,
+  /** A commit was sent again by its id alone, and the owner didn't have it. */
+  CLIENT_ASKED_FOR_THE_CHANGE,
   /** Another change came under a request id that had no outcome yet. */
   REQUEST_ID_BOUND,
   /** A request id was cancelled while its owner knew nothing of it. */

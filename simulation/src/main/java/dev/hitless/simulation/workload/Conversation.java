@@ -24,6 +24,7 @@ public final class Conversation {
   private final Call call;
   private @Nullable Answer heard;
   private int attemptsUnderWay;
+  private boolean mayGoById;
 
   Conversation(Cluster cluster, Referee referee, Call call) {
     this.cluster = cluster;
@@ -59,15 +60,17 @@ public final class Conversation {
       return;
     }
     ControllerNode node = engine.dice().oneOf(cluster.controllers());
+    Call sent = mayGoById ? call.toBuilder().setById(true).clearChange().build() : call;
+    mayGoById = call.getLarge() && call.getKind() == Call.Kind.COMMIT;
     AnswerCheck check = referee.expectAnswerTo(call);
-    engine.note("operator", () -> "asks " + node + " " + Transcript.of(call));
+    engine.note("operator", () -> "asks " + node + " " + Transcript.of(sent));
     node.process()
         .ifPresent(
             process -> {
               if (attemptsUnderWay++ > 0 && call.getKind() == Call.Kind.COMMIT) {
                 engine.reach(RarePath.COMMIT_HEDGED);
               }
-              process.ask(id -> new Event.Called(id, call), said -> hear(node, check, said));
+              process.ask(id -> new Event.Called(id, sent), said -> hear(node, check, said));
             });
   }
 
@@ -75,6 +78,11 @@ public final class Conversation {
     engine.note(node, () -> "answers " + this + " " + Transcript.of(answer));
     attemptsUnderWay--;
     check.judge(answer);
+    if (answer.getUndecided().getSendChange()) {
+      engine.reach(RarePath.CLIENT_ASKED_FOR_THE_CHANGE);
+      mayGoById = false;
+      engine.after(MILLISECOND, this::askOnce);
+    }
     if (!answer.hasUndecided() && cluster.network().copies() > 0) {
       heard = answer;
     }

@@ -95,7 +95,7 @@ public final class Operators {
     Amendment amendment =
         amendments(tenant).draw(dice.oneOf(choice), cluster.anyTroubledSwitch().id());
     Call.Builder call = commit(tenant, amendment).setWait(dice.oneOf(STAGES));
-    call.setTokenKey(tokens.anyKey());
+    call.setTokenKey(tokens.anyKey()).setLarge(dice.percent(20));
     if (dice.percent(hastyPercent)) {
       call.setTimeoutMs((int) dice.spread(1, 1_500));
     }
@@ -140,7 +140,7 @@ public final class Operators {
   private void reuse(TenantHistory tenant, String requestId) {
     Amendment other =
         amendments(tenant).draw(Amendments.Kind.FILTER, cluster.anyTroubledSwitch().id());
-    Call call = commit(tenant, other).setRequestId(requestId).build();
+    Call call = commit(tenant, other).setRequestId(requestId).setLarge(dice.percent(30)).build();
     insisting.add(register(tenant, call, other).insist());
   }
 

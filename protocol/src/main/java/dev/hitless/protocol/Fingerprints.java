@@ -1,4 +1,4 @@
-package dev.hitless.controller.service;
+package dev.hitless.protocol;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -8,9 +8,6 @@ import dev.hitless.policy.Edit;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.PackedChanges;
-import dev.hitless.protocol.PolicyReader;
-import dev.hitless.protocol.Sha256;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Items;
 import java.math.BigInteger;
@@ -25,21 +22,46 @@ import java.util.stream.Stream;
  * next time. How it is spelled, ordered, commented or waited for makes no difference, nor who sends
  * it.
  */
-final class Fingerprints {
+public final class Fingerprints {
+  /** From this size on, a change is sent again only if its id and fingerprint won't do. */
+  public static final int LARGE_BYTES = 64 << 10;
+
   private static final byte WELL_FORMED = 0;
   private static final byte MALFORMED = 1;
 
   private Fingerprints() {}
 
-  static ByteString of(CommitRequest request, Change change) {
+  /** Reads the change, which takes as long as it is large. */
+  public static ByteString of(CommitRequest request) {
+    try {
+      return of(
+          request, PolicyReader.read(request.getPut(), request.getDelete(), request.getReplace()));
+    } catch (InvalidPolicyException _) {
+      return ofMalformed(request);
+    }
+  }
+
+  public static ByteString of(CommitRequest request, Change change) {
     return of(request, WELL_FORMED, hash(change));
+  }
+
+  /** The request with a fingerprint in place of its change. */
+  public static CommitRequest byId(CommitRequest request, String fingerprint) {
+    var byId =
+        CommitRequest.newBuilder()
+            .setTenant(request.getTenant())
+            .setRequestId(request.getRequestId())
+            .setWaitValue(request.getWaitValue())
+            .setTimed(request.getTimed())
+            .setSameAs(fingerprint);
+    return (request.hasTimeoutMs() ? byId.setTimeoutMs(request.getTimeoutMs()) : byId).build();
   }
 
   /**
    * For items that can't all be read. Adding their hashes up leaves their order out. A sum is
    * easier to forge than a hash, but only to pass one malformed change off as another.
    */
-  static ByteString ofMalformed(CommitRequest request) {
+  public static ByteString ofMalformed(CommitRequest request) {
     Items none = Items.getDefaultInstance();
     BigInteger puts = sum(request.getPut(), item -> PolicyReader.read(item, none, false));
     BigInteger deletes = sum(request.getDelete(), item -> PolicyReader.read(none, item, false));
