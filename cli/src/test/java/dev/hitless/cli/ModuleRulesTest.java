@@ -53,6 +53,7 @@ class ModuleRulesTest {
               "ledger.gate",
               "controller.core",
               "controller.event",
+              "controller.health",
               "controller.identity",
               "controller.reach",
               "controller.calls",

@@ -179,14 +179,19 @@ public final class ClusterCommand extends OperatorCommand {
                 .map(alarm -> "ALARM: " + alarm + "\n")
                 .collect(Collectors.joining()),
             Table.of(
-                "NAME ROLE STATE SHARDS RELEASE LEVEL LEDGER PEER",
-                cluster.getControllersList(),
-                each -> cells(each, cluster.getLeader())));
+                    "NAME ROLE STATE SHARDS RELEASE LEVEL LEDGER PEER",
+                    cluster.getControllersList(),
+                    each -> cells(each, cluster.getLeader()))
+                + cluster.getControllersList().stream()
+                    .filter(each -> each.getReachable() && !each.getUnfit().isEmpty())
+                    .map(each -> "\n" + each.getName() + " " + each.getUnfit() + ".")
+                    .collect(Collectors.joining()));
   }
 
   private static List<?> cells(ControllerStatus each, String leader) {
     String role = each.getVoter() ? "voter" : "listener";
-    String state = each.getCaughtUp() ? "ready" : "catching-up";
+    String fitness = each.getUnfit().isEmpty() ? "ready" : "unfit";
+    String state = each.getCaughtUp() ? fitness : "catching-up";
     return List.of(
         each.getName(),
         each.getName().equals(leader) ? "leader" : role,

@@ -10,7 +10,10 @@ import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.Outbox;
 import dev.hitless.controller.event.StreamId;
 import dev.hitless.controller.event.Tuning;
+import dev.hitless.controller.health.Progress;
+import dev.hitless.controller.health.Verdict;
 import dev.hitless.controller.identity.Claimants;
+import dev.hitless.controller.ownership.ObservationExchange;
 import dev.hitless.controller.ownership.Steward;
 import dev.hitless.controller.ownership.Ticker;
 import dev.hitless.controller.reach.Caller;
@@ -59,6 +62,7 @@ public final class Controller {
   private final Claimants claimants;
   private final Steward steward;
   private final Ticker ticker;
+  private final ObservationExchange observations;
   private final Reception reception;
   private final Administrator administrator;
   private final Rollouts rollouts;
@@ -68,6 +72,7 @@ public final class Controller {
   private final List<Surveys.Findings> findings = new ArrayList<>();
   private Epoch seenEpoch = Epoch.NONE;
   private boolean seenRestoring;
+  private long batches;
 
   /**
    * @param incarnation tells this start of the controller from all others, so should be random
@@ -80,6 +85,7 @@ public final class Controller {
     var around = new Surroundings(replica, switches, post, workers, out, tuning);
     claimants = new Claimants(around);
     steward = new Steward(around, foundingKey);
+    observations = new ObservationExchange(around);
     ticker = new Ticker(replica, out);
     reception = new Reception(around);
     administrator = new Administrator(around);
@@ -102,6 +108,7 @@ public final class Controller {
       case Event.LedgerRead(long id) -> replica.onRead(id);
       case Event.WallClockRead(long wallMs) -> replica.clocks().onWallClock(wallMs);
       case Event.Lagged(long waitedMs) -> replica.onLagged(waitedMs);
+      case Event.Judged(Verdict verdict) -> replica.onJudged(verdict);
       case Event.LeaderChanged(Optional<ControllerId> leader) -> steward.onLeader(leader);
       case Event.MembersChanged(Set<ControllerId> members) -> steward.onMembers(members);
       case Event.AgentSaid(StreamId stream, Report report) -> onReport(stream, report);
@@ -121,6 +128,8 @@ public final class Controller {
     if (!replica.isRestored()) {
       return List.of();
     }
+    batches++;
+    observations.flush(steward.members());
     steward.flush();
     ticker.flush();
     reception.flush();
@@ -198,12 +207,7 @@ public final class Controller {
   private void onMessage(ControllerId from, PeerMessage message) {
     var id = new CallId(message.getCallId());
     switch (message.getKindCase()) {
-      case HEARTBEAT -> {
-        steward.onHeartbeat(from, message.getHeartbeat());
-        if (message.getHeartbeat().getVouchesForLedger()) {
-          switches.onVouched();
-        }
-      }
+      case OBSERVATIONS -> observations.onMessage(from, message.getObservations());
       case CALL -> rollouts.take(new Caller(from, message.getIncarnation(), id), message.getCall());
       case ANSWER -> {
         if (message.getIncarnation() == replica.incarnation()) {
@@ -211,8 +215,21 @@ public final class Controller {
         }
       }
       case HOLDER_QUERY, HOLDER_STATE -> claimants.onMessage(from, message);
-      case KIND_NOT_SET -> {}
+      case HEARTBEAT, KIND_NOT_SET -> {}
     }
+  }
+
+  /** For the health lane, after each flush. */
+  public Progress progress() {
+    return new Progress(
+        batches,
+        steward.members(),
+        replica.hasJoined(),
+        steward.isLeaving(),
+        replica.clocks().isWrong(),
+        replica.isRestored() ? ledger().marks().newest().getPosition() : 0,
+        replica.pendingRead(),
+        switches.reachableCount());
   }
 
   /** Whether it has joined the ownership map and is in touch with the ledger. */

@@ -3,6 +3,9 @@ package dev.hitless.controller.decider;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Event;
+import dev.hitless.controller.health.Progress;
+import dev.hitless.controller.health.Verdict;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -39,6 +42,8 @@ public final class Decider implements Executor, AutoCloseable {
   private final Controller core;
   private final Thread thread;
   private volatile boolean closed;
+  private volatile Progress progress = Progress.NONE;
+  private volatile Verdict verdict = Verdict.NONE;
   private @Nullable Outside outside;
   private long lastFlushNanos;
 
@@ -84,6 +89,28 @@ public final class Decider implements Executor, AutoCloseable {
     return inbox.size();
   }
 
+  /** As of the last batch. Any thread. */
+  Progress progress() {
+    return progress;
+  }
+
+  long oldestEventMs() {
+    Task oldest = inbox.peek();
+    return oldest == null
+        ? 0
+        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - oldest.queuedNanos());
+  }
+
+  long cpuMs() {
+    return TimeUnit.NANOSECONDS.toMillis(
+        ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
+  }
+
+  /** It passes the inbox by, so that the core never acts on an old verdict. Any thread. */
+  void follow(Verdict latest) {
+    verdict = latest;
+  }
+
   private void run() {
     try {
       while (!closed) {
@@ -107,7 +134,9 @@ public final class Decider implements Executor, AutoCloseable {
     if (outside != null) {
       long flushing = System.nanoTime();
       deliver(new Event.WallClockRead(System.currentTimeMillis()));
+      deliver(new Event.Judged(verdict));
       outside.carryOut(core.flush(nowMs()), began);
+      progress = core.progress();
       lastFlushNanos = System.nanoTime() - flushing;
     }
   }

@@ -1,6 +1,7 @@
 package dev.hitless.controller.event;
 
 import com.google.protobuf.ByteString;
+import dev.hitless.controller.health.Verdict;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.wire.agent.Report;
@@ -29,6 +30,9 @@ public sealed interface Event {
 
   /** The events that follow have waited this long for the deciding thread. */
   record Lagged(long waitedMs) implements Event {}
+
+  /** The health lane's latest. It comes just before a flush, and never waits behind work. */
+  record Judged(Verdict verdict) implements Event {}
 
   /** The controllers that the log is replicated to, this one included. */
   record MembersChanged(Set<ControllerId> members) implements Event {}

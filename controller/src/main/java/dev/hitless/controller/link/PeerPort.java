@@ -2,6 +2,7 @@ package dev.hitless.controller.link;
 
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import dev.hitless.controller.decider.Decider;
+import dev.hitless.controller.decider.HealthLane;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Event;
 import dev.hitless.ledger.log.Member;
@@ -36,8 +37,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The streams between controllers. Each sends on connections that it has dialled, two to every
- * other: one for large messages, so that no heartbeat or small commit waits behind a huge change.
+ * The streams between controllers. Each sends on connections that it has dialled, three to every
+ * other: one for large messages, so that no small commit waits behind a huge change, and one for
+ * heartbeats, which wait for nothing.
  */
 public final class PeerPort implements AutoCloseable {
   public static final Duration CHECK_PERIOD = Duration.ofMillis(50);
@@ -47,14 +49,16 @@ public final class PeerPort implements AutoCloseable {
   private static final int LARGE_BYTES = 64 << 10;
   private static final int MOST_BATCHED = 256;
 
-  private record Peer(String address, PeerLane quick, PeerLane bulk) {
+  private record Peer(String address, PeerLane quick, PeerLane bulk, PeerLane heartbeats) {
     void close() {
       quick.close();
       bulk.close();
+      heartbeats.close();
     }
   }
 
   private final Decider decider;
+  private final HealthLane health;
   private final Credentials credentials;
   private final SslContext dialing;
   private final Map<ControllerId, Peer> peers = new ConcurrentHashMap<>();
@@ -67,7 +71,8 @@ public final class PeerPort implements AutoCloseable {
   // Confined to the deciding thread.
   private final Map<Peer, PeerMessages.Builder> batches = new HashMap<>();
 
-  public PeerPort(Decider decider, Credentials credentials) {
+  public PeerPort(Decider decider, HealthLane health, Credentials credentials) {
+    this.health = health;
     this.decider = decider;
     this.credentials = credentials;
     dialing = credentials.forDialingControllers();
@@ -106,7 +111,11 @@ public final class PeerPort implements AutoCloseable {
   }
 
   private Peer peerAt(String address) {
-    return new Peer(address, new PeerLane(() -> dial(address)), new PeerLane(() -> dial(address)));
+    return new Peer(
+        address,
+        new PeerLane(() -> dial(address)),
+        new PeerLane(() -> dial(address)),
+        new PeerLane(() -> dial(address)));
   }
 
   private ManagedChannel dial(String address) {
@@ -127,6 +136,7 @@ public final class PeerPort implements AutoCloseable {
     for (Peer peer : peers.values()) {
       peer.quick.check();
       peer.bulk.check();
+      peer.heartbeats.check();
     }
     if (checks++ % CHECKS_PER_SIGN_OF_LIFE == 0) {
       incoming.forEach(each -> each.back.keepAlive(PeerMessages.getDefaultInstance()));
@@ -139,7 +149,7 @@ public final class PeerPort implements AutoCloseable {
         .allMatch(
             peer ->
                 peer.getValue().quick.channel().isPresent()
-                    && incoming.stream().filter(in -> in.from.equals(peer.getKey())).count() >= 2);
+                    && incoming.stream().filter(in -> in.from.equals(peer.getKey())).count() >= 3);
   }
 
   public Set<ControllerId> others() {
@@ -165,6 +175,12 @@ public final class PeerPort implements AutoCloseable {
     if (batch.addMessages(effect.message()).getMessagesCount() == MOST_BATCHED) {
       flush();
     }
+  }
+
+  /** To every other controller. On the health lane. */
+  public void broadcast(Heartbeat heartbeat) {
+    var batch = newBatch().addMessages(PeerMessage.newBuilder().setHeartbeat(heartbeat)).build();
+    peers.values().forEach(peer -> peer.heartbeats.send(batch));
   }
 
   private PeerMessages.Builder newBatch() {
@@ -203,15 +219,18 @@ public final class PeerPort implements AutoCloseable {
      */
     @Override
     public void onNext(PeerMessages batch) {
-      if (peers.containsKey(from)
-          && batch.getAddedAt() >= addedAt.getOrDefault(from.value(), Member.AFTER_ALL)) {
+      if (!peers.containsKey(from)
+          || batch.getAddedAt() < addedAt.getOrDefault(from.value(), Member.AFTER_ALL)) {
+        inflow.skip();
+      } else if (batch.getMessagesCount() == 1 && batch.getMessages(0).hasHeartbeat()) {
+        health.onHeartbeat(from, batch.getMessages(0).getHeartbeat());
+        inflow.skip();
+      } else {
         inflow.handOn(
             () ->
                 batch
                     .getMessagesList()
                     .forEach(each -> decider.deliver(new Event.PeerSaid(from, each))));
-      } else {
-        inflow.skip();
       }
     }
 
@@ -226,11 +245,9 @@ public final class PeerPort implements AutoCloseable {
       back.end(Status.CANCELLED.asRuntimeException());
     }
 
-    /** A process that dies closes all its streams, long before its silence would tell. */
     private void ended() {
       if (incoming.remove(this) && incoming.stream().noneMatch(other -> other.from.equals(from))) {
-        var unwilling = PeerMessage.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance());
-        decider.post(new Event.PeerSaid(from, unwilling.build()));
+        health.onGone(from);
       }
     }
   }

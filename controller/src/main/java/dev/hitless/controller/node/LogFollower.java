@@ -92,16 +92,15 @@ final class LogFollower implements ReplicatedState {
     return cluster;
   }
 
-  /** Only the leader moves shards, and one that is still warming up would not. */
   @Override
   public boolean canLead() {
-    return health.hasStarted();
+    return health.canLead();
   }
 
   @Override
   public void leaderChanged(Optional<String> leader) {
     logger.info("the ledger's leader is {}", leader.orElse("not known"));
-    health.setHasLeader(leader.isPresent());
+    health.setLeader(leader.map(ControllerId::new));
     decider.deliver(new Event.LeaderChanged(leader.map(ControllerId::new)));
   }
 }

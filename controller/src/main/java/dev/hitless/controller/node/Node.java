@@ -8,11 +8,13 @@ import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.decider.HealthLane;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.link.AgentPort;
 import dev.hitless.controller.link.NewcomerPorts;
 import dev.hitless.controller.link.PeerPort;
 import dev.hitless.controller.metrics.CommitTimes;
+import dev.hitless.controller.metrics.HealthMeters;
 import dev.hitless.controller.metrics.Scrapes;
 import dev.hitless.controller.service.Health;
 import dev.hitless.controller.service.OperatorApi;
@@ -48,7 +50,8 @@ public final class Node implements AutoCloseable {
   private final Consumer<Throwable> onFatal;
   private final Logger logger;
   private final Credentials credentials;
-  private final Health health = new Health();
+  private final Health health;
+  private final HealthLane lane;
   private final Decider decider;
   private final WorkerThreads workers;
   private final Scrapes scrapes;
@@ -86,6 +89,8 @@ public final class Node implements AutoCloseable {
                 settings.tuning()),
             onFatal);
     workers = new WorkerThreads(decider, onFatal);
+    lane = new HealthLane(settings.name(), settings.tuning().silenceMs(), decider);
+    health = new Health(settings.name(), lane::verdict);
     scrapes = new Scrapes(settings.name(), decider);
     audit = new AuditLog(settings.dataDirectory().resolve("audit"), name);
     var tokens = new Tokens(new AdminToken(settings.certificates()));
@@ -109,7 +114,7 @@ public final class Node implements AutoCloseable {
             desk,
             log,
             agents,
-            new PeerPort(decider, credentials),
+            new PeerPort(decider, lane, credentials),
             new OwnPart(desk, log, audit, times, turnedAway),
             credentials,
             health,
@@ -132,6 +137,7 @@ public final class Node implements AutoCloseable {
     Health health = parts.health();
     Optional<String> self = Optional.of(parts.self().value());
     scrapes.flag("ready", "It should be sent requests", health::isReady);
+    HealthMeters.register(scrapes, () -> health.of(parts.self()));
     scrapes.flag("has.leader", "It knows a leader of the ledger", health::hasLeader);
     scrapes.flag("is.leader", "It leads", () -> parts.log().status().leader().equals(self));
     scrapes.gauge(
@@ -208,6 +214,7 @@ public final class Node implements AutoCloseable {
       decider.post(new Event.StartedByForce());
     }
     decider.connect(new Dispatch(decider, workers, parts, audit, scrapes.meters(), logger));
+    lane.start(parts.log()::syncTimes, parts.peers()::broadcast, onFatal);
     health.started();
     joined = true;
     logger.info("serving on port {}", settings.listening().api().getPort());
@@ -279,6 +286,7 @@ public final class Node implements AutoCloseable {
     closed = true;
     health.leave();
     health.close();
+    lane.close();
     decider.disconnect();
     parts.desk().abandonAll();
     workers.close();

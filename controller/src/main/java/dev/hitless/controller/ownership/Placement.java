@@ -29,17 +29,27 @@ final class Placement {
     return this;
   }
 
-  /** Evens the shards out among these controllers. */
-  Placement spread(List<ControllerId> among) {
-    while (among.size() > 1) {
+  /** Evens the shards out among these controllers, as far as it can with so many moves. */
+  Placement spread(List<ControllerId> among, int maxMoves) {
+    for (int moves = 0; moves < maxMoves && among.size() > 1; moves++) {
       ControllerId most = Collections.max(among, byLoad());
       ControllerId fewest = Collections.min(among, byLoad());
       if (load(most) - load(fewest) <= 1) {
         break;
       }
-      owners.set(owners.lastIndexOf(most), fewest);
+      owners.set(shardFor(fewest, most, among), fewest);
     }
     return this;
+  }
+
+  /** Every nth shard if it can be, so that a controller which returns gets those that it had. */
+  private int shardFor(ControllerId taker, ControllerId giver, List<ControllerId> among) {
+    for (int shard = among.indexOf(taker); shard < owners.size(); shard += among.size()) {
+      if (owners.get(shard).equals(giver)) {
+        return shard;
+      }
+    }
+    return owners.lastIndexOf(giver);
   }
 
   private Comparator<ControllerId> byLoad() {

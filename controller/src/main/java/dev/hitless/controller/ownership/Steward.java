@@ -3,8 +3,7 @@ package dev.hitless.controller.ownership;
 import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Effect;
-import dev.hitless.controller.reach.Clocks;
-import dev.hitless.controller.reach.Replica;
+import dev.hitless.controller.health.Verdict;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
@@ -16,8 +15,6 @@ import dev.hitless.wire.ledger.Founding;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Member;
 import dev.hitless.wire.ledger.OwnershipRecord;
-import dev.hitless.wire.peer.Heartbeat;
-import dev.hitless.wire.peer.PeerMessage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -31,8 +28,8 @@ import java.util.TreeSet;
 
 /**
  * Proposes ownership maps: this controller's joining and its handing over and, on the ledger's
- * leader, the moves away from failing controllers and back towards balance. Each names the epoch
- * that it read, so two stewards that disagree can't both succeed.
+ * leader, the moves that the {@link Verdict} calls for. Each names the epoch that it read, so two
+ * stewards that disagree can't both succeed.
  */
 public final class Steward {
   private static final long LOOK_EVERY_MS = 10;
@@ -41,30 +38,39 @@ public final class Steward {
   /** A controller that some agents can't reach must still come to count as there. */
   private static final long LONGEST_ARRIVAL_MS = 15_000;
 
-  /** After an outage the first to be fit would get every shard, if it didn't wait for the rest. */
-  private static final long WAIT_FOR_OTHERS_MS = 500;
+  /** A leader that should make way leaves the moves to its successor, unless none comes. */
+  private static final long SUCCESSOR_TIMEOUT_MS = 2_000;
+
+  /** Balance is restored in steps, so that a cold controller never has many tenants waiting. */
+  private static final int SHARDS_PER_STEP = 5;
+
+  private static final long STEP_PERIOD_MS = 500;
+
+  /** Time to hear who could have the shards that an earlier start of this controller left. */
+  private static final long LISTEN_BEFORE_JOINING_MS = 200;
 
   private record Handover(CallId id, long deadlineMs) {}
 
   private final Surroundings around;
   private final DigestKey foundingKey;
   private final ControllerId self;
-  private final Liveness liveness;
   private final List<Handover> handovers = new ArrayList<>();
-  private SortedSet<ControllerId> members = new TreeSet<>();
+  private SortedSet<ControllerId> members = Collections.emptySortedSet();
   private Optional<ControllerId> leader = Optional.empty();
   private boolean proposing;
+  private OptionalLong startedMs = OptionalLong.empty();
   private OptionalLong joinedMs = OptionalLong.empty();
   private boolean arrived;
   private long unwillingUntilMs;
-  private long nextHeartbeatMs;
+  private long fitToLeadMs;
+  private Epoch seenEpoch = Epoch.NONE;
+  private long nextStepMs;
   private long nextLookMs;
 
   public Steward(Surroundings around, DigestKey foundingKey) {
     this.foundingKey = foundingKey;
     this.around = around;
     this.self = around.replica().self();
-    this.liveness = new Liveness(around.tuning().silenceMs());
   }
 
   public void onLeader(Optional<ControllerId> next) {
@@ -73,25 +79,28 @@ public final class Steward {
   }
 
   public void onMembers(Set<ControllerId> next) {
-    members = new TreeSet<>(next);
+    members = Collections.unmodifiableSortedSet(new TreeSet<>(next));
   }
 
-  public void onHeartbeat(ControllerId from, Heartbeat heartbeat) {
-    liveness.heard(from, heartbeat, around.nowMs());
-    if (heartbeat.hasClock()) {
-      around.replica().clocks().onReading(from, heartbeat.getClock());
-    }
+  public Set<ControllerId> members() {
+    return members;
+  }
+
+  public boolean isLeaving() {
+    return around.nowMs() < unwillingUntilMs;
   }
 
   public void handOver(CallId id, long forMs) {
     unwillingUntilMs = around.nowMs() + Math.clamp(forMs, HANDOVER_TIMEOUT_MS, Integer.MAX_VALUE);
     handovers.add(new Handover(id, around.nowMs() + HANDOVER_TIMEOUT_MS));
-    nextHeartbeatMs = 0;
     nextLookMs = 0;
   }
 
   public void flush() {
     long nowMs = around.nowMs();
+    if (startedMs.isEmpty()) {
+      startedMs = OptionalLong.of(nowMs);
+    }
     if (joinedMs.isEmpty() && around.replica().hasJoined()) {
       joinedMs = OptionalLong.of(nowMs);
     }
@@ -99,10 +108,10 @@ public final class Steward {
       return;
     }
     nextLookMs = nowMs + LOOK_EVERY_MS;
-    liveness.look(nowMs, around.replica().lagMs());
-    if (nowMs >= nextHeartbeatMs) {
-      nextHeartbeatMs = nowMs + around.tuning().silenceMs() / 8;
-      beat();
+    fitToLeadMs = verdict().mayLead(self) ? nowMs : fitToLeadMs;
+    if (!seenEpoch.equals(around.ledger().ownership().epoch())) {
+      seenEpoch = around.ledger().ownership().epoch();
+      nextStepMs = nowMs + STEP_PERIOD_MS;
     }
     if (!proposing && around.replica().isInTouch()) {
       decide(around.ledger().ownership());
@@ -118,45 +127,19 @@ public final class Steward {
 
   private boolean countsAsThere(long nowMs) {
     return joinedMs.isPresent()
-        && (liveness.isSteady(self, nowMs)
+        && (verdict().of(self).warm()
             || !around.replica().ownedShards().isEmpty()
             || nowMs - joinedMs.getAsLong() > LONGEST_ARRIVAL_MS);
   }
 
-  private void beat() {
-    Replica replica = around.replica();
-    Clocks clocks = replica.clocks();
-    clocks.compare(members);
-    var heartbeat =
-        Heartbeat.newBuilder()
-            .setClockWrong(clocks.isWrong())
-            .setWilling(
-                replica.hasJoined() && replica.isInTouch() && around.nowMs() >= unwillingUntilMs)
-            .setVouchesForLedger(around.switches().vouchesForLedger())
-            .setSwitches(around.switches().reachableCount())
-            .build();
-    liveness.heard(self, heartbeat, around.nowMs());
-    members.stream()
-        .filter(member -> !member.equals(self))
-        .forEach(
-            member ->
-                around
-                    .post()
-                    .send(
-                        member,
-                        PeerMessage.newBuilder()
-                            .setHeartbeat(
-                                heartbeat.toBuilder().setClock(clocks.readingFor(member)))));
+  private Verdict verdict() {
+    return around.replica().verdict();
   }
 
   private void decide(Ownership map) {
-    long nowMs = around.nowMs();
     var joined = new TreeMap<>(map.members());
-    List<ControllerId> fit =
-        joined.keySet().stream()
-            .filter(id -> members.contains(id) && liveness.isFit(id, nowMs))
-            .toList();
-    List<ControllerId> others = fit.stream().filter(id -> !id.equals(self)).toList();
+    List<ControllerId> others =
+        joined.keySet().stream().filter(id -> members.contains(id) && !id.equals(self)).toList();
     var placement =
         new Placement(
             map.shardCount() > 0
@@ -167,6 +150,11 @@ public final class Steward {
       if (joinedMs.isPresent() && (joined.containsKey(self) || !members.contains(self))) {
         return;
       }
+      if (map.owners().contains(self)
+          && !others.stream().allMatch(id -> verdict().of(id).said().getRunning())
+          && around.nowMs() - startedMs.orElseThrow() < LISTEN_BEFORE_JOINING_MS) {
+        return;
+      }
       joined.put(
           self,
           Member.newBuilder()
@@ -175,34 +163,45 @@ public final class Steward {
               .setLevel(map.shardCount() == 0 ? FormatLevel.SUPPORTED : map.level())
               .setSupportedLevel(FormatLevel.SUPPORTED)
               .build());
-      placement.evacuate(self::equals, others);
+      placement.evacuate(self::equals, verdict().bestOwners(others));
     } else if (leader.filter(self::equals).isPresent()) {
-      lead(placement, fit);
+      if (isLeaving()) {
+        placement.evacuate(self::equals, verdict().bestOwners(others));
+      }
+      lead(
+          placement,
+          isLeaving() ? others : joined.keySet().stream().filter(members::contains).toList());
       joined
           .keySet()
           .removeIf(
               id -> !members.contains(id) && !id.equals(self) && !placement.owners().contains(id));
-    } else if (nowMs < unwillingUntilMs) {
-      placement.evacuate(self::equals, others);
+    } else if (isLeaving()) {
+      placement.evacuate(self::equals, verdict().bestOwners(others));
     }
     if (!placement.owners().equals(map.owners()) || !joined.equals(map.members())) {
       propose(map.epoch(), joined.values(), placement.owners());
     }
   }
 
-  private void lead(Placement placement, List<ControllerId> fit) {
-    long nowMs = around.nowMs();
-    if (fit.stream().anyMatch(id -> liveness.hasBeenFitFor(WAIT_FOR_OTHERS_MS, id, nowMs))) {
-      for (ControllerId owner : new TreeSet<>(placement.owners())) {
-        (members.contains(owner) ? liveness.failing(owner, nowMs) : Optional.of("was removed"))
-            .ifPresent(
-                why -> {
-                  around.out().emit(new Effect.Moving(owner + " " + why));
-                  placement.evacuate(owner::equals, fit);
-                });
+  private void lead(Placement placement, List<ControllerId> willing) {
+    Verdict verdict = verdict();
+    if (!verdict.mayLead(self) && around.nowMs() - fitToLeadMs < SUCCESSOR_TIMEOUT_MS) {
+      return;
+    }
+    for (ControllerId owner : new TreeSet<>(placement.owners())) {
+      List<ControllerId> successors = verdict.successorsOf(owner, willing);
+      if (!successors.isEmpty()) {
+        String why =
+            verdict.of(owner).whyUnfit().filter(_ -> members.contains(owner)).orElse("was removed");
+        around.out().emit(new Effect.Moving(owner + " " + why));
+        placement.evacuate(owner::equals, successors);
       }
     }
-    placement.spread(fit.stream().filter(id -> liveness.isSteady(id, nowMs)).toList());
+    if (around.nowMs() >= nextStepMs) {
+      placement.spread(
+          willing.stream().filter(id -> verdict.of(id).warm()).toList(),
+          around.ledger().tenants().isEmpty() ? Integer.MAX_VALUE : SHARDS_PER_STEP);
+    }
   }
 
   private void propose(Epoch read, Collection<Member> joined, List<ControllerId> owners) {
@@ -225,7 +224,6 @@ public final class Steward {
             LedgerRecord.newBuilder().setOwnership(record),
             _ -> {
               proposing = false;
-              nextHeartbeatMs = 0;
               nextLookMs = 0;
             });
   }

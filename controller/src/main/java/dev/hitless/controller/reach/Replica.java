@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Outbox;
+import dev.hitless.controller.health.Verdict;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.ControllerId;
@@ -70,6 +71,7 @@ public final class Replica {
   private final Clocks clocks;
   private final Lag lag = new Lag();
   private @Nullable Ledger ledger;
+  private Verdict verdict = Verdict.NONE;
   private long lastSequence;
   private long lastLanded;
   private long lastLandedMs;
@@ -141,6 +143,15 @@ public final class Replica {
     return !isInTouch() || out.nowMs() - lastOutOfTouchMs < REOPENING_MS + lagMs();
   }
 
+  public void onJudged(Verdict latest) {
+    verdict = latest;
+  }
+
+  /** How the controllers stand, with the last heartbeat of each. */
+  public Verdict verdict() {
+    return verdict;
+  }
+
   public void onLagged(long waitedMs) {
     lag.observe(waitedMs, out.nowMs());
   }
@@ -194,6 +205,11 @@ public final class Replica {
       }
     }
     return applied;
+  }
+
+  /** The id of the read that is under way, or 0. */
+  public long pendingRead() {
+    return readers == null ? 0 : readId;
   }
 
   /** Runs it once this replica has everything that was committed before now. */

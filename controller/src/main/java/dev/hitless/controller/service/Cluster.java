@@ -63,7 +63,7 @@ final class Cluster {
     return status.build();
   }
 
-  private static ControllerStatus describe(MemberStatus member, Ownership map) {
+  private ControllerStatus describe(MemberStatus member, Ownership map) {
     var addresses = ControllerAddresses.of(member.member());
     var id = new ControllerId(addresses.name());
     return ControllerStatus.newBuilder()
@@ -76,6 +76,7 @@ final class Cluster {
         .setLedgerAddress(addresses.ledger())
         .setPeerAddress(addresses.peer())
         .setRelease(member.release())
+        .setUnfit(parts.health().of(id).whyUnfit().orElse(""))
         .build();
   }
 

@@ -1,14 +1,18 @@
 package dev.hitless.controller.service;
 
+import dev.hitless.controller.health.Assessment;
+import dev.hitless.controller.health.Symptom;
+import dev.hitless.controller.health.Verdict;
+import dev.hitless.ledger.state.ControllerId;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Whether this controller should be sent requests, and whether it takes them. It stops being ready
@@ -23,16 +27,24 @@ public final class Health {
   private static final int KEPT_ALARMS = 10;
   private static final Optional<String> STOPPING = Optional.of("this controller is stopping");
 
+  private final ControllerId self;
+  private final Supplier<Verdict> verdict;
   private volatile Supplier<String> whyStarting = () -> "it has only just begun";
   private volatile boolean started;
   private volatile boolean inTouch;
   private volatile boolean arrived;
   private volatile boolean hasLeader;
+  private volatile boolean leads;
   private volatile long leaderChangedNanos = System.nanoTime();
   private volatile boolean leaving;
   private volatile boolean closed;
   private volatile List<String> restrictions = List.of();
   private final Deque<String> alarms = new ArrayDeque<>();
+
+  public Health(ControllerId self, Supplier<Verdict> verdict) {
+    this.self = self;
+    this.verdict = verdict;
+  }
 
   public void startingUp(Supplier<String> waitingFor) {
     whyStarting = waitingFor;
@@ -50,9 +62,10 @@ public final class Health {
     arrived = foundByAgents;
   }
 
-  public void setHasLeader(boolean known) {
+  public void setLeader(Optional<ControllerId> leader) {
     leaderChangedNanos = System.nanoTime();
-    hasLeader = known;
+    hasLeader = leader.isPresent();
+    leads = leader.equals(Optional.of(self));
   }
 
   public void setRestrictions(List<String> current) {
@@ -79,17 +92,36 @@ public final class Health {
     closed = true;
   }
 
-  public boolean hasStarted() {
-    return started;
+  /** Only the leader moves shards, and one that is still warming up would not. */
+  public boolean canLead() {
+    return started && verdict.get().mayLead(self);
+  }
+
+  public Assessment of(ControllerId id) {
+    return verdict.get().of(id);
   }
 
   public boolean hasLeader() {
     return hasLeader;
   }
 
-  /** The restrictions, and the latest others since this controller started. */
+  /**
+   * The restrictions, the controllers that are sick, and the latest others since this controller
+   * started.
+   */
   public synchronized List<String> alarms() {
-    return Stream.concat(restrictions.stream(), alarms.stream()).toList();
+    var all = new ArrayList<>(restrictions);
+    verdict
+        .get()
+        .members()
+        .forEach(
+            (id, member) ->
+                member
+                    .symptom()
+                    .filter(Symptom::isFault)
+                    .ifPresent(symptom -> all.add(id + " " + symptom.description())));
+    all.addAll(alarms);
+    return all;
   }
 
   public Optional<String> whyNotServing() {
@@ -98,6 +130,10 @@ public final class Health {
     }
     if (!started) {
       return Optional.of("this controller is starting: " + whyStarting.get());
+    }
+    Verdict now = verdict.get();
+    if (now.shouldTurnCallersAway(self) || (now.isCutOff(self) && !leads)) {
+      return now.of(self).whyUnfit().map(why -> "this controller " + why);
     }
     return inTouch
         ? Optional.empty()

@@ -8,6 +8,8 @@ import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.StreamId;
 import dev.hitless.controller.event.Tuning;
+import dev.hitless.controller.health.HealthMonitor;
+import dev.hitless.controller.health.Readings;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.MemoryStore;
@@ -67,6 +69,7 @@ final class Bench {
   private final Map<CallId, Answer> answers = new HashMap<>();
   private final Deque<Runnable> inFlight = new ArrayDeque<>();
   private final Map<ControllerId, Inbox> lagging = new HashMap<>();
+  private final Map<ControllerId, HealthMonitor> monitors = new HashMap<>();
   private final Tuning tuning;
   private long nowMs = 1_800_000_000_000L;
   private long lastId;
@@ -166,6 +169,7 @@ final class Bench {
 
   void kill(ControllerId id) {
     controllers.remove(id);
+    monitors.remove(id);
     tellAll(new Event.LeaderChanged(Optional.of(controllers.firstKey())));
   }
 
@@ -178,6 +182,7 @@ final class Bench {
   Controller restart(ControllerId id) {
     var controller = new Controller(id, ++lastId, new DigestKey(1, lastId), tuning);
     controllers.put(id, controller);
+    monitors.remove(id);
     restore(id);
     tell(id, new Event.MembersChanged(Set.copyOf(controllers.keySet())));
     tell(id, new Event.LeaderChanged(Optional.of(controllers.firstKey())));
@@ -256,6 +261,7 @@ final class Bench {
         inFlight.remove().run();
       }
       lagging.forEach(this::workOff);
+      controllers.forEach(this::beat);
       controllers.forEach(
           (id, controller) ->
               controller.on(
@@ -264,6 +270,27 @@ final class Bench {
           (id, controller) ->
               controller.flush(nowMs).forEach(effect -> inFlight.add(() -> carryOut(id, effect))));
     }
+  }
+
+  private void beat(ControllerId id, Controller controller) {
+    HealthMonitor monitor =
+        monitors.computeIfAbsent(id, _ -> new HealthMonitor(id, tuning.silenceMs(), nowMs));
+    if (nowMs % monitor.periodMs() != 0) {
+      return;
+    }
+    Inbox inbox = lagging.get(id);
+    long oldestMs =
+        inbox == null || inbox.events().isEmpty() ? 0 : nowMs - inbox.events().getFirst().sinceMs();
+    // One that lags is busy all the time.
+    var readings = new Readings(controller.progress(), oldestMs, inbox == null ? 0 : nowMs, 0, 0);
+    HealthMonitor.Beat beat = monitor.beat(readings, nowMs);
+    controller.on(new Event.Judged(beat.verdict()), nowMs);
+    monitors.forEach(
+        (to, other) -> {
+          if (other != monitor) {
+            other.onHeartbeat(id, beat.heartbeat(), nowMs);
+          }
+        });
   }
 
   private void workOff(ControllerId id, Inbox inbox) {

@@ -107,6 +107,11 @@ public final class ReplicatedLog implements AutoCloseable {
         raft.listeners());
   }
 
+  /** A leader commits nothing that its own disk lacks: see {@link ReplicatedState#canLead}. */
+  public SyncTimes syncTimes() {
+    return parts.syncTimer.times();
+  }
+
   /** Asks every member how it stands. Takes half a second if one doesn't answer. */
   public CompletableFuture<List<MemberStatus>> members() {
     return parts.rollCall.statuses().thenApplyAsync(List::copyOf);

@@ -39,6 +39,7 @@ final class Replication {
   final LocalRaft raft;
   final RollCall rollCall;
   final Handover handover;
+  final SyncTimer syncTimer;
   final Membership membership;
   int port;
 
@@ -89,6 +90,7 @@ final class Replication {
     cleanStops = new CleanStops(transport);
     rollCall = new RollCall(raft, standing, transport, label, cleanStops);
     doorkeeper = new Doorkeeper(raft, folder, standing, alarm);
+    syncTimer = new SyncTimer(raft);
     handover = new Handover(raft, rollCall, standing, settings.tuning());
     var newcomerCheck = new NewcomerCheck(name, transport, otherPorts);
     membership = new Membership(raft, rollCall, handover, transport, newcomerCheck);
@@ -123,7 +125,8 @@ final class Replication {
     }
     spawn("proposer", proposer);
     spawn("gate", new GateOpener(settings, rollCall, standing, raft, transport, labelFolder));
-    spawn("watchdog", new Watchdog(settings, standing, raft, driver, snapshotter, alarm));
+    spawn("watchdog", new Watchdog(settings, raft, driver, snapshotter, alarm));
+    spawn("sync-timer", syncTimer);
     spawn("succession", new Succession(raft, rollCall, standing, settings.tuning()));
     spawn("handover", handover::yieldWhileUnfit);
   }

@@ -21,7 +21,6 @@ final class Standing {
   private volatile boolean restored;
   private volatile boolean serving;
   private volatile boolean withdrawn;
-  private volatile boolean diskHangs;
   private volatile long asideUntilNanos = System.nanoTime();
   private volatile long heardNanos = System.nanoTime();
   private boolean startedByForce;
@@ -81,10 +80,6 @@ final class Standing {
     return serving && restored;
   }
 
-  void setDiskHangs(boolean hangs) {
-    diskHangs = hangs;
-  }
-
   void heardFromLeader() {
     heardNanos = System.nanoTime();
   }
@@ -108,7 +103,7 @@ final class Standing {
 
   /** Whether the cluster would be well served by this member as its leader. */
   boolean isFitToLead() {
-    return serving && !diskHangs && mayStand() && stateCanLead.getAsBoolean();
+    return serving && mayStand() && stateCanLead.getAsBoolean();
   }
 
   /** While the state loads, entries pile up unapplied, and a leader would soon take no more. */

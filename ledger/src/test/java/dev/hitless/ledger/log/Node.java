@@ -26,6 +26,8 @@ final class Node {
   Node(LogSettings settings) throws LogFailure {
     name = settings.name();
     log = ReplicatedLog.start(settings, notebook, OtherPorts.NONE, decider, failure::complete);
+    // Stands in for the controller's judge of health.
+    notebook.diskHangs = () -> log.syncTimes().waitingMs() >= 2_000;
   }
 
   Phase phase() {

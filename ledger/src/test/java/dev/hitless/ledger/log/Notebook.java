@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class Notebook implements ReplicatedState {
   volatile boolean caughtUp;
   volatile ClusterId cluster = ClusterId.NONE;
   volatile boolean atWork = true;
+  volatile BooleanSupplier diskHangs = () -> false;
   volatile Optional<String> leader = Optional.empty();
 
   static byte[] record(String label, int padding) {
@@ -86,7 +88,7 @@ final class Notebook implements ReplicatedState {
 
   @Override
   public boolean canLead() {
-    return atWork;
+    return atWork && !diskHangs.getAsBoolean();
   }
 
   private static byte[] key(int number) {

@@ -14,6 +14,7 @@ public final class ControllerNode {
   private final Trouble snapshotsOnly;
   private final Trouble misled;
   private final Trouble proposalsStray;
+  private final SlowSyncs slowSyncs;
   private long clockErrorMs;
   private Disk synced = new Disk();
   private @Nullable ControllerProcess process;
@@ -24,6 +25,7 @@ public final class ControllerNode {
     host = new Host(cluster.engine(), id.value());
     lagging = new Trouble(cluster.engine());
     snapshotsOnly = new Trouble(cluster.engine());
+    slowSyncs = new SlowSyncs(cluster.engine());
     misled = new Trouble(cluster.engine());
     proposalsStray = new Trouble(cluster.engine());
   }
@@ -53,6 +55,10 @@ public final class ControllerNode {
   /** Each of its proposals takes its own, long way. */
   public Trouble proposalsStray() {
     return proposalsStray;
+  }
+
+  public SlowSyncs slowSyncs() {
+    return slowSyncs;
   }
 
   long clockErrorMs() {

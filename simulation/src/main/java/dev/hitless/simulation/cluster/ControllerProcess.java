@@ -7,12 +7,15 @@ import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.StreamId;
+import dev.hitless.controller.health.Progress;
+import dev.hitless.controller.health.Readings;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.simulation.cluster.Tripwire.Moment;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Pipe;
 import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.simulation.engine.Trouble;
 import dev.hitless.simulation.engine.Violation;
 import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -39,6 +42,11 @@ public final class ControllerProcess {
   private final Controller core;
   private final StandInReplica replica;
   private final Pipe requests;
+  private final SimulatedLane lane;
+  private final Trouble stuck;
+  private final Queue<Event> inbox = new ArrayDeque<>();
+  private Progress progress = Progress.NONE;
+  private long inboxSinceMs;
   private final long clockAtZeroMs;
   private final long stopwatchAtZeroMs;
   private long lastId;
@@ -55,7 +63,9 @@ public final class ControllerProcess {
             engine.dice().anyLong(),
             new DigestKey(engine.dice().anyLong(), engine.dice().anyLong()),
             cluster.scenario().tuning());
-    replica = new StandInReplica(cluster, node, disk, this::deliver);
+    stuck = new Trouble(engine);
+    lane = new SimulatedLane(cluster, this);
+    replica = new StandInReplica(cluster, node, disk, stuck, this::deliver);
     requests = new Pipe(engine, cluster.network()::latencyMicros, this::isRunning);
     int skewMs = cluster.isStormy() ? engine.dice().oneOf(0, 20, 3_000) : 0;
     clockAtZeroMs = WALL_CLOCK_MS + engine.dice().between(-skewMs, skewMs);
@@ -65,6 +75,15 @@ public final class ControllerProcess {
 
   public Controller core() {
     return core;
+  }
+
+  public SimulatedLane lane() {
+    return lane;
+  }
+
+  /** Its deciding thread does nothing, while its other threads run. */
+  public Trouble stuck() {
+    return stuck;
   }
 
   StandInReplica replica() {
@@ -93,12 +112,14 @@ public final class ControllerProcess {
 
   void start() {
     replica.start();
+    lane.start(this::readings);
     engine.repeat(() -> TICK_MICROS, () -> alive, this::tick);
   }
 
   void die() {
     alive = false;
     replica.stop();
+    lane.stop();
     requests.close();
     core.counters().snapshot().forEach(engine.coverage()::add);
   }
@@ -126,11 +147,32 @@ public final class ControllerProcess {
     if (!alive) {
       return;
     }
+    if (stuck.isOn()) {
+      inboxSinceMs = inbox.isEmpty() ? nowMs() : inboxSinceMs;
+      inbox.add(event);
+      return;
+    }
+    workOffInbox();
     core.on(event, nowMs());
     if (!flushDue) {
       flushDue = true;
       engine.after(engine.dice().between(0, 300), this::flush);
     }
+  }
+
+  private void workOffInbox() {
+    if (!inbox.isEmpty()) {
+      core.on(new Event.Lagged(nowMs() - inboxSinceMs), nowMs());
+    }
+    while (!inbox.isEmpty()) {
+      core.on(inbox.remove(), nowMs());
+    }
+  }
+
+  private Readings readings() {
+    SlowSyncs disk = node.slowSyncs();
+    long oldestMs = inbox.isEmpty() ? 0 : nowMs() - inboxSinceMs;
+    return new Readings(progress, oldestMs, 0, disk.recentMs(), disk.waitingMs());
   }
 
   private long nowMs() {
@@ -146,15 +188,21 @@ public final class ControllerProcess {
 
   private void flush() {
     flushDue = false;
+    if (stuck.isOn()) {
+      return;
+    }
     if (isRunning()) {
+      workOffInbox();
+      core.on(new Event.Judged(lane.verdict()), nowMs());
       long wallMs = clockAtZeroMs + node.clockErrorMs() + engine.nowMicros() / MILLISECOND;
       core.on(new Event.WallClockRead(wallMs), nowMs());
       effects.addAll(core.flush(nowMs()));
+      progress = core.progress();
       if (core.clocks().isWrong()) {
         engine.reach(RarePath.CLOCK_FOUND_WRONG);
       }
     }
-    while (isRunning() && !effects.isEmpty()) {
+    while (isRunning() && !stuck.isOn() && !effects.isEmpty()) {
       perform(effects.remove());
     }
   }

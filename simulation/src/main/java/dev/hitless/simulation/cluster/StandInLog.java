@@ -74,6 +74,20 @@ public final class StandInLog {
     }
   }
 
+  /** As a leader does that finds itself unfit: to a member that finds itself fit, if one does. */
+  void transferLeadership() {
+    List<ControllerNode> fit =
+        cluster.members().stream()
+            .filter(each -> each.process().filter(process -> process.lane().mayLead()).isPresent())
+            .filter(each -> hasMajority(each) && network.carries(leader.host(), each.host()))
+            .toList();
+    if (!fit.isEmpty()) {
+      leader = engine.dice().oneOf(fit);
+      engine.reach(RarePath.UNFIT_LEADER_MADE_WAY);
+      engine.note("ledger", () -> leader + " is handed the lead");
+    }
+  }
+
   private boolean hasMajority(ControllerNode candidate) {
     int votes = 0;
     for (ControllerNode voter : cluster.members()) {
@@ -96,7 +110,8 @@ public final class StandInLog {
   Pipe pipeFrom(ControllerNode author) {
     return new Pipe(
         engine,
-        () -> network.latencyMicros(author.host(), leader.host()),
+        () ->
+            network.latencyMicros(author.host(), leader.host()) + leader.slowSyncs().delayMicros(),
         () -> network.carries(author.host(), leader.host()) && hasMajority(leader));
   }
 

@@ -6,6 +6,7 @@ import dev.hitless.simulation.cluster.Tripwire.Moment;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Pipe;
 import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.simulation.engine.Trouble;
 import dev.hitless.wire.ledger.LedgerRecord;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +27,8 @@ final class StandInReplica {
   private Optional<ControllerId> leaderHint = Optional.empty();
   private List<ControllerNode> members = List.of();
 
-  StandInReplica(Cluster cluster, ControllerNode node, Disk disk, Consumer<Event> core) {
+  StandInReplica(
+      Cluster cluster, ControllerNode node, Disk disk, Trouble stuck, Consumer<Event> core) {
     this.cluster = cluster;
     this.engine = cluster.engine();
     this.node = node;
@@ -36,8 +38,10 @@ final class StandInReplica {
     fromLeader =
         new Pipe(
             engine,
-            () -> cluster.network().latencyMicros(cluster.log().leader().host(), node.host()),
-            () -> cluster.log().reaches(node) && !node.lagging().isOn());
+            () ->
+                cluster.network().latencyMicros(cluster.log().leader().host(), node.host())
+                    + (cluster.log().leader() == node ? 0 : node.slowSyncs().delayMicros()),
+            () -> cluster.log().reaches(node) && !node.lagging().isOn() && !stuck.isOn());
   }
 
   int applied() {

@@ -64,6 +64,12 @@ public enum Check {
   QUIET_HANDOVER,
   /** While agents are upgraded and nothing else goes wrong, no commit is refused. */
   UPGRADE_REFUSES_NOTHING,
+  /** One that is stuck, paused, behind or slow to sync neither leads nor owns after 2.5 s. */
+  SICK_CONTROLLER_IS_WORKED_AROUND,
+  /** No shard and no leadership moves because all are starved, or because a sick one is idle. */
+  NOTHING_MOVES_WITHOUT_CAUSE,
+  /** A controller that has recovered gets its share of the shards back, a few at a time. */
+  SHARDS_RETURN_GRADUALLY,
   /** Once the faults stop, every request is answered and no garbage or pin is left. */
   SETTLES,
   /** A settled cluster writes nothing, and appends only one tick from each controller. */

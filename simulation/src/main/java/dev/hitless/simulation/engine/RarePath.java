@@ -6,6 +6,7 @@ public enum RarePath {
   PROPOSAL_REPEATED,
   SNAPSHOT_INSTALLED,
   CLOCK_FOUND_WRONG,
+  UNFIT_LEADER_MADE_WAY,
   /** A record landed after its author had lost the shard. */
   ZOMBIE_RECORD_IGNORED,
   /** A begin lost the race for room or an attachment in the log itself. */

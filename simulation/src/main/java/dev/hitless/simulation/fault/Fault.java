@@ -14,6 +14,11 @@ public enum Fault {
   ISOLATE_CONTROLLER,
   CUT_PEERS_ONE_WAY,
   SLOW_CONTROLLER,
+  /** Each sync of its log takes longer. */
+  SLOW_DISK,
+  /** Its deciding thread does nothing, while its other threads run. */
+  STICK_DECIDER,
+  STARVE_ALL_CONTROLLERS,
   LAG_REPLICA,
   /** Whatever the replica lacks comes as a snapshot. */
   SNAPSHOTS_ONLY,

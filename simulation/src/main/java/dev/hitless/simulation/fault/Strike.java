@@ -31,6 +31,12 @@ record Strike(
       case ISOLATE_CONTROLLER -> cutFromControllers(controller.host());
       case CUT_PEERS_ONE_WAY -> cutPeersOneWay();
       case SLOW_CONTROLLER -> controller.host().slow().lastFor(micros);
+      case SLOW_DISK ->
+          controller
+              .slowSyncs()
+              .lastFor(micros, cluster.engine().dice().oneOf(50, 300, 1_000) * Engine.MILLISECOND);
+      case STICK_DECIDER -> controller.process().ifPresent(each -> each.stuck().lastFor(micros));
+      case STARVE_ALL_CONTROLLERS -> Starvation.ofAllControllers(cluster, micros);
       case LAG_REPLICA -> controller.lagging().lastFor(micros);
       case SNAPSHOTS_ONLY -> controller.snapshotsOnly().lastFor(micros);
       case STRAY_PROPOSALS -> controller.proposalsStray().lastFor(micros);

@@ -53,6 +53,7 @@ record Finale(
     DEAD_SWITCH,
     HUNG_SWITCH,
     FAILED_COMMITS,
+    HEALTH,
     ONE_STRAY_EPOCH,
     OLD_DISKS,
     FORCED_START,
@@ -98,6 +99,7 @@ record Finale(
         engine.runFor(AFTERMATH_MICROS);
         new FailedCommits(this).play();
       }
+      case HEALTH -> new HealthTrial(this).play();
       case ONE_STRAY_EPOCH -> quarantine(site);
       case OLD_DISKS -> rollback.fromOldDisks();
       case FORCED_START -> rollback.byForcedStart();

@@ -1,0 +1,61 @@
+package dev.hitless.controller.health;
+
+import dev.hitless.wire.peer.Heartbeat;
+
+/** One controller's last heartbeat, and the longest delays that it has had lately. */
+final class MemberHistory {
+  /** A starved host is late only now and then. */
+  private static final long CPU_WINDOW_MS = 10_000;
+
+  /** Shorter, so that one election or one hiccup doesn't hide the next fault for long. */
+  private static final long LOG_WINDOW_MS = 3_000;
+
+  private final Peak gaps = new Peak(CPU_WINDOW_MS);
+  private final Peak decider = new Peak(CPU_WINDOW_MS);
+  private final Peak replica = new Peak(LOG_WINDOW_MS);
+  private final Peak disk = new Peak(LOG_WINDOW_MS);
+  private final Probation probation = new Probation();
+  private Heartbeat said = Heartbeat.getDefaultInstance();
+  private long heardMs;
+
+  void hear(Heartbeat heartbeat, long nowMs) {
+    if (said.getJoined() && heartbeat.getJoined()) {
+      noteGap(nowMs - heardMs, nowMs);
+    }
+    if (!said.getJoined() || probation.hasDelay()) {
+      // Otherwise a sick controller, once mended, would excuse the next to fall sick.
+      decider.clear();
+      replica.clear();
+      disk.clear();
+    }
+    said = heartbeat;
+    heardMs = nowMs;
+    decider.add(Math.max(said.getStalledMs(), said.getOldestEventMs()), nowMs);
+    replica.add(said.getReplicaLagMs(), nowMs);
+    disk.add(Math.max(said.getSyncMs(), said.getSyncWaitingMs()), nowMs);
+  }
+
+  /** A long gap was a pause or a cut, and must not slow the next failover. */
+  void noteGap(long gapMs, long nowMs) {
+    if (gapMs <= Judge.MAX_HEARTBEAT_GAP_MS) {
+      gaps.add(gapMs, nowMs);
+    }
+  }
+
+  Heartbeat said() {
+    return said;
+  }
+
+  Probation probation() {
+    return probation;
+  }
+
+  Judge.Evidence evidence(long nowMs) {
+    return new Judge.Evidence(
+        said,
+        nowMs - heardMs,
+        said.getJoined()
+            ? new Delays(gaps.at(nowMs), decider.at(nowMs), replica.at(nowMs), disk.at(nowMs))
+            : Delays.NONE);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.hitless.controller.health;
+
+import dev.hitless.ledger.state.ControllerId;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/**
+ * Who should lead and who should own, as one controller sees it. Nothing is fenced on it, so a
+ * wrong verdict costs a handover and never an answer.
+ *
+ * @param usualDelayMs how long events have lately waited for the median controller
+ */
+public record Verdict(SortedMap<ControllerId, Assessment> members, long usualDelayMs) {
+  public static final Verdict NONE = new Verdict(Collections.emptySortedMap(), 0);
+
+  public Assessment of(ControllerId id) {
+    return members.getOrDefault(id, Assessment.UNKNOWN);
+  }
+
+  /** One that is cut off can't tell who is better, so it leaves that to whoever would take over. */
+  public boolean mayLead(ControllerId id) {
+    return !isCutOff(id) && !hasBetterLeaderThan(of(id).toLead());
+  }
+
+  public boolean isCutOff(ControllerId id) {
+    return of(id).symptom().equals(Optional.of(Symptom.CUT_OFF));
+  }
+
+  /** Whether it would delay a call, and another would not. */
+  public boolean shouldTurnCallersAway(ControllerId id) {
+    return of(id).symptom().filter(Symptom::isDelay).isPresent()
+        && hasBetterLeaderThan(Fitness.IMPAIRED);
+  }
+
+  private boolean hasBetterLeaderThan(Fitness fitness) {
+    return members.values().stream().anyMatch(other -> other.toLead().isBetterThan(fitness));
+  }
+
+  /** The fittest of these to own shards. None, if all are down. */
+  public List<ControllerId> bestOwners(Collection<ControllerId> among) {
+    Fitness best =
+        among.stream()
+            .map(id -> of(id).toOwn())
+            .min(Comparator.naturalOrder())
+            .orElse(Fitness.DOWN);
+    return among.stream().filter(id -> best != Fitness.DOWN && of(id).toOwn() == best).toList();
+  }
+
+  /** Which of these should have that owner's shards in its place. None, if it should keep them. */
+  public List<ControllerId> successorsOf(ControllerId owner, Collection<ControllerId> among) {
+    Fitness present = among.contains(owner) ? of(owner).toOwn() : Fitness.DOWN;
+    if (present.isBetterThan(Fitness.IMPAIRED)) {
+      return List.of();
+    }
+    List<ControllerId> best = bestOwners(among);
+    return best.stream().anyMatch(id -> of(id).settled() && of(id).toOwn().isBetterThan(present))
+        ? best
+        : List.of();
+  }
+}

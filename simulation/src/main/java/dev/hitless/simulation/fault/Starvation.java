@@ -1,0 +1,33 @@
+package dev.hitless.simulation.fault;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerProcess;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.engine.Trouble;
+
+/** Threads that run only now and then, each by itself, as on a host with too few processors. */
+public record Starvation(Engine engine, long untilMicros) {
+  /** The longest waits are over the limits of a silence and of a stuck thread. Raft is spared. */
+  public static void ofAllControllers(Cluster cluster, long micros) {
+    Engine engine = cluster.engine();
+    var starvation = new Starvation(engine, engine.nowMicros() + micros);
+    int laneMs = engine.dice().oneOf(0, 100, 300, 800);
+    int deciderMs = engine.dice().oneOf(300, 800, 2_000);
+    int syncMs = engine.dice().oneOf(1, 1, 300);
+    for (ControllerProcess process : cluster.runningControllers()) {
+      starvation.stall(process.lane().starved(), laneMs);
+      starvation.stall(process.stuck(), Math.max(laneMs, deciderMs));
+    }
+    cluster.controllers().forEach(node -> node.slowSyncs().lastFor(micros, syncMs * MILLISECOND));
+  }
+
+  private void stall(Trouble thread, int maxMs) {
+    if (maxMs > 0 && engine.nowMicros() < untilMicros) {
+      long micros = engine.dice().between(maxMs / 2, maxMs) * MILLISECOND;
+      thread.lastFor(micros);
+      engine.after(micros + 60 * MILLISECOND, () -> stall(thread, maxMs));
+    }
+  }
+}
