@@ -4,10 +4,12 @@ import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Sizes and tokens of pages. */
@@ -35,6 +37,21 @@ final class Paging {
             fetch(desk, after),
             part -> !part.isEmpty(),
             part -> fetch(desk, Optional.of(part.getLast().id())))
+        .flatMap(List::stream);
+  }
+
+  /** Likewise those that have a slice on a switch, in the order of their numbers. */
+  static Stream<Tenant> tenantsOn(Desk desk, SwitchId switchId) {
+    LargeAnswers.awaitTurn();
+    return desk.peek(core -> core.ledger().tenantsOn(switchId)).stream()
+        .gather(Gatherers.windowFixed(TENANTS_AT_ONCE))
+        .map(
+            part ->
+                desk.peek(
+                    core ->
+                        part.stream()
+                            .flatMap(each -> core.ledger().tenant(each).stream())
+                            .toList()))
         .flatMap(List::stream);
   }
 

@@ -67,7 +67,7 @@ final class Switches {
     var id = new SwitchId(name);
     SwitchStatus.Builder status = recorded(id);
     observed(status, echo(agents.find(id).stream().toList()));
-    Paging.tenantsAfter(desk, Optional.empty())
+    Paging.tenantsOn(desk, id)
         .filter(tenant -> tenant.committed().sliceOn(id).ruleCount() > 0)
         .filter(tenant -> caller.sees(tenant.id().value()))
         .map(
@@ -76,7 +76,10 @@ final class Switches {
                     .setTenant(tenant.id().value())
                     .setRuleCount(tenant.committed().sliceOn(id).ruleCount())
                     .build())
-        .sorted(Comparator.comparing(TenantUse::getRuleCount).reversed())
+        .sorted(
+            Comparator.comparing(TenantUse::getRuleCount)
+                .reversed()
+                .thenComparing(TenantUse::getTenant))
         .limit(TOP_TENANTS)
         .forEach(status::addTopTenants);
     return status.build();
