@@ -168,7 +168,9 @@ public final class PeerPort implements AutoCloseable {
       return;
     }
     if (effect.message().getSerializedSize() > LARGE_BYTES) {
-      peer.bulk.send(newBatch().addMessages(effect.message()).build());
+      // Sending encodes it, which for the largest takes tens of milliseconds.
+      PeerMessages alone = newBatch().addMessages(effect.message()).build();
+      Thread.ofVirtual().name("bulk").start(() -> peer.bulk.send(alone));
       return;
     }
     var batch = batches.computeIfAbsent(peer, _ -> newBatch());

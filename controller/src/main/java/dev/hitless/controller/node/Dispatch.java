@@ -12,6 +12,7 @@ import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.api.AuditEntry;
+import dev.hitless.wire.ledger.LedgerRecord;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -22,6 +23,8 @@ import org.slf4j.Logger;
 
 /** Carries out the core's effects, with one message to each stream for each batch. */
 final class Dispatch implements Decider.Outside {
+  private static final int MAX_INLINE_RECORD_BYTES = 1 << 20;
+
   private final Decider decider;
   private final WorkerThreads workers;
   private final Parts parts;
@@ -62,7 +65,7 @@ final class Dispatch implements Decider.Outside {
   private void carryOut(Effect effect) {
     switch (effect) {
       // A record that the log has no room for is proposed again by the core.
-      case Effect.Append append -> parts.log().append(append.record().toByteArray());
+      case Effect.Append append -> append(append.record());
       case Effect.ReadLedger(long id) ->
           parts.log().read(() -> decider.deliver(new Event.LedgerRead(id)));
       case Effect.TellAgent order -> parts.agents().tell(order);
@@ -81,6 +84,16 @@ final class Dispatch implements Decider.Outside {
         parts.health().raise(message);
         alarms.increment();
       }
+    }
+  }
+
+  /** The core expects records to overtake each other, so a large one is encoded elsewhere. */
+  private void append(LedgerRecord record) {
+    Runnable append = () -> parts.log().append(record.toByteArray());
+    if (record.getSerializedSize() > MAX_INLINE_RECORD_BYTES) {
+      workers.execute(append);
+    } else {
+      append.run();
     }
   }
 

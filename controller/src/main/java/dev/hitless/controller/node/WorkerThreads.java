@@ -8,7 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
-/** Runs the jobs that {@link Workers} has chosen, which are never more than there are threads. */
+/** Runs the few jobs that {@link Workers} has chosen, and the encoding of large records. */
 final class WorkerThreads implements AutoCloseable {
   private final Decider decider;
   private final ExecutorService threads;
@@ -23,6 +23,10 @@ final class WorkerThreads implements AutoCloseable {
                 .daemon()
                 .uncaughtExceptionHandler((_, failure) -> onFatal.accept(failure))
                 .factory());
+  }
+
+  void execute(Runnable work) {
+    threads.execute(work);
   }
 
   void run(Effect.Compute job) {

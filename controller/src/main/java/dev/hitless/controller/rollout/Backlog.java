@@ -20,7 +20,6 @@ import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Binding;
 import dev.hitless.wire.ledger.Outcome;
-import dev.hitless.wire.ledger.PackedChange;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Step;
@@ -348,7 +347,7 @@ final class Backlog {
         case Admission.Pending _ -> {}
         case Admission.Go go when mayOvertake(request, go, waiting) -> {
           int skipped = go.edits().result().version().value() - policy.version().value() - 1;
-          Step step = stepOf(request, go.edits().packed(), tenant).setSkipped(skipped).build();
+          Step step = stepOf(request, go.edits()).setSkipped(skipped).build();
           begin.addSteps(step);
           bytes += step.getSerializedSize();
           policy = go.edits().result();
@@ -430,24 +429,16 @@ final class Backlog {
         || timer.reached((request.arrivedMs() + request.deadlineMs()) / 2);
   }
 
-  private Step.Builder stepOf(Request request, PackedChange difference, Tenant tenant) {
+  private Step.Builder stepOf(Request request, Draft.Edits edits) {
     Call call = request.call();
-    var provenance = call.getProvenance().toBuilder();
-    if (call.hasRollbackTo()) {
-      around
-          .ledger()
-          .archive()
-          .provenance(tenant, new Version(call.getRollbackTo()))
-          .ifPresent(original -> provenance.setSource(original.getSource()));
-    }
     around.out().emit(new Effect.Timed(Effect.Phase.QUEUE, around.nowMs() - request.arrivedMs()));
     return Step.newBuilder()
         .setRequestId(request.id())
         .setFingerprint(call.getFingerprint())
         .setTokenKey(call.getTokenKey())
         .setDeadlineMs(around.replica().clocks().toAgreedMs(request.deadlineMs()))
-        .setDifference(difference)
-        .setProvenance(provenance)
+        .setDifference(edits.packed())
+        .setProvenance(call.getProvenance().toBuilder().setSource(edits.source()))
         .setConfirmWithinMs(call.getConfirmWithinMs());
   }
 }

@@ -14,6 +14,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.PackedChange;
 import dev.hitless.wire.ledger.PackedEdit;
+import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import java.util.Optional;
@@ -52,12 +53,14 @@ sealed interface Draft {
 
   /**
    * @param asked the request's change, unpacked
+   * @param source what it was compiled from; for a rollback, what that version was
    * @param difference the exact edits that it makes, which {@code packed} holds too
    * @param examined whether its rules have been found valid, or have yet to be looked at
    */
   record Edits(
       Basis basis,
       Change asked,
+      String source,
       Change difference,
       PackedChange packed,
       Policy result,
@@ -82,14 +85,14 @@ sealed interface Draft {
     private Draft examineBy(Runnable examination) {
       try {
         examination.run();
-        return new Edits(basis, asked, difference, packed, result, true);
+        return new Edits(basis, asked, source, difference, packed, result, true);
       } catch (InvalidPolicyException invalid) {
         return new Invalid(basis, invalid.reason());
       }
     }
 
     Edits on(Basis alike) {
-      return new Edits(alike, asked, difference, packed, result, examined);
+      return new Edits(alike, asked, source, difference, packed, result, examined);
     }
   }
 
@@ -119,7 +122,15 @@ sealed interface Draft {
               : PackedChanges.unpack(call.getChange(), basis.fabric());
       Change difference = Validation.difference(basis.fabric(), basis.policy(), asked);
       Policy result = basis.policy().after(difference, basis.next());
-      return new Edits(basis, asked, difference, PackedChanges.pack(difference), result, false);
+      String source =
+          call.hasRollbackTo()
+              ? archive
+                  .provenance(tenant, new Version(call.getRollbackTo()))
+                  .map(Provenance::getSource)
+                  .orElse(call.getProvenance().getSource())
+              : call.getProvenance().getSource();
+      return new Edits(
+          basis, asked, source, difference, PackedChanges.pack(difference), result, false);
     } catch (InvalidPolicyException invalid) {
       return new Invalid(basis, invalid.reason());
     }

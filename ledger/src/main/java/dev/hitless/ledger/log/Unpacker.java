@@ -8,7 +8,6 @@ import dev.hitless.ledger.store.Store;
 import dev.hitless.wire.replication.OriginProgress;
 import dev.hitless.wire.replication.Parcel;
 import dev.hitless.wire.replication.RecordPart;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -82,13 +81,13 @@ final class Unpacker {
       store.put(key(PART, origin, number), part.getContent().toByteArray());
       return number + 1;
     }
-    var record = new ByteArrayOutputStream(number * Packer.PARCEL_BYTES + part.getContent().size());
+    var record = ByteBuffer.allocate(number * Packer.PARCEL_BYTES + part.getContent().size());
     for (int earlier = 0; earlier < number; earlier++) {
-      record.writeBytes(Objects.requireNonNull(store.get(key(PART, origin, earlier))));
+      record.put(Objects.requireNonNull(store.get(key(PART, origin, earlier))));
     }
-    record.writeBytes(part.getContent().toByteArray());
+    part.getContent().copyTo(record);
     deleteParts(origin, number);
-    apply.accept(record.toByteArray());
+    apply.accept(record.array());
     return 0;
   }
 
