@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -54,26 +55,47 @@ public final class Fabric {
                         + " is not in the fabric. See the switches with: hitless switch list"));
   }
 
+  public Builder toBuilder() {
+    var builder = new Builder();
+    builder.switches.putAll(switches);
+    return builder;
+  }
+
   /** Collects switches, then links. */
   public static final class Builder {
     private final SortedMap<SwitchId, Switch> switches = new TreeMap<>();
-    private final Map<DatapathId, SwitchId> byDatapath = new HashMap<>();
+    // Of the switches whose links have changed here. The others stay as they are.
+    private final Map<SwitchId, SortedMap<Integer, LinkEnd>> changedLinks = new HashMap<>();
 
     public Builder add(SwitchId id, int capacity, boolean draining) {
       return add(id, capacity, draining, DatapathId.NONE);
     }
 
     public Builder add(SwitchId id, int capacity, boolean draining, DatapathId datapath) {
-      InvalidPolicyException.requireRange(
-          "the capacity of " + id, Integer.toUnsignedLong(capacity), 1, Integer.MAX_VALUE);
-      if (switches.put(id, new Switch(id, capacity, draining, datapath, new TreeMap<>())) != null) {
+      if (switches.containsKey(id)) {
         throw new InvalidPolicyException("switch " + id + " is listed twice");
       }
-      SwitchId other = datapath.equals(DatapathId.NONE) ? null : byDatapath.put(datapath, id);
-      if (other != null) {
-        throw new InvalidPolicyException(
-            "switches %s and %s are both given datapath id %s".formatted(other, id, datapath));
-      }
+      return put(id, capacity, draining, datapath);
+    }
+
+    /** A switch that is there already keeps its links. */
+    public Builder put(SwitchId id, int capacity, boolean draining, DatapathId datapath) {
+      InvalidPolicyException.requireRange(
+          "the capacity of " + id, Integer.toUnsignedLong(capacity), 1, Integer.MAX_VALUE);
+      Switch old = switches.get(id);
+      switches.put(
+          id,
+          old == null
+              ? new Switch(id, capacity, draining, datapath, Collections.emptySortedMap())
+              : new Switch(old.id(), capacity, draining, datapath, old.links()));
+      return this;
+    }
+
+    /** Its links go with it. */
+    public Builder remove(SwitchId id) {
+      List.copyOf(linksOf(id).keySet()).forEach(port -> unlink(new Port(id, port)));
+      switches.remove(id);
+      changedLinks.remove(id);
       return this;
     }
 
@@ -83,30 +105,57 @@ public final class Fabric {
       return this;
     }
 
+    public Builder unlink(Port port) {
+      LinkEnd end = linksOf(port.switchId()).remove(port.number());
+      if (end != null) {
+        linksOf(end.peer().switchId()).remove(end.peer().number());
+      }
+      return this;
+    }
+
     private void plug(Port port, LinkEnd end) {
-      Switch owner = switches.get(port.switchId());
-      if (owner == null) {
+      if (!switches.containsKey(port.switchId())) {
         throw new InvalidPolicyException(
             "the link from %s to %s names a switch that is not in the fabric"
                 .formatted(port, end.peer()));
       }
-      if (owner.links().put(port.number(), end) != null) {
+      if (linksOf(port.switchId()).put(port.number(), end) != null) {
         throw new InvalidPolicyException("port " + port + " is in two links");
       }
     }
 
+    private SortedMap<Integer, LinkEnd> linksOf(SwitchId id) {
+      Switch owner = switches.get(id);
+      if (owner == null) {
+        throw new InvalidPolicyException("switch " + id + " is not in the fabric");
+      }
+      return changedLinks.computeIfAbsent(id, _ -> new TreeMap<>(owner.links()));
+    }
+
     public Fabric build() {
       var frozen = new LinkedHashMap<SwitchId, Switch>();
-      switches.forEach(
-          (id, each) ->
-              frozen.put(
-                  id,
-                  new Switch(
-                      id,
-                      each.capacity(),
-                      each.draining(),
-                      each.datapath(),
-                      Collections.unmodifiableSortedMap(new TreeMap<>(each.links())))));
+      var byDatapath = new HashMap<DatapathId, SwitchId>();
+      for (Switch each : switches.values()) {
+        DatapathId datapath = each.datapath();
+        SwitchId other =
+            datapath.equals(DatapathId.NONE) ? null : byDatapath.put(datapath, each.id());
+        if (other != null) {
+          throw new InvalidPolicyException(
+              "switches %s and %s are both given datapath id %s"
+                  .formatted(other, each.id(), datapath));
+        }
+        SortedMap<Integer, LinkEnd> links = changedLinks.get(each.id());
+        frozen.put(
+            each.id(),
+            links == null
+                ? each
+                : new Switch(
+                    each.id(),
+                    each.capacity(),
+                    each.draining(),
+                    datapath,
+                    Collections.unmodifiableSortedMap(new TreeMap<>(links))));
+      }
       return new Fabric(Collections.unmodifiableMap(frozen));
     }
   }

@@ -9,7 +9,8 @@ import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.PortSpec;
 import dev.hitless.wire.api.SwitchSpec;
 import java.util.HashMap;
-import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** Reads and writes the API's form of the fabric, which docs/formats.md describes. */
 public final class FabricSpecs {
@@ -19,21 +20,25 @@ public final class FabricSpecs {
   public static Fabric read(FabricSpec spec) {
     var fabric = new Fabric.Builder();
     var ids = new HashMap<String, SwitchId>();
+    Function<String, SwitchId> shared = name -> ids.computeIfAbsent(name, SwitchId::new);
     for (SwitchSpec each : spec.getSwitchesList()) {
       fabric.add(
-          ids.computeIfAbsent(each.getId(), SwitchId::new),
-          each.getCapacity(),
-          each.getDraining(),
-          each.hasDatapathId() ? DatapathId.parse(each.getDatapathId()) : DatapathId.NONE);
+          shared.apply(each.getId()), each.getCapacity(), each.getDraining(), datapathOf(each));
     }
-    for (LinkSpec link : spec.getLinksList()) {
-      fabric.link(read(link.getA(), ids), read(link.getB(), ids), link.getDraining());
-    }
+    spec.getLinksList().forEach(link -> add(link, fabric, shared));
     return fabric.build();
   }
 
-  private static Port read(PortSpec port, Map<String, SwitchId> ids) {
-    return new Port(ids.computeIfAbsent(port.getSwitch(), SwitchId::new), port.getPort());
+  static DatapathId datapathOf(SwitchSpec spec) {
+    return spec.hasDatapathId() ? DatapathId.parse(spec.getDatapathId()) : DatapathId.NONE;
+  }
+
+  static void add(LinkSpec link, Fabric.Builder to, Function<String, SwitchId> ids) {
+    to.link(read(link.getA(), ids), read(link.getB(), ids), link.getDraining());
+  }
+
+  static Port read(PortSpec port, Function<String, SwitchId> ids) {
+    return new Port(ids.apply(port.getSwitch()), port.getPort());
   }
 
   public static FabricSpec write(Fabric fabric) {
@@ -41,22 +46,25 @@ public final class FabricSpecs {
     for (Fabric.Switch each : fabric.switches()) {
       spec.addSwitches(write(each));
       each.links()
-          .forEach(
-              (port, end) -> {
-                int order = each.id().compareTo(end.peer().switchId());
-                if (order < 0 || (order == 0 && port < end.peer().number())) {
-                  spec.addLinks(
-                      LinkSpec.newBuilder()
-                          .setA(write(new Port(each.id(), port)))
-                          .setB(write(end.peer()))
-                          .setDraining(end.draining()));
-                }
-              });
+          .forEach((port, end) -> writeOnce(each.id(), port, end).ifPresent(spec::addLinks));
     }
     return spec.build();
   }
 
-  private static SwitchSpec.Builder write(Fabric.Switch each) {
+  /** Empty at the later of the link's two ends. */
+  static Optional<LinkSpec> writeOnce(SwitchId from, int port, Fabric.LinkEnd end) {
+    int order = from.compareTo(end.peer().switchId());
+    return order < 0 || (order == 0 && port < end.peer().number())
+        ? Optional.of(
+            LinkSpec.newBuilder()
+                .setA(write(new Port(from, port)))
+                .setB(write(end.peer()))
+                .setDraining(end.draining())
+                .build())
+        : Optional.empty();
+  }
+
+  static SwitchSpec.Builder write(Fabric.Switch each) {
     var spec =
         SwitchSpec.newBuilder()
             .setId(each.id().value())

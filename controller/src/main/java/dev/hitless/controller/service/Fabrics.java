@@ -4,6 +4,7 @@ import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.policy.Fabric;
+import dev.hitless.protocol.FabricPatches;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.api.EditFabricRequest;
 import dev.hitless.wire.api.FabricDescription;
@@ -44,7 +45,9 @@ final class Fabrics {
             .addAllSwitches(request.getSwitchesList())
             .addAllLinks(request.getLinksList())
             .build();
-    return request.hasRevision() ? replace(tidy(spec), request.getRevision()) : change(_ -> spec);
+    return request.hasRevision()
+        ? replace(tidy(spec), request.getRevision(), snapshot())
+        : change(_ -> spec);
   }
 
   FabricRevision edit(EditFabricRequest request) {
@@ -62,7 +65,7 @@ final class Fabrics {
       try {
         return after.equals(before)
             ? revision(after, base.revision)
-            : replace(after, base.revision);
+            : replace(after, base.revision, base);
       } catch (ProblemException refused) {
         Snapshot now = snapshot();
         if (now.revision == base.revision) {
@@ -83,8 +86,14 @@ final class Fabrics {
     return tidy;
   }
 
-  private FabricRevision replace(FabricSpec spec, int base) {
-    var put = PutFabric.newBuilder().setFabric(spec).setBaseRevision(Integer.toUnsignedLong(base));
+  /** The ledger refuses any base but its own revision, and so hardly ever reads a whole fabric. */
+  private FabricRevision replace(FabricSpec spec, int base, Snapshot known) {
+    var put = PutFabric.newBuilder().setBaseRevision(Integer.toUnsignedLong(base));
+    if (known.revision == base) {
+      put.setPatch(FabricPatches.between(known.fabric, FabricSpecs.read(spec)));
+    } else {
+      put.setFabric(spec);
+    }
     CoreAnswers.administer(desk, AdminRecord.newBuilder().setPutFabric(put));
     return revision(spec, base + 1);
   }

@@ -9,10 +9,11 @@ import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.FabricPatches;
 import dev.hitless.protocol.FabricSpecs;
-import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.FabricPatch;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.Refusal;
@@ -58,7 +59,7 @@ final class Administration {
     surveyRevision = stored.getSurveyRevision();
     skippedToVersion = new Version(stored.getSkippedToVersion());
     skippedToNumber = new TenantNumber(stored.getSkippedToTenantNumber());
-    fabric = FabricSpecs.read(Keys.parse(FabricSpec.parser(), store.get(Keys.FABRIC)));
+    fabric = StoredFabric.load(store);
     store.scan(
         Keys.SETTINGS,
         Keys.end(Keys.SETTINGS),
@@ -206,7 +207,11 @@ final class Administration {
                   + put.getBaseRevision()
                   + ". Read it again"));
     }
-    var change = new FabricChange(fabric, FabricSpecs.read(put.getFabric()), tenants);
+    FabricPatch patch =
+        put.hasPatch()
+            ? put.getPatch()
+            : FabricPatches.between(fabric, FabricSpecs.read(put.getFabric()));
+    var change = new FabricChange(fabric, FabricPatches.apply(fabric, patch), tenants);
     Optional<Obstacle> obstacle = change.obstacle();
     if (obstacle.isEmpty()) {
       Set<SwitchId> removed = change.removed();
@@ -226,7 +231,7 @@ final class Administration {
       bindings.follow(fabric);
       fabricRevision++;
       surveyRevision++;
-      store.put(Keys.FABRIC, put.getFabric().toByteArray());
+      StoredFabric.save(store, patch);
     }
     return obstacle;
   }

@@ -37,7 +37,9 @@ record FabricChange(Fabric before, Fabric after, Tenants tenants) {
             next ->
                 before
                     .find(next.id())
-                    .map(old -> !old.links().keySet().containsAll(next.links().keySet()))
+                    .map(
+                        old ->
+                            old != next && !old.links().keySet().containsAll(next.links().keySet()))
                     .orElse(true))
         .map(Fabric.Switch::id)
         .toList();
@@ -77,11 +79,10 @@ record FabricChange(Fabric before, Fabric after, Tenants tenants) {
     if (old.links().equals(next.links())) {
       return Optional.empty();
     }
-    var cut = new TreeSet<>(old.links().keySet());
-    cut.removeIf(port -> peerOf(old, port).equals(peerOf(next, port)));
+    var changed = new TreeSet<>(old.links().keySet());
+    changed.removeIf(port -> peerOf(old, port).equals(peerOf(next, port)));
     var linked = new TreeSet<>(next.links().keySet());
     linked.removeAll(old.links().keySet());
-    var changed = new TreeSet<>(cut);
     changed.addAll(linked);
     Holdings held = tenants.on(id);
     if (changed.stream().noneMatch(held::sendsTo) && !held.hasAttachmentOn(linked::contains)) {

@@ -7,6 +7,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Sha256;
+import dev.hitless.wire.api.PortSpec;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -18,7 +19,8 @@ final class Keys {
   static final byte[] OWNERSHIP = {'o'};
   static final byte[] ADMIN = {'a'};
   static final byte[] AGE = {'A'};
-  static final byte[] FABRIC = {'f'};
+  static final byte[] SWITCHES = {'F'};
+  static final byte[] LINKS = {'L'};
   static final byte[] LAST_TRIM = {'l'};
   static final byte[] COMMIT_COUNT = {'n'};
   static final byte[] SETTINGS = {'k'};
@@ -37,6 +39,14 @@ final class Keys {
 
   static byte[] setting(String key) {
     return text("k" + key);
+  }
+
+  static byte[] switchSpec(String id) {
+    return text("F" + id);
+  }
+
+  static byte[] link(PortSpec firstEnd) {
+    return text("L" + firstEnd.getSwitch() + ' ' + firstEnd.getPort());
   }
 
   static byte[] binding(SwitchId switchId) {

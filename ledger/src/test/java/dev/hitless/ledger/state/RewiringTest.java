@@ -44,6 +44,17 @@ class RewiringTest extends OneSwitchLedger {
   }
 
   @Test
+  void theStoreHoldsTheFabricAsItWasLastEdited() {
+    cable(49, 50);
+    cable(50, 51);
+    assertThat(new Ledger(store).fabric().switches())
+        .containsExactlyElementsOf(ledger.fabric().switches());
+    putFabric(new Fabric.Builder().add(LEAF, 7, true));
+    assertThat(new Ledger(store).fabric().switches())
+        .containsExactlyElementsOf(ledger.fabric().switches());
+  }
+
+  @Test
   void anOpenWaveKeepsItsLink() {
     cable(49);
     ledger.apply(begin(ACME, "a", sendingTo(49)));

@@ -5,6 +5,7 @@ import static dev.hitless.simulation.engine.Engine.SECOND;
 import dev.hitless.controller.event.Event;
 import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FabricPatches;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.simulation.check.Referee;
 import dev.hitless.simulation.cluster.Cluster;
@@ -182,7 +183,9 @@ public final class Administrator {
 
   private void put(FabricSpec fabric) {
     var put =
-        PutFabric.newBuilder().setFabric(fabric).setBaseRevision(referee.ledger().fabricRevision());
+        PutFabric.newBuilder()
+            .setPatch(FabricPatches.between(referee.ledger().fabric(), FabricSpecs.read(fabric)))
+            .setBaseRevision(referee.ledger().fabricRevision());
     send(AdminRecord.newBuilder().setPutFabric(put).build());
   }
 
