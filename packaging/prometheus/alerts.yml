@@ -88,6 +88,13 @@ groups:
         annotations:
           summary: "A controller can't reach some switches."
           runbook: docs/runbook.md#hitlessswitchesunreachable
+      - alert: HitlessPathCut
+        expr: hitless_switches_relayed > 0 or hitless_peers_relayed > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A controller reaches some switches or controllers only through another. See: hitless cluster status"
+          runbook: docs/runbook.md#hitlesspathcut
       - alert: HitlessRepairsLag
         expr: hitless_repairs_queued > 0
         for: 30m

@@ -107,8 +107,9 @@ class ZombieIT implements Routes {
     long staleEpoch = lab.metric(zombie, "epoch");
     long staleRecords = lab.metric(zombie, "records_stale_total");
     long fenced = lab.metric(zombie, "orders_fenced_total");
+    // While the agents hear the others, those would relay the zombie's orders.
+    SWITCHES.forEach(id -> wire(fromOthers, id).cut());
     SWITCHES.forEach(id -> wire(fromZombie, id).cut());
-    wire(fromOthers, UNREACHED).cut();
     var moved = commitHeldBack(becoming("moved", 13, List.of(FENCED, FORGETFUL)), 2);
     var doomed =
         commitHeldBack(
@@ -117,6 +118,7 @@ class ZombieIT implements Routes {
     Pid process = lab.site.supervisor().get(zombie.name());
     process.pause();
     network.controllerWire(zombie.name()).cut();
+    List.of(FENCED, FORGETFUL).forEach(id -> wire(fromOthers, id).mend());
 
     others.forEach(this::letTakeShards);
     assertThat(moved.join()).isInstanceOf(Outcome.Committed.class);
@@ -151,11 +153,13 @@ class ZombieIT implements Routes {
 
   @Test
   void anAgentThatWakesCannotWriteWhatWaitedForIt() throws IOException {
+    wire(fromOthers, FENCED).cut();
     wire(fromZombie, FENCED).cut();
     var held = commitHeldBack(becoming("moved", 13, List.of(FENCED, FORGETFUL)), 2);
     Pid old = lab.site.supervisor().get(agentOf(1));
     old.pause();
     until("it has stopped", old::isPaused);
+    wire(fromOthers, FENCED).mend();
     wire(fromZombie, FENCED).mend();
     List<String> before = lab.witnessOf(agentOf(1));
 

@@ -32,6 +32,10 @@ public record Identity(Kind kind, String name) {
     }
   }
 
+  public static boolean isName(String text) {
+    return VALID_NAME.matcher(text).matches();
+  }
+
   public static Identity controller(String name) {
     return new Identity(Kind.CONTROLLER, name);
   }

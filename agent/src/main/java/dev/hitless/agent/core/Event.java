@@ -11,7 +11,10 @@ import java.util.List;
 
 /** What an {@link Agent} is told. */
 public sealed interface Event {
-  /** Supersedes any earlier stream to that controller. The agent says hello when it is ready. */
+  /**
+   * Supersedes any earlier stream to the controller of that name, by whatever path. The agent says
+   * hello when it is ready.
+   */
   record StreamOpened(long stream, String controller) implements Event {}
 
   record StreamEnded(long stream) implements Event {}

@@ -1,16 +1,23 @@
 package dev.hitless.agent.link;
 
+import dev.hitless.protocol.RelayHeader;
+import dev.hitless.trust.Identity;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Relay;
 import dev.hitless.wire.agent.Reports;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import javax.net.ssl.SSLSession;
 
 /** One stream to a controller. Confined to its dialer's loop, where the listener is called too. */
 final class Call {
@@ -31,6 +38,8 @@ final class Call {
 
   private final ManagedChannel channel;
   private final Executor loop;
+  private final Optional<String> relayedTo;
+  private String controller = "";
   private final ClientCall<Reports, Orders> grpc;
   private long heardNanos = System.nanoTime();
   private long unreadBytes;
@@ -41,12 +50,37 @@ final class Call {
   private boolean ended;
 
   Call(ManagedChannel channel, Executor loop, Listener listener) {
+    this(channel, loop, Optional.empty(), listener);
+  }
+
+  private Call(
+      ManagedChannel channel, Executor loop, Optional<String> relayedTo, Listener listener) {
+    this.relayedTo = relayedTo;
     this.channel = channel;
     this.loop = loop;
     grpc =
         channel.newCall(AgentStreamGrpc.getConnectMethod(), CallOptions.DEFAULT.withExecutor(loop));
-    grpc.start(new Callbacks(listener), new Metadata());
+    grpc.start(
+        new Callbacks(listener),
+        relayedTo
+            .map(name -> RelayHeader.write(Relay.newBuilder().setController(name).build()))
+            .orElseGet(Metadata::new));
     grpc.request(1);
+  }
+
+  /** Opens a stream to another controller, on this one's connection. */
+  Call relayTo(String other, Listener listener) {
+    return new Call(channel, loop, Optional.of(other), listener);
+  }
+
+  /** The name of the one at the far end, once the stream is ready. */
+  String controller() {
+    return controller;
+  }
+
+  private String certifiedName() {
+    SSLSession session = grpc.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
+    return Identity.ofPeer(Objects.requireNonNull(session)).orElseThrow().name();
   }
 
   ManagedChannel channel() {
@@ -82,16 +116,20 @@ final class Call {
     }
   }
 
-  void sendSignOfLife() {
+  void sendSignOfLife(Reports sign) {
     if (!ended && grpc.isReady()) {
-      send(Reports.getDefaultInstance());
+      send(sign);
     }
   }
 
-  /** Ends the stream and its connection. The listener still hears that it ended. */
+  /** Ends the stream, and the connection if it is its own. The listener still hears of the end. */
   void hangUp() {
     ended = true;
-    channel.shutdownNow();
+    if (relayedTo.isPresent()) {
+      grpc.cancel("the agent has ended the stream", null);
+    } else {
+      channel.shutdownNow();
+    }
   }
 
   private final class Callbacks extends ClientCall.Listener<Orders> {
@@ -105,6 +143,7 @@ final class Call {
     public void onReady() {
       if (!ready && !ended) {
         ready = true;
+        controller = relayedTo.orElseGet(Call.this::certifiedName);
         heardNanos = System.nanoTime();
         listener.onReady(Call.this);
       }

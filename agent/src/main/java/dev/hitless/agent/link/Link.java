@@ -2,13 +2,13 @@ package dev.hitless.agent.link;
 
 import dev.hitless.agent.core.Event;
 import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Reports;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,9 +22,8 @@ import org.slf4j.LoggerFactory;
 final class Link implements Call.Listener {
   private static final Logger log = LoggerFactory.getLogger(Link.class);
   private static final Duration STARTING = Duration.ofSeconds(30);
-  private static final Duration SILENCE = Duration.ofSeconds(3);
+  static final Duration SILENCE = Duration.ofSeconds(3);
   private static final Duration HANDSHAKE_LIMIT = Duration.ofSeconds(15);
-  private static final AtomicLong STREAM_NUMBERS = new AtomicLong();
 
   private final ControllerAddress address;
   private final Dialer dialer;
@@ -56,12 +55,8 @@ final class Link implements Call.Listener {
     return stream == wanted ? Optional.ofNullable(current) : Optional.empty();
   }
 
-  boolean hasReported() {
-    return current != null && current.hasReported();
-  }
-
-  void hangUp() {
-    Optional.ofNullable(current).ifPresent(Call::hangUp);
+  Optional<Call> inUse() {
+    return Optional.ofNullable(current);
   }
 
   void dial() {
@@ -89,9 +84,6 @@ final class Link implements Call.Listener {
   }
 
   void beat() {
-    if (current != null) {
-      current.sendSignOfLife();
-    }
     if (dialing != null && dialing.silence().compareTo(HANDSHAKE_LIMIT) > 0) {
       dialing.hangUp();
     }
@@ -114,12 +106,12 @@ final class Link implements Call.Listener {
     }
     if (current != null) {
       current.hangUp();
+      owner.emit(new Event.StreamEnded(stream));
     }
     current = call;
-    stream = STREAM_NUMBERS.incrementAndGet();
     heard = false;
-    call.sendSignOfLife();
-    owner.emit(new Event.StreamOpened(stream, address.toString()));
+    call.sendSignOfLife(Reports.getDefaultInstance());
+    stream = owner.open(call.controller());
     markTried();
   }
 
@@ -133,6 +125,9 @@ final class Link implements Call.Listener {
     }
     if (orders.getControllersCount() > 0) {
       owner.follow(orders.getControllersList());
+    }
+    if (orders.getOffersCount() > 0 && current != null) {
+      owner.onOffer(current, orders.getOffersList());
     }
     return orders.getOrdersCount() == 0 || closed
         ? CompletableFuture.completedFuture(null)
@@ -202,8 +197,8 @@ final class Link implements Call.Listener {
     }
     if (current != null) {
       current.hangUp();
-      current = null;
       owner.emit(new Event.StreamEnded(stream));
+      current = null;
     }
   }
 }

@@ -1,9 +1,11 @@
 package dev.hitless.agent.link;
 
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.RelayChoice;
 import dev.hitless.agent.core.StallDetector;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +30,7 @@ public final class Links implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Links.class);
   private static final long BEAT_MS = 1_000;
   private static final int MOST_CONTROLLERS = 64;
+  private static final AtomicLong STREAM_NUMBERS = new AtomicLong();
 
   /** One very large slice keeps the core busy for a second or two. */
   private static final int EXTRA_BEATS_FOR_THE_CORE = 1;
@@ -33,6 +38,8 @@ public final class Links implements AutoCloseable {
   private final Dialer dialer;
   private final Function<Event, CompletableFuture<Void>> core;
   private final Map<ControllerAddress, Link> links = new LinkedHashMap<>();
+  private final List<RelayedLink> relays = new ArrayList<>();
+  private final RelayChoice relayChoice = new RelayChoice(nowMs());
   private final CompletableFuture<Void> tried = new CompletableFuture<>();
   private final ScheduledFuture<?> beat;
   private final LongSupplier coreProgress;
@@ -63,11 +70,75 @@ public final class Links implements AutoCloseable {
     long progress = coreProgress.getAsLong();
     boolean hangs = coreStall.check(progress != seenCoreProgress, EXTRA_BEATS_FOR_THE_CORE);
     seenCoreProgress = progress;
-    if (hangs && links.values().stream().anyMatch(Link::hasReported)) {
+    if (hangs && calls().anyMatch(Call::hasReported)) {
       log.warn("{} is unreachable for now, because its agent's thread is stuck", dialer.id());
-      links.values().forEach(Link::hangUp);
+      calls().toList().forEach(this::hangUp);
     }
+    relays.stream()
+        .filter(relay -> relay.call().silence().compareTo(Link.SILENCE) > 0)
+        .toList()
+        .forEach(RelayedLink::close);
+    relays.removeIf(RelayedLink::isEnded);
+    var sign = Reports.newBuilder();
+    relays.stream()
+        .filter(relay -> relay.inUse().isPresent())
+        .forEach(relay -> sign.putRelays(relay.controller(), relay.via()));
+    calls().forEach(call -> call.sendSignOfLife(sign.build()));
     links.values().forEach(Link::beat);
+  }
+
+  private Stream<Call> calls() {
+    return Stream.concat(
+            links.values().stream().map(Link::inUse), relays.stream().map(RelayedLink::inUse))
+        .flatMap(Optional::stream);
+  }
+
+  /** After the other messages that have come, in case this thread was the one that was late. */
+  void onOffer(Call from, List<String> offered) {
+    dialer.loop().execute(() -> relayThrough(from, offered));
+  }
+
+  private void relayThrough(Call via, List<String> offered) {
+    noteWhoIsHeard();
+    relays.removeIf(RelayedLink::isEnded);
+    for (String controller : relayChoice.onOffer(offered, nowMs())) {
+      boolean asked =
+          relays.stream()
+              .anyMatch(
+                  each ->
+                      each.controller().equals(controller) && each.via().equals(via.controller()));
+      if (!asked && !beat.isCancelled()) {
+        relays.add(new RelayedLink(controller, via, dialer, this));
+      }
+    }
+  }
+
+  boolean isOverdue(String controller) {
+    noteWhoIsHeard();
+    return relayChoice.isOverdue(controller, nowMs());
+  }
+
+  private void noteWhoIsHeard() {
+    calls()
+        .forEach(
+            call -> relayChoice.onHeard(call.controller(), nowMs() - call.silence().toMillis()));
+  }
+
+  private static long nowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  /** Tells the core of a new stream, and gives its number. */
+  long open(String controller) {
+    long stream = STREAM_NUMBERS.incrementAndGet();
+    emit(new Event.StreamOpened(stream, controller));
+    return stream;
+  }
+
+  /** That controller is not to blame, so it gets the time to be dialled again. */
+  private void hangUp(Call call) {
+    relayChoice.onHeard(call.controller(), nowMs());
+    call.hangUp();
   }
 
   /**
@@ -89,13 +160,17 @@ public final class Links implements AutoCloseable {
 
   /** The link then dials again. */
   public void end(long stream) {
-    withCall(stream, Call::hangUp);
+    withCall(stream, this::hangUp);
   }
 
   private void withCall(long stream, Consumer<Call> action) {
     dialer
         .loop()
-        .execute(() -> links.values().forEach(link -> link.carrying(stream).ifPresent(action)));
+        .execute(
+            () -> {
+              links.values().forEach(link -> link.carrying(stream).ifPresent(action));
+              relays.forEach(relay -> relay.carrying(stream).ifPresent(action));
+            });
   }
 
   CompletableFuture<Void> emit(Event event) {
@@ -139,6 +214,12 @@ public final class Links implements AutoCloseable {
   @Override
   public void close() {
     beat.cancel(false);
-    dialer.loop().execute(() -> links.values().forEach(Link::close));
+    dialer
+        .loop()
+        .execute(
+            () -> {
+              relays.forEach(RelayedLink::close);
+              links.values().forEach(Link::close);
+            });
   }
 }

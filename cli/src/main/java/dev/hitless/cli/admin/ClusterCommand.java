@@ -185,7 +185,21 @@ public final class ClusterCommand extends OperatorCommand {
                 + cluster.getControllersList().stream()
                     .filter(each -> each.getReachable() && !each.getUnfit().isEmpty())
                     .map(each -> "\n" + each.getName() + " " + each.getUnfit() + ".")
+                    .collect(Collectors.joining())
+                + cluster.getControllersList().stream()
+                    .map(ClusterCommand::cuts)
                     .collect(Collectors.joining()));
+  }
+
+  private static String cuts(ControllerStatus each) {
+    String peers =
+        "\n%s is cut from %s. Check the network between their peer ports."
+            .formatted(each.getName(), String.join(" and ", each.getCutFromList()));
+    String switches =
+        "\n%s reaches %d of the switches only through another controller. See: hitless switch list --relayed"
+            .formatted(each.getName(), each.getRelayedSwitches());
+    return (each.getCutFromCount() > 0 ? peers : "")
+        + (each.getRelayedSwitches() > 0 ? switches : "");
   }
 
   private static List<?> cells(ControllerStatus each, String leader) {

@@ -6,6 +6,7 @@ import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.SwitchStatus;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,6 +22,9 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
   @Option(names = "--quarantined", description = "Only those in quarantine, each with the reason.")
   private boolean quarantined;
 
+  @Option(names = "--relayed", description = "Only those that some controller is cut from.")
+  private boolean relayed;
+
   @Option(names = "--over", paramLabel = "PERCENT", description = "Only those at least this full.")
   private int percent;
 
@@ -30,11 +34,15 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
         session().switches().getSwitchesList().stream()
             .filter(each -> !unreachable || !each.getReachable())
             .filter(each -> !quarantined || each.hasQuarantine())
+            .filter(each -> !relayed || each.getRelayedCount() > 0)
             .filter(each -> 100L * each.getUsed() >= (long) percent * each.getCapacity())
             .toList();
     print(
         SwitchList.newBuilder().addAllSwitches(switches),
-        () -> table(switches) + (quarantined ? reasons(switches) : ""));
+        () ->
+            table(switches)
+                + (quarantined ? reasons(switches) : "")
+                + (relayed ? cuts(switches) : ""));
   }
 
   static String reasons(List<SwitchStatus> switches) {
@@ -42,6 +50,19 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
         .filter(SwitchStatus::hasQuarantine)
         .map(each -> "\nALARM: " + each.getQuarantine().getMessage() + "\n")
         .collect(Collectors.joining());
+  }
+
+  static String cuts(List<SwitchStatus> switches) {
+    var text = new StringBuilder();
+    for (SwitchStatus each : switches) {
+      new TreeMap<>(each.getRelayedMap())
+          .forEach(
+              (controller, via) ->
+                  text.append(
+                      "\n%s is cut from %s, and reaches it through %s. Check the network between them.\n"
+                          .formatted(each.getId(), controller, via)));
+    }
+    return text.toString();
   }
 
   static Table table(List<SwitchStatus> switches) {
@@ -52,6 +73,7 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
             List.of(
                 each.getId(),
                 (each.getReachable() ? "reachable" : "unreachable")
+                    + (each.getRelayedCount() > 0 ? ",relayed" : "")
                     + (each.hasQuarantine() ? ",quarantined" : "")
                     + (each.getDraining() ? ",draining" : "")
                     + (each.getEvicted() ? ",evicted" : "")

@@ -7,6 +7,7 @@ import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.queue.Shares;
 import dev.hitless.controller.reach.Resending;
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.TenantId;
@@ -33,6 +34,7 @@ public final class Reception {
 
   private static final Answer ASK_ELSEWHERE =
       Answers.undecided("this controller can't reach a majority of the ledger. Ask another", 0);
+  private static final long REROUTE_DELAY_MS = 100;
 
   private static final class Open {
     final Call call;
@@ -116,6 +118,18 @@ public final class Reception {
 
   public void onOwnershipChanged() {
     calls.forEach(this::route);
+  }
+
+  /**
+   * What was sent to that owner may be lost, and so may its answers until it notices the cut too.
+   */
+  public void onRerouted(ControllerId owner) {
+    Ownership map = around.ledger().ownership();
+    for (Open open : calls.values()) {
+      if (open.sendings > 0 && map.owners().get(map.shardOf(open.tenant)).equals(owner)) {
+        open.resendMs = Math.min(open.resendMs, around.nowMs() + REROUTE_DELAY_MS);
+      }
+    }
   }
 
   public void flush() {

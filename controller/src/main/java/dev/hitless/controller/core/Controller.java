@@ -108,7 +108,10 @@ public final class Controller {
       case Event.LedgerRead(long id) -> replica.onRead(id);
       case Event.WallClockRead(long wallMs) -> replica.clocks().onWallClock(wallMs);
       case Event.Lagged(long waitedMs) -> replica.onLagged(waitedMs);
-      case Event.Judged(Verdict verdict) -> replica.onJudged(verdict);
+      case Event.Judged(Verdict verdict) -> {
+        replica.onJudged(verdict);
+        post.followRoutes().forEach(reception::onRerouted);
+      }
       case Event.LeaderChanged(Optional<ControllerId> leader) -> steward.onLeader(leader);
       case Event.MembersChanged(Set<ControllerId> members) -> steward.onMembers(members);
       case Event.AgentSaid(StreamId stream, Report report) -> onReport(stream, report);
@@ -214,6 +217,7 @@ public final class Controller {
           reception.onAnswer(id, message.getAnswer());
         }
       }
+      case RELAYED -> post.onRelayed(message.getRelayed(), this::onMessage);
       case HOLDER_QUERY, HOLDER_STATE -> claimants.onMessage(from, message);
       case HEARTBEAT, KIND_NOT_SET -> {}
     }

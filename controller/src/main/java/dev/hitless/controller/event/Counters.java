@@ -12,6 +12,7 @@ public final class Counters {
     CHANGES_FORWARDED_ON_REQUEST("Large changes sent to their owner, which did not have them"),
     CALLS_SHED("Requests turned away with 503 because their share of memory was full"),
     COMMITS_TOO_LATE("Commits turned away with 503 because their turn would have come too late"),
+    MESSAGES_RELAYED("Messages passed on between two controllers that are cut from each other"),
     COMMITS_BEGUN("Commits proposed to the ledger"),
     COMMITS_HELD_BACK("Commits that had to wait for room or for a switch"),
     COMMITS_OVERTAKING("Commits that passed a waiting one of their tenant"),

@@ -91,6 +91,9 @@ final class Judge {
     if (isSelf && 2 * all.stream().filter(this::isSilent).count() > all.size()) {
       found.add(Symptom.CUT_OFF);
     }
+    if (!isSelf && said.getHearsCount() == 0) {
+      found.add(Symptom.PEER_PORT_UNREACHABLE);
+    }
     if (said.getLeaving()) {
       found.add(Symptom.LEAVING);
     }

@@ -20,6 +20,8 @@ public enum Symptom {
   /** A burst is over by then, and moving the shards would have added to it. */
   OVERLOADED(IMPAIRED, IMPAIRED, 25_000, 10_000),
   CUT_OFF(IMPAIRED, IMPAIRED, 0, 0),
+  /** Its heartbeats come, and say that it hears nobody. So no call could be passed to it. */
+  PEER_PORT_UNREACHABLE(IMPAIRED, IMPAIRED, 300, 0),
   WRONG_CLOCK(IMPAIRED, FIT, 0, 0),
   /** By then the agents have found a way through another controller, if there is one. */
   MOST_SWITCHES_MISSING(IMPAIRED, FIT, 3_000, 0),
@@ -64,6 +66,8 @@ public enum Symptom {
           "is behind with the ledger. Check the network between its ledger port and the leader's";
       case OVERLOADED -> "has long been far busier than the others. Look for a costly tenant";
       case CUT_OFF -> "hears few of the other controllers. Check the network to their peer ports";
+      case PEER_PORT_UNREACHABLE ->
+          "hears no other controller. Check its peer address, and the network to that port";
       case WRONG_CLOCK -> "has a wrong clock. Check time synchronization on its host";
       case MOST_SWITCHES_MISSING ->
           "reaches under half of the switches that another does. Check the network to its agent port";

@@ -3,6 +3,7 @@ package dev.hitless.controller.link;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.StreamId;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /** One stream from an agent, whose certificate names its switch. Any thread may call. */
 public final class AgentLink implements StreamObserver<Reports> {
@@ -35,11 +37,15 @@ public final class AgentLink implements StreamObserver<Reports> {
 
   private static final int BYTES_PER_REPORT = 100;
   private static final int MOST_SILENT_CHECKS = 3;
+  private static final int MAX_RELAYS = 8;
 
+  final Runnable onRevoked =
+      () -> end(Status.PERMISSION_DENIED.withDescription("its certificate is revoked"));
   private final AgentPort port;
   private final StreamId id;
   private final SwitchId switchId;
   private final MembersPort.Caller caller;
+  private final List<String> via;
   private final Inflow inflow;
   private final Outflow<Orders> outflow;
   private final AtomicLong waitingBytes = new AtomicLong();
@@ -48,6 +54,7 @@ public final class AgentLink implements StreamObserver<Reports> {
       new ConcurrentHashMap<>();
   private volatile int level;
   private volatile String release = "";
+  private volatile Map<String, String> relays = Map.of();
   private boolean claimed;
   private boolean greeted;
   private boolean ended;
@@ -56,10 +63,12 @@ public final class AgentLink implements StreamObserver<Reports> {
       AgentPort port,
       StreamId id,
       MembersPort.Caller caller,
+      List<String> via,
       ServerCallStreamObserver<Orders> stream) {
     this.port = port;
     this.id = id;
     this.caller = caller;
+    this.via = via;
     switchId = new SwitchId(caller.name());
     stream.setOnCancelHandler(() -> end(Status.CANCELLED));
     inflow = new Inflow(stream, port.decider());
@@ -86,6 +95,16 @@ public final class AgentLink implements StreamObserver<Reports> {
 
   public String address() {
     return caller.address();
+  }
+
+  /** Whether this stream comes through another controller. */
+  public boolean isRelayed() {
+    return !via.isEmpty();
+  }
+
+  /** The controllers that the agent last said it is cut from, each with the one that relays. */
+  public Map<String, String> relays() {
+    return relays;
   }
 
   /** For the log and the alarm. */
@@ -122,6 +141,13 @@ public final class AgentLink implements StreamObserver<Reports> {
     if (waitingBytes.get() + bytes > MAX_WAITING_BYTES) {
       end(Status.RESOURCE_EXHAUSTED.withDescription("the agent reports more than can be taken in"));
       return;
+    }
+    if (reports.getReportsCount() == 0) {
+      relays =
+          reports.getRelaysMap().entrySet().stream()
+              .filter(each -> Identity.isName(each.getKey()) && Identity.isName(each.getValue()))
+              .limit(MAX_RELAYS)
+              .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
     }
     List<Event.AgentSaid> events = new ArrayList<>(reports.getReportsCount());
     for (Report report : reports.getReportsList()) {
@@ -182,8 +208,12 @@ public final class AgentLink implements StreamObserver<Reports> {
     if (inflow.checkSilence() > MOST_SILENT_CHECKS) {
       end(Status.DEADLINE_EXCEEDED.withDescription("the agent has fallen silent"));
     } else {
-      outflow.keepAlive(Orders.getDefaultInstance());
+      sendSignOfLife();
     }
+  }
+
+  void sendSignOfLife() {
+    outflow.sendUnlessBehind(port.signOfLife());
   }
 
   @Override

@@ -4,16 +4,15 @@ import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.StreamId;
+import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
-import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.trust.Revocations;
 import dev.hitless.wire.agent.Orders;
-import dev.hitless.wire.agent.Reports;
 import dev.hitless.wire.agent.TurnAway;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -49,6 +48,7 @@ public final class AgentPort implements AutoCloseable {
   private static final int BATCH_BYTES = 1 << 20;
 
   private final Decider decider;
+  private final Revocations revocations;
   private final MeterRegistry meters;
   private final AtomicLong lastStream = new AtomicLong();
   private final Map<StreamId, AgentLink> streams = new ConcurrentHashMap<>();
@@ -56,6 +56,7 @@ public final class AgentPort implements AutoCloseable {
   private final Map<AgentLink, TurnAway> turnedAway = new ConcurrentHashMap<>();
   private volatile List<String> controllers = List.of();
   private volatile @Nullable MembersPort port;
+  private volatile Orders signOfLife = Orders.getDefaultInstance();
   private long checkedParts;
 
   // Confined to the deciding thread.
@@ -67,27 +68,47 @@ public final class AgentPort implements AutoCloseable {
     int bytes;
   }
 
-  public AgentPort(Decider decider, MeterRegistry meters) {
+  public AgentPort(Decider decider, Revocations revocations, MeterRegistry meters) {
+    this.revocations = revocations;
     this.decider = decider;
     this.meters = meters;
   }
 
-  public void listen(InetSocketAddress address, Credentials credentials) throws IOException {
-    var service =
-        new AgentStreamGrpc.AgentStreamImplBase() {
-          @Override
-          public StreamObserver<Reports> connect(StreamObserver<Orders> orders) {
-            return open((ServerCallStreamObserver<Orders>) orders);
-          }
-        };
-    port = new MembersPort(address, credentials, Identity.Kind.AGENT, THREADS, service);
+  public void listen(InetSocketAddress address, Credentials credentials, AgentStreams service)
+      throws IOException {
+    port =
+        new MembersPort(address, credentials, Identity.Kind.AGENT, THREADS, service.fromAgents());
   }
 
-  private AgentLink open(ServerCallStreamObserver<Orders> orders) {
+  /**
+   * @param via the controllers that relay the stream, if any
+   */
+  AgentLink open(
+      ServerCallStreamObserver<Orders> orders, MembersPort.Caller agent, List<String> via) {
     var id = new StreamId(lastStream.incrementAndGet());
-    var link = new AgentLink(this, id, MembersPort.caller(), orders);
+    var link = new AgentLink(this, id, agent, via, orders);
     streams.put(id, link);
+    if (link.isRelayed()) {
+      // If only this controller's timer was late, the agent hears this first and needs no relay.
+      find(link.switchId()).ifPresent(AgentLink::sendSignOfLife);
+      // The connection is the relaying controller's, so no revocation would close it.
+      if (!revocations.watch(agent.certificate(), link.onRevoked)) {
+        link.onRevoked.run();
+      }
+    }
     return link;
+  }
+
+  /** From now on, signs of life offer a relay to these controllers. */
+  public void offer(List<ControllerId> reachable) {
+    signOfLife =
+        Orders.newBuilder()
+            .addAllOffers(reachable.stream().map(ControllerId::value).toList())
+            .build();
+  }
+
+  Orders signOfLife() {
+    return signOfLife;
   }
 
   /** The stream that the core has accepted as that switch's. */
@@ -195,6 +216,7 @@ public final class AgentPort implements AutoCloseable {
 
   void ended(AgentLink link, Status why) {
     streams.remove(link.id());
+    revocations.forget(link.onRevoked);
     bySwitch.remove(link.switchId(), link);
     Counter.builder("hitless.agent.streams.ended")
         .description("Streams from agents that have ended, by why")

@@ -1,10 +1,12 @@
 package dev.hitless.controller.link;
 
 import com.linecorp.armeria.common.util.EventLoopGroups;
+import dev.hitless.protocol.RelayHeader;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.trust.limit.CertifiedConnection;
+import dev.hitless.wire.agent.Relay;
 import io.grpc.Attributes;
 import io.grpc.BindableService;
 import io.grpc.Context;
@@ -21,6 +23,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,6 +40,7 @@ final class MembersPort implements AutoCloseable {
   static final int MOST_MESSAGE_BYTES = 64 << 20;
 
   private static final Context.Key<Caller> CALLER = Context.key("caller");
+  private static final Context.Key<Metadata> HEADERS = Context.key("headers");
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int HANDSHAKE_THREADS = 2;
 
@@ -90,6 +94,11 @@ final class MembersPort implements AutoCloseable {
     return CALLER.get();
   }
 
+  /** Of the call that is being started. */
+  static Optional<Relay> relayHeader() {
+    return RelayHeader.read(HEADERS.get());
+  }
+
   EventLoopGroup loops() {
     return loops;
   }
@@ -120,7 +129,7 @@ final class MembersPort implements AutoCloseable {
               SerialNumber.ofPeer(session),
               String.valueOf(from.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)).replaceFirst(".*/", ""));
       return Contexts.interceptCall(
-          Context.current().withValue(CALLER, caller), call, headers, next);
+          Context.current().withValues(CALLER, caller, HEADERS, headers), call, headers, next);
     }
   }
 }

@@ -8,7 +8,6 @@ final class Outflow<T extends Message> {
   private final CallStreamObserver<T> stream;
   private final long mostQueuedBytes;
   private long queuedBytes;
-  private boolean idle = true;
   private boolean ended;
 
   Outflow(CallStreamObserver<T> stream, long mostQueuedBytes) {
@@ -25,17 +24,15 @@ final class Outflow<T extends Message> {
       return false;
     }
     queuedBytes += message.getSerializedSize();
-    idle = false;
     stream.onNext(message);
     return true;
   }
 
-  /** Sends the message unless something else has gone since the last call. */
-  synchronized void keepAlive(T empty) {
-    if (idle && !ended && stream.isReady()) {
-      stream.onNext(empty);
+  /** For a sign of life, which is of no use behind other messages. */
+  synchronized void sendUnlessBehind(T sign) {
+    if (!ended && stream.isReady()) {
+      stream.onNext(sign);
     }
-    idle = true;
   }
 
   synchronized void end(Throwable why) {

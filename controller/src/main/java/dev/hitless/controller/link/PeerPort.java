@@ -78,7 +78,8 @@ public final class PeerPort implements AutoCloseable {
     dialing = credentials.forDialingControllers();
   }
 
-  public void listen(InetSocketAddress address, BindableService queries) throws IOException {
+  public void listen(InetSocketAddress address, BindableService queries, AgentStreams relayed)
+      throws IOException {
     var service =
         new PeerStreamGrpc.PeerStreamImplBase() {
           @Override
@@ -87,7 +88,14 @@ public final class PeerPort implements AutoCloseable {
           }
         };
     port =
-        new MembersPort(address, credentials, Identity.Kind.CONTROLLER, THREADS, service, queries);
+        new MembersPort(
+            address,
+            credentials,
+            Identity.Kind.CONTROLLER,
+            THREADS,
+            service,
+            queries,
+            relayed.fromPeers());
   }
 
   /** Takes the members as the log has them. On the thread that calls {@link #check}. */
@@ -139,7 +147,7 @@ public final class PeerPort implements AutoCloseable {
       peer.heartbeats.check();
     }
     if (checks++ % CHECKS_PER_SIGN_OF_LIFE == 0) {
-      incoming.forEach(each -> each.back.keepAlive(PeerMessages.getDefaultInstance()));
+      incoming.forEach(each -> each.back.sendUnlessBehind(PeerMessages.getDefaultInstance()));
     }
   }
 
@@ -156,7 +164,20 @@ public final class PeerPort implements AutoCloseable {
     return Set.copyOf(peers.keySet());
   }
 
-  /** For queries. Empty while that controller can't be reached. */
+  /**
+   * A controller that has been removed still has its certificate, and is not listened to, even once
+   * another has its name.
+   */
+  boolean isMember(ControllerId id, long itsAddedAt) {
+    return peers.containsKey(id)
+        && itsAddedAt >= addedAt.getOrDefault(id.value(), Member.AFTER_ALL);
+  }
+
+  long ownAddedAt() {
+    return ownAddedAt;
+  }
+
+  /** For queries and relayed streams. Empty while that controller can't be reached. */
   public Optional<Channel> channelTo(ControllerId id) {
     return Optional.ofNullable(peers.get(id)).flatMap(peer -> peer.bulk.channel());
   }
@@ -215,14 +236,9 @@ public final class PeerPort implements AutoCloseable {
       incoming.add(this);
     }
 
-    /**
-     * A controller that has been removed still has its certificate, and is not listened to, even
-     * once another has its name.
-     */
     @Override
     public void onNext(PeerMessages batch) {
-      if (!peers.containsKey(from)
-          || batch.getAddedAt() < addedAt.getOrDefault(from.value(), Member.AFTER_ALL)) {
+      if (!isMember(from, batch.getAddedAt())) {
         inflow.skip();
       } else if (batch.getMessagesCount() == 1 && batch.getMessages(0).hasHeartbeat()) {
         health.onHeartbeat(from, batch.getMessages(0).getHeartbeat());

@@ -10,14 +10,17 @@ record PortLimits(
     int maxMessageBytes,
     int maxResetsPerMinute) {
 
-  /** All agents may be in their handshakes at once. An agent needs one stream. */
+  /**
+   * All agents may be in their handshakes at once. An agent needs one stream, and one more for each
+   * controller that it is cut from. A controller may relay the streams of all agents.
+   */
   static PortLimits of(Identity.Kind kind) {
     return switch (kind) {
-      case AGENT -> new PortLimits(ConnectionBudgets.of(6_000, 20_000, 4), 2, 4 << 20, 2_000);
+      case AGENT -> new PortLimits(ConnectionBudgets.of(6_000, 20_000, 4), 5, 4 << 20, 2_000);
       case CONTROLLER ->
           new PortLimits(
               ConnectionBudgets.of(1_000, 1_000, 64),
-              64,
+              1 << 16,
               MembersPort.MOST_MESSAGE_BYTES,
               Integer.MAX_VALUE);
     };

@@ -14,7 +14,9 @@ public final class HealthMeters {
 
   public static void register(Scrapes scrapes, Supplier<Assessment> own) {
     for (Symptom symptom : Symptom.values()) {
-      if (symptom.isFault() && symptom != Symptom.SILENT) {
+      if (symptom.isFault()
+          && symptom != Symptom.SILENT
+          && symptom != Symptom.PEER_PORT_UNREACHABLE) {
         Gauge.builder(
                 "hitless.unfit", () -> own.get().symptom().equals(Optional.of(symptom)) ? 1 : 0)
             .tag("reason", Assessment.label(symptom))

@@ -10,7 +10,9 @@ import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.decider.HealthLane;
 import dev.hitless.controller.event.Event;
+import dev.hitless.controller.link.AgentLink;
 import dev.hitless.controller.link.AgentPort;
+import dev.hitless.controller.link.AgentStreams;
 import dev.hitless.controller.link.NewcomerPorts;
 import dev.hitless.controller.link.PeerPort;
 import dev.hitless.controller.metrics.CommitTimes;
@@ -94,7 +96,7 @@ public final class Node implements AutoCloseable {
     scrapes = new Scrapes(settings.name(), decider);
     audit = new AuditLog(settings.dataDirectory().resolve("audit"), name);
     var tokens = new Tokens(new AdminToken(settings.certificates()));
-    var agents = new AgentPort(decider, scrapes.meters());
+    var agents = new AgentPort(decider, credentials.revocations(), scrapes.meters());
     follower = new LogFollower(decider, tokens, credentials.revocations(), health, logger);
     newcomerPorts =
         new NewcomerPorts(credentials, settings.listening().peers(), settings.listening().agents());
@@ -142,6 +144,14 @@ public final class Node implements AutoCloseable {
     scrapes.flag("is.leader", "It leads", () -> parts.log().status().leader().equals(self));
     scrapes.gauge(
         "agents.connected", "Agents that have said hello", () -> parts.agents().all().size());
+    scrapes.gauge(
+        "switches.relayed",
+        "Switches that it reaches only through another controller",
+        () -> parts.agents().all().stream().filter(AgentLink::isRelayed).count());
+    scrapes.gauge(
+        "peers.relayed",
+        "Controllers that it reaches only through a third",
+        () -> health.routes().relays().size());
     FunctionCounter.builder(
             "hitless.certificates.refused", own.revocations(), Revocations::refusedCount)
         .description("Connections that were refused because their certificate is revoked")
@@ -194,7 +204,8 @@ public final class Node implements AutoCloseable {
     }
     scrapes.includeCore();
     newcomerPorts.release();
-    parts.peers().listen(settings.listening().peers(), parts.own());
+    var streams = new AgentStreams(parts.agents(), parts.peers(), health::routes);
+    parts.peers().listen(settings.listening().peers(), parts.own(), streams);
     var members = new MemberWatch(decider, parts, settings.members());
     members.check();
     every(
@@ -202,13 +213,14 @@ public final class Node implements AutoCloseable {
         () -> {
           members.check();
           parts.peers().check();
+          parts.agents().offer(health.routes().reachable());
         });
     // An answer that is sent before the others have dialled back is lost, and costs a retry.
     long deadline = System.nanoTime() + MESH_PATIENCE.toNanos();
     while (!parts.peers().isMeshed() && System.nanoTime() - deadline < 0) {
       Thread.sleep(10);
     }
-    parts.agents().listen(settings.listening().agents(), credentials);
+    parts.agents().listen(settings.listening().agents(), credentials, streams);
     every(AgentPort.PART_PERIOD, parts.agents()::checkPart);
     if (parts.log().wasStartedByForce()) {
       decider.post(new Event.StartedByForce());

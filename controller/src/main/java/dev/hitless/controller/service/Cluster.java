@@ -76,6 +76,13 @@ final class Cluster {
         .setLedgerAddress(addresses.ledger())
         .setPeerAddress(addresses.peer())
         .setRelease(member.release())
+        .addAllCutFrom(
+            parts.health().routes().cutFrom(id).stream().map(ControllerId::value).toList())
+        .setRelayedSwitches(
+            (int)
+                parts.agents().all().stream()
+                    .filter(link -> link.relays().containsKey(id.value()))
+                    .count())
         .setUnfit(parts.health().of(id).whyUnfit().orElse(""))
         .build();
   }

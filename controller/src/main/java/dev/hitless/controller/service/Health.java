@@ -3,6 +3,7 @@ package dev.hitless.controller.service;
 import dev.hitless.controller.health.Assessment;
 import dev.hitless.controller.health.Symptom;
 import dev.hitless.controller.health.Verdict;
+import dev.hitless.controller.reach.Routes;
 import dev.hitless.ledger.state.ControllerId;
 import java.time.Duration;
 import java.time.Instant;
@@ -101,6 +102,10 @@ public final class Health {
     return verdict.get().of(id);
   }
 
+  public Routes routes() {
+    return new Routes(self, verdict.get());
+  }
+
   public boolean hasLeader() {
     return hasLeader;
   }
@@ -134,6 +139,9 @@ public final class Health {
     Verdict now = verdict.get();
     if (now.shouldTurnCallersAway(self) || (now.isCutOff(self) && !leads)) {
       return now.of(self).whyUnfit().map(why -> "this controller " + why);
+    }
+    if (inTouch && !leads && now.members().size() > 1 && now.of(self).said().getHearsCount() == 0) {
+      return Optional.of("this controller " + Symptom.PEER_PORT_UNREACHABLE.description());
     }
     return inTouch
         ? Optional.empty()

@@ -147,6 +147,7 @@ final class Switches {
             .setUsed(echoed.getUsed())
             .setCertificate(agents.find(id).map(link -> link.certificate().toString()).orElse(""))
             .setAgentAddress(agents.find(id).map(AgentLink::address).orElse(""))
+            .putAllRelayed(agents.find(id).map(AgentLink::relays).orElse(Map.of()))
             .setRelease(agents.find(id).map(AgentLink::release).orElse(""));
   }
 

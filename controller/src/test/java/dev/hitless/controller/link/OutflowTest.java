@@ -25,10 +25,11 @@ class OutflowTest {
   }
 
   @Test
-  void signOfLifeGoesOnlyOnAnIdleStream() {
+  void signOfLifeGoesOnlyToAReaderThatKeepsUp() {
     outflow.send(HUNDRED_BYTES);
-    outflow.keepAlive(Orders.getDefaultInstance());
-    outflow.keepAlive(Orders.getDefaultInstance());
+    outflow.sendUnlessBehind(Orders.getDefaultInstance());
+    reader.keepsUp = false;
+    outflow.sendUnlessBehind(Orders.getDefaultInstance());
     assertThat(reader.got).containsExactly(HUNDRED_BYTES, Orders.getDefaultInstance());
   }
 

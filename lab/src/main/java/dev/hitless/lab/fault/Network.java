@@ -116,7 +116,7 @@ public final class Network implements Routes, AutoCloseable {
   }
 
   /** Carries all that these two controllers exchange. */
-  Wire wireBetween(String one, String other) {
+  public Wire wireBetween(String one, String other) {
     return pairWires.computeIfAbsent(Set.of(one, other), _ -> new Wire());
   }
 

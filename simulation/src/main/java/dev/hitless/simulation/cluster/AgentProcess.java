@@ -5,6 +5,8 @@ import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.RelayChoice;
+import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
@@ -33,6 +35,7 @@ public final class AgentProcess {
   /** If not, the run is too short for its slow cycle to begin, as with the period that ships. */
   private final boolean rereads;
 
+  private final RelayChoice relays;
   private Agent core;
   private SwitchConnection connection;
   private long lastStream;
@@ -46,6 +49,7 @@ public final class AgentProcess {
     this.number = number;
     paused = new Trouble(engine);
     rereads = engine.dice().percent(50);
+    relays = new RelayChoice(nowMs());
     core = new Agent(claimed);
     connection = new SwitchConnection(cluster, this, site.roles());
   }
@@ -140,7 +144,9 @@ public final class AgentProcess {
       reconnect();
     }
     for (ControllerNode controller : cluster.controllers()) {
-      if (streams.keySet().stream().noneMatch(stream -> stream.controllerNode() == controller)) {
+      if (streams.keySet().stream()
+          .noneMatch(
+              stream -> stream.controllerNode() == controller && !stream.path().isRelayed())) {
         dial(controller);
       }
     }
@@ -156,14 +162,53 @@ public final class AgentProcess {
         && process.isPresent()
         && network.carries(site.host(), controller.host())
         && network.carries(controller.host(), site.host())) {
-      streams.put(new AgentStream(cluster, this, process.get()), ++lastStream);
-      deliver(new Event.StreamOpened(lastStream, controller.id().value()), engine.nowMicros());
+      open(new StreamPath(cluster, site.host(), List.of(process.get())));
     }
+  }
+
+  private void open(StreamPath path) {
+    var stream = new AgentStream(cluster, this, path);
+    streams.put(stream, ++lastStream);
+    noteHeard(stream);
+    deliver(new Event.StreamOpened(lastStream, nameOf(stream)), engine.nowMicros());
+  }
+
+  void hearSignOfLife(AgentStream stream, List<ControllerId> offered) {
+    noteHeard(stream);
+    if (stream.path().isRelayed()) {
+      return;
+    }
+    List<String> names = offered.stream().map(ControllerId::value).toList();
+    for (String wanted : relays.onOffer(names, nowMs())) {
+      StreamPath.through(cluster, site.host(), stream.path().controller(), new ControllerId(wanted))
+          .filter(path -> path.passesReports() && path.passesOrders())
+          .filter(path -> path.controller().isRunning() && isRunning())
+          .ifPresent(this::relay);
+    }
+  }
+
+  private void relay(StreamPath path) {
+    engine.reach(path.hops().size() > 2 ? RarePath.STREAM_RELAYED_TWICE : RarePath.STREAM_RELAYED);
+    engine.note(this, () -> "opens a stream by way of " + path.hops());
+    open(path);
+  }
+
+  private void noteHeard(AgentStream stream) {
+    relays.onHeard(nameOf(stream), nowMs());
+  }
+
+  private static String nameOf(AgentStream stream) {
+    return stream.controllerNode().id().value();
+  }
+
+  private long nowMs() {
+    return engine.nowMicros() / MILLISECOND;
   }
 
   void receive(AgentStream stream, Order order) {
     Long id = streams.get(stream);
     if (id != null) {
+      noteHeard(stream);
       deliver(new Event.Received(id, List.of(order)), engine.nowMicros());
     }
   }
@@ -217,6 +262,7 @@ public final class AgentProcess {
 
   private void end(AgentStream stream) {
     engine.reach(RarePath.STREAM_SUPERSEDED);
+    noteHeard(stream);
     streams.remove(stream);
     stream.closeAtAgent();
   }

@@ -26,6 +26,7 @@ final class AgentStream {
   private final Engine engine;
   private final AgentProcess agent;
   private final ControllerProcess controller;
+  private final StreamPath path;
   private final Host agentHost;
   private final Host controllerHost;
   private final StreamId id;
@@ -38,11 +39,12 @@ final class AgentStream {
   private boolean openAtAgent = true;
   private boolean openAtController = true;
 
-  AgentStream(Cluster cluster, AgentProcess agent, ControllerProcess controller) {
+  AgentStream(Cluster cluster, AgentProcess agent, StreamPath path) {
     this.cluster = cluster;
     this.engine = cluster.engine();
     this.agent = agent;
-    this.controller = controller;
+    this.path = path;
+    controller = path.controller();
     agentHost = agent.site().host();
     controllerHost = controller.node().host();
     id = controller.accept(this);
@@ -52,17 +54,15 @@ final class AgentStream {
         new Pipe(
             engine,
             () -> network.latencyMicros(agentHost, controllerHost),
-            () -> network.carries(agentHost, controllerHost));
+            () -> path.passesReports() && !controllerHost.paused().isOn());
     down =
         new Pipe(
-            engine,
-            () -> network.latencyMicros(controllerHost, agentHost),
-            () ->
-                network.carries(controllerHost, agentHost) && agent.isRunning() && !stalled.isOn());
+            engine, () -> network.latencyMicros(controllerHost, agentHost), this::ordersArrive);
     patienceMicros = engine.dice().spread(300 * MILLISECOND, 5 * SECOND);
     agentHeardMicros = engine.nowMicros();
     controllerHeardMicros = engine.nowMicros();
     engine.repeat(() -> 200 * MILLISECOND, () -> openAtAgent || openAtController, this::listen);
+    engine.repeat(() -> SECOND, () -> openAtAgent && openAtController, this::sendSignOfLife);
   }
 
   ControllerNode controllerNode() {
@@ -74,17 +74,33 @@ final class AgentStream {
     return stalled;
   }
 
+  StreamPath path() {
+    return path;
+  }
+
+  private boolean ordersArrive() {
+    return path.passesOrders()
+        && !agentHost.paused().isOn()
+        && agent.isRunning()
+        && !stalled.isOn();
+  }
+
+  private void sendSignOfLife() {
+    if (openAtController && openAtAgent && controller.isRunning() && ordersArrive()) {
+      agent.hearSignOfLife(this, controller.routes().reachable());
+    }
+  }
+
   private void listen() {
-    Network network = cluster.network();
     long now = engine.nowMicros();
     boolean controllerRuns = controller.isRunning();
     openAtController &= controller.isAlive();
-    if (openAtAgent && agent.isRunning() && !network.cut(agentHost, controllerHost).isOn()) {
+    if (openAtAgent && agent.isRunning() && path.passesReports()) {
       controllerHeardMicros = now;
     } else if (controllerRuns && now - controllerHeardMicros > patienceMicros) {
       loseAtController();
     }
-    if (openAtController && controllerRuns && !network.cut(controllerHost, agentHost).isOn()) {
+    if (openAtController && controllerRuns && path.passesOrders()) {
       agentHeardMicros = now;
     } else if (agent.isRunning() && now - agentHeardMicros > patienceMicros) {
       loseAtAgent();

@@ -9,6 +9,7 @@ import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.StreamId;
 import dev.hitless.controller.health.Progress;
 import dev.hitless.controller.health.Readings;
+import dev.hitless.controller.reach.Routes;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.simulation.cluster.Tripwire.Moment;
 import dev.hitless.simulation.engine.Check;
@@ -84,6 +85,10 @@ public final class ControllerProcess {
   /** Its deciding thread does nothing, while its other threads run. */
   public Trouble stuck() {
     return stuck;
+  }
+
+  Routes routes() {
+    return new Routes(node.id(), lane().verdict());
   }
 
   StandInReplica replica() {
@@ -265,7 +270,7 @@ public final class ControllerProcess {
       engine.after(
           network.latencyMicros(node.host(), peer.host()),
           () -> {
-            if (!network.cut(node.host(), peer.host()).isOn()) {
+            if (network.reachesPeerPort(node.host(), peer.host())) {
               peer.process().ifPresent(process -> process.hear(said));
             }
           });

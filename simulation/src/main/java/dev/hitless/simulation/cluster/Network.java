@@ -14,6 +14,7 @@ public final class Network {
   private record Way(Host from, Host to) {}
 
   private final Map<Way, Trouble> cuts = new HashMap<>();
+  private final Map<Way, Trouble> peerPortCuts = new HashMap<>();
   private final Engine engine;
   private Weather weather = Weather.FAIR;
 
@@ -27,6 +28,15 @@ public final class Network {
 
   public Trouble cut(Host from, Host to) {
     return cuts.computeIfAbsent(new Way(from, to), _ -> new Trouble(engine));
+  }
+
+  /** Only what one controller sends to the other's peer port is lost, and the log is unharmed. */
+  public Trouble peerPortCut(Host from, Host to) {
+    return peerPortCuts.computeIfAbsent(new Way(from, to), _ -> new Trouble(engine));
+  }
+
+  boolean reachesPeerPort(Host from, Host to) {
+    return !cut(from, to).isOn() && !peerPortCut(from, to).isOn();
   }
 
   boolean carries(Host from, Host to) {

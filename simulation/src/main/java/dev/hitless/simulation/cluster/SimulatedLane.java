@@ -90,7 +90,7 @@ public final class SimulatedLane {
         engine.after(
             network.latencyMicros(node.host(), peer.host()),
             () -> {
-              if (!network.cut(node.host(), peer.host()).isOn()) {
+              if (network.reachesPeerPort(node.host(), peer.host())) {
                 peer.process().ifPresent(other -> other.lane().receive(message));
               }
             });

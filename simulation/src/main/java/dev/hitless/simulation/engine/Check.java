@@ -30,6 +30,8 @@ public enum Check {
   REACHABLE_IS_TRUE,
   /** A commit that failed on silent switches stops no later one that leaves them alone. */
   FAILED_COMMIT_BLOCKS_NO_OTHER,
+  /** A cut that leaves another path delays a commit by 3 s at most, and none once it is known. */
+  CUT_IS_WORKED_AROUND,
   /** No tenant number, and no version of a tenant, is given out again after a restore. */
   NUMBERS_ARE_USED_ONCE,
   /** When a restore ends its hold, every trusted switch holds the ledger's policies and no more. */

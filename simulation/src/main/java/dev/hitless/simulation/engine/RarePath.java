@@ -38,6 +38,9 @@ public enum RarePath {
   REBOOT_DURING_OPEN_WAVE,
   STALE_WRITE_REJECTED,
   STREAM_SUPERSEDED,
+  STREAM_RELAYED,
+  /** The controller that the agent reached was cut from the one that it wanted. */
+  STREAM_RELAYED_TWICE,
   AGENT_DEMOTED,
   /** An agent ended its streams, because its switch or its disk hung. */
   AGENT_REPORTED_A_STALL,

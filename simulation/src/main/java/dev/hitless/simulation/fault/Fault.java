@@ -13,6 +13,10 @@ public enum Fault {
   /** Cut off from its peers and the log, while it still reaches the switches: a zombie. */
   ISOLATE_CONTROLLER,
   CUT_PEERS_ONE_WAY,
+  /** Two controllers are cut from each other, wholly or at a peer port, and all else works. */
+  CUT_BETWEEN_CONTROLLERS,
+  /** One controller is cut from one switch, and all else works. */
+  CUT_FROM_SWITCH,
   SLOW_CONTROLLER,
   /** Each sync of its log takes longer. */
   SLOW_DISK,

@@ -30,6 +30,8 @@ record Strike(
       case PAUSE_CONTROLLER -> controller.host().paused().lastFor(micros);
       case ISOLATE_CONTROLLER -> cutFromControllers(controller.host());
       case CUT_PEERS_ONE_WAY -> cutPeersOneWay();
+      case CUT_BETWEEN_CONTROLLERS -> cutBetweenControllers();
+      case CUT_FROM_SWITCH -> cutBothWays(controller.host(), target().host());
       case SLOW_CONTROLLER -> controller.host().slow().lastFor(micros);
       case SLOW_DISK ->
           controller
@@ -215,10 +217,21 @@ record Strike(
   }
 
   private void cutFromControllers(Host host) {
-    for (ControllerNode peer : cluster.controllers()) {
-      cut(host, peer.host());
-      cut(peer.host(), host);
+    cluster.controllers().forEach(peer -> cutBothWays(host, peer.host()));
+  }
+
+  private void cutBetweenControllers() {
+    Host other = cluster.engine().dice().oneOf(cluster.controllers()).host();
+    if (cluster.engine().dice().percent(50)) {
+      cutBothWays(controller.host(), other);
+    } else {
+      cluster.network().peerPortCut(controller.host(), other).lastFor(micros);
     }
+  }
+
+  private void cutBothWays(Host one, Host other) {
+    cut(one, other);
+    cut(other, one);
   }
 
   private void cut(Host from, Host to) {

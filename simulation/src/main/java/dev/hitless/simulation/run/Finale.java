@@ -53,6 +53,7 @@ record Finale(
     DEAD_SWITCH,
     HUNG_SWITCH,
     FAILED_COMMITS,
+    PARTIAL_CUT,
     HEALTH,
     ONE_STRAY_EPOCH,
     OLD_DISKS,
@@ -94,11 +95,12 @@ record Finale(
       case FILL_A_TABLE -> fill(site, engine.dice().oneOf(referee.histories()));
       case OUTRUN_COLLECTION -> outrunCollection(engine.dice().oneOf(referee.histories()));
       case DEAD_SWITCH -> workAround(site);
-      case HUNG_SWITCH -> new PartialFailures(this, cluster).hangSwitch(site);
       case FAILED_COMMITS -> {
         engine.runFor(AFTERMATH_MICROS);
         new FailedCommits(this).play();
       }
+      case PARTIAL_CUT -> new PartialCut(this, cluster).play();
+      case HUNG_SWITCH -> new HungSwitch(this, cluster).play(site);
       case HEALTH -> new HealthTrial(this).play();
       case ONE_STRAY_EPOCH -> quarantine(site);
       case OLD_DISKS -> rollback.fromOldDisks();
@@ -328,11 +330,11 @@ record Finale(
         () -> commit + " needs no dead switch, and was answered with " + commit.answer());
   }
 
-  private static boolean isTableFull(Answer answer) {
+  static boolean isTableFull(Answer answer) {
     return answer.getRefused().getReason() == Refusal.Reason.TABLE_FULL;
   }
 
-  private void emptyEveryTenant() {
+  void emptyEveryTenant() {
     referee.histories().stream()
         .map(
             tenant -> operators.submit(tenant, Amendment.replacingWith(List.of()), Stage.COLLECTED))

@@ -86,6 +86,7 @@ public final class Simulation {
     paths.expect(Fault.values());
     paths.expect(Tripwire.Moment.values());
     paths.expect(Finale.Kind.values());
+    paths.expect(PartialCut.Kind.values());
     paths.expect(HealthTrial.Kind.values());
     paths.expect(
         new TurnAway.Reason[] {

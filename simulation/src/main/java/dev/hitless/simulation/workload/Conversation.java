@@ -56,10 +56,12 @@ public final class Conversation {
   }
 
   void askOnce() {
-    if (!referee.hasOneHistory()) {
-      return;
+    if (referee.hasOneHistory()) {
+      askOnce(engine.dice().oneOf(cluster.controllers()));
     }
-    ControllerNode node = engine.dice().oneOf(cluster.controllers());
+  }
+
+  void askOnce(ControllerNode node) {
     Call sent = mayGoById ? call.toBuilder().setById(true).clearChange().build() : call;
     mayGoById = call.getLarge() && call.getKind() == Call.Kind.COMMIT;
     AnswerCheck check = referee.expectAnswerTo(call);

@@ -10,6 +10,7 @@ import dev.hitless.simulation.check.AnswerCheck;
 import dev.hitless.simulation.check.Referee;
 import dev.hitless.simulation.check.TenantHistory;
 import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerNode;
 import dev.hitless.simulation.engine.Dice;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Volume;
@@ -218,6 +219,14 @@ public final class Operators {
   /** One rule that no other change has, and a different one for each number. */
   public static Amendment addingRule(SwitchId id, int number) {
     return Amendment.putting(Amendments.padding(id, 2_000 + number, 1));
+  }
+
+  /** As a client that neither retries nor hedges. */
+  public Conversation submitOnce(ControllerNode at, TenantHistory tenant, Amendment amendment) {
+    Call call = commit(tenant, amendment).setWait(Stage.IN_FORCE).build();
+    Conversation conversation = register(tenant, call, amendment);
+    conversation.askOnce(at);
+    return conversation;
   }
 
   /** Rules that no other change has, and that only take up room. */

@@ -7,16 +7,15 @@ import dev.hitless.simulation.cluster.ControllerProcess;
 import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.engine.Check;
 
-/** Trials in which something stops working while everything around it stays up. */
-record PartialFailures(Finale finale, Cluster cluster) {
+/** A hung switch under a live agent is treated as a dead one, and is back as soon as it wakes. */
+record HungSwitch(Finale finale, Cluster cluster) {
   /** By then an agent has forgotten how slow its switch was in the storm. */
   private static final long CALM_MICROS = 10 * SECOND;
 
   private static final long HANG_NOTICED_MICROS = 4 * SECOND;
   private static final long HANG_MICROS = 12 * SECOND;
 
-  /** A hung switch under a live agent is treated as a dead one, and is back as soon as it wakes. */
-  void hangSwitch(SwitchNode site) {
+  void play(SwitchNode site) {
     cluster.engine().runFor(CALM_MICROS);
     site.frozen().lastFor(HANG_MICROS);
     cluster.engine().runFor(HANG_NOTICED_MICROS);

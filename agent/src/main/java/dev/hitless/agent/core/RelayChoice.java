@@ -1,0 +1,73 @@
+package dev.hitless.agent.core;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides when an agent asks one controller to relay a stream to another. Each sign of life offers
+ * the controllers that its sender reaches. So a relay is asked for only when one controller is
+ * heard while another that it reaches is not, and neither a dead controller nor a stalled agent
+ * looks like that.
+ */
+public final class RelayChoice {
+  /** Signs of life come every second. */
+  public static final long MAX_SILENCE_MS = 1_250;
+
+  /** A controller that nobody has offered for this long was away. */
+  private static final long MAX_OFFER_GAP_MS = 2_500;
+
+  /** All agents dial one that returns at once, and relays would only add to its work. */
+  private static final long RETURN_TIMEOUT_MS = 3_000;
+
+  private static final int MAX_CONTROLLERS = 64;
+
+  private static final class Times {
+    long dueMs;
+    long offeredMs;
+  }
+
+  private final Map<String, Times> controllers = new HashMap<>();
+  private final long startMs;
+
+  public RelayChoice(long nowMs) {
+    startMs = nowMs;
+  }
+
+  /** Its stream, direct or relayed, brought something at that time, or the agent ended it. */
+  public void onHeard(String controller, long atMs) {
+    Times times = of(controller);
+    times.dueMs = Math.max(times.dueMs, atMs + MAX_SILENCE_MS);
+  }
+
+  public boolean isOverdue(String controller, long nowMs) {
+    return nowMs > of(controller).dueMs;
+  }
+
+  /** Which of those that a controller offers it should be asked to relay to. */
+  public List<String> onOffer(List<String> offered, long nowMs) {
+    List<String> bounded = offered.stream().limit(MAX_CONTROLLERS).toList();
+    for (String controller : bounded) {
+      Times times = of(controller);
+      if (nowMs - times.offeredMs > MAX_OFFER_GAP_MS && isOverdue(controller, nowMs)) {
+        times.dueMs = nowMs + RETURN_TIMEOUT_MS;
+      }
+      times.offeredMs = nowMs;
+    }
+    if (controllers.size() > MAX_CONTROLLERS) {
+      controllers.keySet().retainAll(bounded);
+    }
+    return bounded.stream().filter(controller -> isOverdue(controller, nowMs)).toList();
+  }
+
+  private Times of(String controller) {
+    return controllers.computeIfAbsent(
+        controller,
+        _ -> {
+          var times = new Times();
+          times.dueMs = startMs + MAX_SILENCE_MS;
+          times.offeredMs = startMs;
+          return times;
+        });
+  }
+}

@@ -1,0 +1,101 @@
+package dev.hitless.controller.link;
+
+import dev.hitless.controller.reach.Routes;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Relay;
+import dev.hitless.wire.agent.Reports;
+import io.grpc.BindableService;
+import io.grpc.Channel;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Takes the agents' streams at both ports: those that end here, and those to be passed on. */
+public final class AgentStreams {
+  /** One for a cut between the agent and the controller, and one for a cut between controllers. */
+  private static final int MAX_HOPS = 2;
+
+  private final AgentPort agents;
+  private final PeerPort peers;
+  private final Supplier<Routes> routes;
+
+  public AgentStreams(AgentPort agents, PeerPort peers, Supplier<Routes> routes) {
+    this.agents = agents;
+    this.peers = peers;
+    this.routes = routes;
+  }
+
+  /** Of an agent's header, only where the stream is to go is believed. */
+  public BindableService fromAgents() {
+    return service(
+        stream -> {
+          MembersPort.Caller agent = MembersPort.caller();
+          Optional<Relay> asked = MembersPort.relayHeader();
+          return asked.isEmpty()
+              ? agents.open(stream, agent, List.of())
+              : passOn(
+                  stream,
+                  Relay.newBuilder()
+                      .setController(asked.get().getController())
+                      .setSwitch(agent.name())
+                      .setCertificate(agent.certificate().toString())
+                      .setAddress(agent.address()));
+        });
+  }
+
+  public BindableService fromPeers() {
+    return service(
+        stream -> {
+          Relay header = MembersPort.relayHeader().orElse(Relay.getDefaultInstance());
+          if (header.getViaCount() == 0
+              || !peers.isMember(
+                  new ControllerId(MembersPort.caller().name()), header.getAddedAt())) {
+            return StreamRelay.refuse(
+                stream, Status.PERMISSION_DENIED.withDescription("only a member may relay"));
+          }
+          if (!header.getController().equals(routes.get().self().value())) {
+            return passOn(stream, header.toBuilder());
+          }
+          var agent =
+              new MembersPort.Caller(
+                  header.getSwitch(),
+                  SerialNumber.parse(header.getCertificate()),
+                  header.getAddress());
+          return agents.open(stream, agent, header.getViaList());
+        });
+  }
+
+  private StreamObserver<Reports> passOn(
+      ServerCallStreamObserver<Orders> stream, Relay.Builder header) {
+    Routes now = routes.get();
+    Optional<Channel> onwards =
+        now.reachable().stream()
+            .filter(id -> id.value().equals(header.getController()))
+            .findFirst()
+            .flatMap(now::nextHop)
+            .flatMap(peers::channelTo);
+    if (onwards.isEmpty() || header.getViaCount() >= MAX_HOPS) {
+      return StreamRelay.refuse(
+          stream, Status.UNAVAILABLE.withDescription("that controller can't be reached from here"));
+    }
+    header.addVia(now.self().value()).setAddedAt(peers.ownAddedAt());
+    return StreamRelay.open(stream, header.build(), onwards.get());
+  }
+
+  private static BindableService service(
+      Function<ServerCallStreamObserver<Orders>, StreamObserver<Reports>> open) {
+    return new AgentStreamGrpc.AgentStreamImplBase() {
+      @Override
+      public StreamObserver<Reports> connect(StreamObserver<Orders> orders) {
+        return open.apply((ServerCallStreamObserver<Orders>) orders);
+      }
+    };
+  }
+}

@@ -1,0 +1,74 @@
+package dev.hitless.controller.link;
+
+import com.google.protobuf.Message;
+import dev.hitless.protocol.RelayHeader;
+import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Relay;
+import dev.hitless.wire.agent.Reports;
+import io.grpc.Channel;
+import io.grpc.Status;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+
+/**
+ * Passes an agent's stream on to another controller, in order and unread. Whatever can't be passed
+ * on ends it both ways, so it keeps all that a direct stream promises. It runs on the network's
+ * threads, and the deciding thread here never hears of it.
+ */
+final class StreamRelay {
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  private StreamRelay() {}
+
+  /** Returns where the agent's reports are to go. */
+  static StreamObserver<Reports> open(
+      ServerCallStreamObserver<Orders> toAgent, Relay header, Channel onwards) {
+    var orders = new Outflow<>(toAgent, MAX_QUEUED_BYTES);
+    // The onward call is cancelled with this one, whose context it is made in.
+    toAgent.setOnCancelHandler(() -> {});
+    StreamObserver<Reports> toController =
+        AgentStreamGrpc.newStub(onwards)
+            .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(RelayHeader.write(header)))
+            .connect(into(orders));
+    return into(new Outflow<>((ClientCallStreamObserver<Reports>) toController, MAX_QUEUED_BYTES));
+  }
+
+  static StreamObserver<Reports> refuse(ServerCallStreamObserver<Orders> toAgent, Status why) {
+    var ended = new Outflow<>(toAgent, 0);
+    ended.end(why.asRuntimeException());
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(Reports reports) {}
+
+      @Override
+      public void onError(Throwable failure) {}
+
+      @Override
+      public void onCompleted() {}
+    };
+  }
+
+  private static <T extends Message> StreamObserver<T> into(Outflow<T> out) {
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(T message) {
+        if (!out.send(message)) {
+          onError(Status.RESOURCE_EXHAUSTED.asRuntimeException());
+        }
+      }
+
+      @Override
+      public void onError(Throwable failure) {
+        out.end(Status.fromThrowable(failure).asRuntimeException());
+      }
+
+      @Override
+      public void onCompleted() {
+        onError(Status.CANCELLED.asRuntimeException());
+      }
+    };
+  }
+}
