@@ -37,6 +37,8 @@ public final class Counters {
     DRIFTS_REPORTED("Times that an agent found that something else had written to its switch"),
     EDGES_PINNED("Times that a silent edge began to keep old versions live"),
     PINS_WIDENED("Times that a pin was made to cover a later version"),
+    GRACE_ECHOES("Echoes sent to see whether a switch may be holding an old version's packets"),
+    GRACE_PERIODS_STRETCHED("Old versions that were kept longer, since a switch was slow"),
     VERSIONS_COLLECTED("Old versions given up"),
     SHARDS_GAINED("Shards that came to this controller"),
     SHARDS_LOST("Shards that left this controller"),

@@ -34,6 +34,7 @@ public final class Switchboard {
   private final Replica replica;
   private final Outbox out;
   private final Surveys surveys;
+  private final AnswerTimes answerTimes = new AnswerTimes();
   private final Map<SwitchId, Line> lines = new LinkedHashMap<>();
   private final Map<StreamId, Line> byStream = new HashMap<>();
   private final QuarantineKeeper quarantines;
@@ -132,6 +133,10 @@ public final class Switchboard {
     return changes;
   }
 
+  public AnswerTimes answerTimes() {
+    return answerTimes;
+  }
+
   public QuarantineKeeper quarantines() {
     return quarantines;
   }
@@ -149,6 +154,7 @@ public final class Switchboard {
 
   private void send(Line line, Order.Builder order, Consumer<Optional<Report>> then) {
     line.awaited.put(++lastOrderId, then);
+    answerTimes.onSent(line.switchId, lastOrderId, out.nowMs());
     out.emit(
         new Effect.TellAgent(
             line.stream,
@@ -174,6 +180,7 @@ public final class Switchboard {
         onFenced(line, report.getFenced());
       }
       if (then != null) {
+        answerTimes.onAnswered(line.switchId, report.getId(), out.nowMs());
         then.accept(report.hasFenced() ? Optional.empty() : Optional.of(report));
       }
     }
@@ -233,6 +240,7 @@ public final class Switchboard {
     if (line != null) {
       lines.remove(line.switchId);
       setOpen(line, false);
+      answerTimes.onStreamLost(line.switchId, out.nowMs());
       line.awaited.values().forEach(then -> then.accept(Optional.empty()));
     }
   }

@@ -29,7 +29,7 @@ final class Collector {
   private final Timer timer;
   private final Delivery delivery;
   // Once no edge stamps a version, none ever will again: only the committed version is sent out.
-  private final SortedMap<Version, Long> unstampedSinceMs = new TreeMap<>();
+  private final SortedMap<Version, GracePeriod> unstamped = new TreeMap<>();
   private long nextCollectionMs;
 
   Collector(Surroundings around, Timer timer, Delivery delivery) {
@@ -38,16 +38,21 @@ final class Collector {
     this.delivery = delivery;
   }
 
+  void observe(Tenant tenant) {
+    findUnstamped(tenant);
+    unstamped.values().forEach(grace -> grace.sendEchoesWhenDue(timer));
+  }
+
   /**
    * Rule 5: notes the versions that every edge has moved past, can't have been sent, or is evicted
    * from.
    */
-  void observe(Tenant tenant) {
+  private void findUnstamped(Tenant tenant) {
     List<Policy> live = tenant.live();
-    unstampedSinceMs
+    unstamped
         .keySet()
         .removeIf(version -> live.stream().noneMatch(policy -> policy.version().equals(version)));
-    if (unstampedSinceMs.size() == live.size() - 1) {
+    if (unstamped.size() == live.size() - 1) {
       return;
     }
     Version passed = tenant.version();
@@ -64,7 +69,7 @@ final class Collector {
     for (Policy policy : live) {
       Version version = policy.version();
       if (version.isBefore(passed) && shut.stream().noneMatch(pin -> pin.covers(version))) {
-        unstampedSinceMs.putIfAbsent(version, around.nowMs());
+        unstamped.computeIfAbsent(version, _ -> new GracePeriod(around, policy));
       }
     }
   }
@@ -88,7 +93,7 @@ final class Collector {
         riding
             || (!preparing && tenant.collected().isBefore(delivery.collected()))
             || progress.getCollectCount() + progress.getWidenCount() + progress.getPinCount() > 0;
-    if (!urgent && (preparing || delivery.isWriting() || !unstampedSinceMs.isEmpty())) {
+    if (!urgent && (preparing || delivery.isWriting() || !unstamped.isEmpty())) {
       return Optional.empty();
     }
     confirm(tenant, progress);
@@ -101,16 +106,21 @@ final class Collector {
 
   /** A busy tenant's versions are collected several at a time, as each collection costs writes. */
   private void collect(Progress.Builder progress) {
-    long graceMs = around.tuning().graceMs();
-    if (!unstampedSinceMs.isEmpty() && timer.reached(nextCollectionMs)) {
-      unstampedSinceMs.forEach(
-          (version, sinceMs) -> {
-            if (timer.reached(sinceMs + graceMs)) {
+    if (!unstamped.isEmpty() && timer.reached(nextCollectionMs)) {
+      unstamped.forEach(
+          (version, grace) -> {
+            if (grace.checkOver(timer)) {
               progress.addCollect(version.value());
-              nextCollectionMs = around.nowMs() + graceMs / 4;
+              nextCollectionMs = around.nowMs() + around.tuning().graceMs() / 4;
             }
           });
     }
+  }
+
+  /** How long an old version is expected to stay, as things are. */
+  long expectedGraceMs() {
+    boolean stretched = unstamped.values().stream().anyMatch(GracePeriod::isStretched);
+    return around.tuning().graceMs() * (stretched ? GracePeriod.MAX_STRETCH : 1);
   }
 
   /** A pin only frees later versions, so it is recorded with the commit that makes the next one. */

@@ -326,7 +326,7 @@ final class Rollout {
     int live = tenant.live().size();
     return live < LiveSlice.MOST_ROWS
         && (live <= UNPACED_VERSIONS
-            || timer.reached(lastBeginMs + around.tuning().graceMs() / 16));
+            || timer.reached(lastBeginMs + collector.expectedGraceMs() / 16));
   }
 
   /** Rule 1: commit only when every switch that is needed has confirmed this very attempt. */

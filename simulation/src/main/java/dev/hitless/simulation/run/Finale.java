@@ -55,6 +55,7 @@ record Finale(
     FAILED_COMMITS,
     PARTIAL_CUT,
     HEALTH,
+    STALLED_TRANSIT_SWITCH,
     ONE_STRAY_EPOCH,
     OLD_DISKS,
     FORCED_START,
@@ -102,6 +103,7 @@ record Finale(
       case PARTIAL_CUT -> new PartialCut(this, cluster).play();
       case HUNG_SWITCH -> new HungSwitch(this, cluster).play(site);
       case HEALTH -> new HealthTrial(this).play();
+      case STALLED_TRANSIT_SWITCH -> new StalledTransit(this, cluster).play();
       case ONE_STRAY_EPOCH -> quarantine(site);
       case OLD_DISKS -> rollback.fromOldDisks();
       case FORCED_START -> rollback.byForcedStart();
