@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Every kind of fault, overlapping, under commits and probes, with a process for each switch. */
 class ChaosIT {
-  private static final int KINDS_OF_FAULT = 12;
+  private static final int KINDS_OF_FAULT = 15;
 
   /** A run that fails leaves its history here, for {@code hitless lab check}. */
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)

@@ -63,6 +63,28 @@ final class Hindrances {
                 : commit);
   }
 
+  /**
+   * Adds the block only if it leaves a clear stretch to each commit that still expects to commit.
+   *
+   * @param byTenant commits that have been excused already
+   */
+  boolean blockIfHarmless(
+      List<String> switches, long fromMs, long forMs, Map<String, List<Commit>> byTenant) {
+    block(switches, fromMs, forMs);
+    for (List<Commit> ofTenant : byTenant.values()) {
+      for (Commit commit : ofTenant) {
+        if (commit.expectation() == Expectation.COMMIT
+            && commit.atMs() < fromMs + forMs
+            && takenByMs(commit) + TIMEOUT_MS > fromMs
+            && mayBeLate(commit, ofTenant)) {
+          blocks.removeLast();
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   private boolean mayBeLate(Commit commit, List<Commit> ofTenant) {
     boolean kept = outages.stream().anyMatch(outage -> isSentInto(commit, outage));
     long takenByMs = kept ? takenByMs(commit) : commit.atMs();

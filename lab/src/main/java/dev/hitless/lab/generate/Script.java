@@ -156,6 +156,9 @@ final class Script {
       schedule(atMs, 2_000, 10 * recipe.commitsPerSecond(), operators::everyday);
     }
     new Chaos(recipe, clos, faults, hindrances, random).draw();
+    drawSlots();
+    hindrances.excuse(commits);
+    new PartialFaults(recipe, clos, faults, hindrances, commits).draw();
   }
 
   /** A calm first third to compare with, then a dead switch, a slow one and a runaway tenant. */

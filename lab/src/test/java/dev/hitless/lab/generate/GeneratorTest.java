@@ -161,7 +161,7 @@ class GeneratorTest {
   void evenAShortChaosHasEveryFaultAndCommitsThatMustGetThrough() {
     Generated workload = generate(Recipe.of(Scenario.CHAOS, 0.005, 9).lasting(20));
     assertThat(workload.faults().stream().map(fault -> fault.path("do").asText()).distinct())
-        .hasSize(12);
+        .hasSize(15);
     assertThat(workload.faults().stream().map(fault -> fault.path("atMs").asLong())).isSorted();
     assertThat(
             workload.commits().stream()
