@@ -60,6 +60,10 @@ class LabIT {
     lab.lab(UP).succeeded();
     assertThat(lab.processes()).hasSize(3 + 2 + 2);
     assertThat(lab.lab(UP).exitedWith(2)).contains("a lab is running");
+    for (String verb : List.of("isolateController", "powerLoss")) {
+      String fault = "{\"do\":\"%s\",\"target\":\"all\",\"forMs\":1}".formatted(verb);
+      assertThat(lab.lab("fault --dir DIR " + fault).exitedWith(2)).contains("lab up --relays");
+    }
 
     try (HitlessClient client = lab.file().client()) {
       for (int priority = 1; priority <= COMMITS; priority++) {

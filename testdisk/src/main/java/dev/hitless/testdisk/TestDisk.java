@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +87,17 @@ public record TestDisk(Path root, Path work) {
   /** Whether a process has started on it. One that couldn't load the library only says so. */
   public boolean isRecording() {
     return syncs().exists();
+  }
+
+  /** Whether this machine has a C compiler, with the C library's headers. */
+  public static boolean canBeBuilt() {
+    try {
+      var check =
+          new ProcessBuilder("cc", "-fsyntax-only", "-include", "stdio.h", "-xc", "/dev/null");
+      return check.redirectError(Redirect.DISCARD).start().onExit().join().exitValue() == 0;
+    } catch (IOException noCompiler) {
+      return false;
+    }
   }
 
   /** Whether that process has loaded the library. */

@@ -12,6 +12,8 @@ import picocli.CommandLine.Command;
       GenerateCommand.class,
       UpCommand.class,
       RestartCommand.class,
+      FaultCommand.class,
+      FaultServerCommand.class,
       DownCommand.class,
       RunCommand.class,
       CheckCommand.class,

@@ -9,6 +9,7 @@ import dev.hitless.lab.deploy.Lab;
 import dev.hitless.lab.deploy.Preparation;
 import dev.hitless.lab.deploy.Teardown;
 import dev.hitless.lab.drive.Run;
+import dev.hitless.lab.fault.Equipment;
 import dev.hitless.lab.fault.FaultLog;
 import dev.hitless.lab.fault.Faults;
 import dev.hitless.lab.fault.Injector;
@@ -163,6 +164,8 @@ final class RunCommand extends LabStep {
       Driven driven = drive(file, dir, site.supervisor(), traffic, faults);
       if (stayUp) {
         lab.describe().write(dir.labFile());
+        boolean oldDisks = planned.stream().anyMatch(Equipment::needsOldDisk);
+        new Equipment(site.jvm(), Disks.neededBy(planned), false, oldDisks).write(dir);
         teardown.cancel();
       }
       return driven;

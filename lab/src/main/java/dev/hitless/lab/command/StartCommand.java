@@ -2,6 +2,7 @@ package dev.hitless.lab.command;
 
 import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.LabException;
+import dev.hitless.lab.deploy.Disks;
 import dev.hitless.lab.deploy.Lab;
 import dev.hitless.lab.deploy.Preparation;
 import dev.hitless.lab.deploy.Routes;
@@ -38,6 +39,7 @@ final class StartCommand extends LabStep {
     Site site = jvm.site(dir, layout, Workload.in(dir.state()).fabric(), Lifetime.DETACHED);
     try (var teardown = new Teardown(site)) {
       Lab lab = Lab.at(site, Routes.DIRECT);
+      lab.controllers().use(Disks.ifPossible(Disks.DELAYABLE));
       int started = lab.startShareOf(host);
       if (started == 0) {
         throw new LabException(dir.layoutFile() + " has nothing for the host " + host);

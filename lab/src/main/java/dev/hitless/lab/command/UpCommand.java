@@ -6,6 +6,8 @@ import dev.hitless.lab.deploy.Routes;
 import dev.hitless.lab.deploy.Teardown;
 import dev.hitless.lab.drive.Cluster;
 import dev.hitless.lab.drive.Loader;
+import dev.hitless.lab.fault.Equipment;
+import dev.hitless.lab.fault.FaultClient;
 import dev.hitless.lab.layout.LabDir;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.layout.Layout;
@@ -29,6 +31,13 @@ final class UpCommand extends LabStep {
   private Path workloadDir;
 
   @Mixin private ShapeOptions shape;
+
+  @Option(
+      names = "--relays",
+      description =
+          "Make the lab fit for every fault of 'lab fault': relays on the controllers' connections, disks that can lose power, and a copy of each disk. It is then slower.")
+  private boolean relays;
+
   @Mixin private JvmOptions jvm;
 
   @Override
@@ -38,11 +47,21 @@ final class UpCommand extends LabStep {
     Layout layout = shape.shape(workload).onThisMachine(dir, workload.fabric());
     Preparation.prepare(dir, layout, workload);
     Site site = jvm.site(dir, layout, workload.fabric(), Lifetime.DETACHED);
+    var planned = workload.faults().stream().map(Workload.Scheduled::fault).toList();
+    Equipment equipment = Equipment.of(site.jvm(), relays, planned);
+    equipment.write(dir);
     try (var teardown = new Teardown(site)) {
-      Lab lab = Lab.at(site, Routes.DIRECT);
+      Routes routes =
+          relays ? new FaultClient(dir, site.supervisor()).startRelays() : Routes.DIRECT;
+      Lab lab = Lab.at(site, routes);
+      lab.controllers().use(equipment.disks());
       LabFile file = lab.start();
       try (var cluster = new Cluster(file)) {
         new Loader(cluster, (_, _) -> {}).load(workload);
+      }
+      lab.controllers().requireTestDisks();
+      if (equipment.oldDisks()) {
+        lab.controllers().keepOldDisks();
       }
       file.write(dir.labFile());
       teardown.cancel();

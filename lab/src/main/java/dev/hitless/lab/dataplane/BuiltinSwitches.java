@@ -3,6 +3,7 @@ package dev.hitless.lab.dataplane;
 import static java.util.Objects.requireNonNull;
 
 import dev.hitless.checker.model.Fabric;
+import dev.hitless.lab.LabException;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
@@ -20,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +40,7 @@ final class BuiltinSwitches implements Switches {
   private final Map<String, SwitchGroup> groupOf = new HashMap<>();
   private final Map<String, List<Fabric.Port>> linkPorts = new HashMap<>();
   private final Map<String, PlaneClient> admins = new ConcurrentHashMap<>();
-  private final Set<Fabric.Port> cutEnds = new HashSet<>();
+  private final Set<Fabric.Port> cutEnds = ConcurrentHashMap.newKeySet();
 
   BuiltinSwitches(Site site) {
     this.site = site;
@@ -153,7 +153,12 @@ final class BuiltinSwitches implements Switches {
   }
 
   private CompletableFuture<Void> tell(String switchId, Command command) {
-    return requireNonNull(admins.get(processName(group(switchId)))).execute(command);
+    String name = processName(group(switchId));
+    // Another command may have started it.
+    if (!admins.containsKey(name) && !connect(name, frames(switchId))) {
+      throw new LabException(name + " doesn't listen: see " + site.supervisor().log(name));
+    }
+    return requireNonNull(admins.get(name)).execute(command);
   }
 
   private void launch(SwitchGroup group) {

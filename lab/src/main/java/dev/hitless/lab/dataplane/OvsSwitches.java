@@ -95,29 +95,54 @@ final class OvsSwitches implements Switches {
   @Override
   public void powerOff(Collection<String> switchIds) {
     setFrozen(switchIds, false);
-    each(
-        switchIds,
-        id -> {
-          site.supervisor().kill(processName(id, "ovs-vswitchd"));
-          bridge(id).powerOff();
-        });
+    each(switchIds, id -> site.supervisor().kill(processName(id, "ovs-vswitchd")));
   }
 
   @Override
   public void powerOn(Collection<String> switchIds) {
-    each(switchIds, id -> bridge(id).powerOn());
+    each(
+        switchIds,
+        id -> {
+          Pid pid = site.supervisor().restart(processName(id, "ovs-vswitchd"));
+          // Any change to the database is waited for, so this shows that it is up.
+          PrivateOvs.vsctl(
+              folder(id), "set", "Open_vSwitch", ".", "external_ids:pid=" + pid.number());
+        });
   }
 
   @Override
   public void cut(String switchId, int port) {
-    cables().cut(new Fabric.Port(switchId, port));
+    var end = new Fabric.Port(switchId, port);
+    cables.ifPresentOrElse(own -> own.cut(end), () -> redial(end, false));
   }
 
   @Override
   public void restore(String switchId, int port) {
-    cables()
-        .restore(
-            new Fabric.Port(switchId, port), requireNonNull(site.fabric().peer(switchId, port)));
+    var end = new Fabric.Port(switchId, port);
+    Fabric.Port peer = requireNonNull(site.fabric().peer(switchId, port));
+    cables.ifPresentOrElse(own -> own.restore(end, peer), () -> redial(end, true));
+  }
+
+  /**
+   * Has a direct link dial its other end, or nowhere. The database outlasts a pause or a reboot.
+   */
+  private void redial(Fabric.Port end, boolean whole) {
+    Fabric.Link link =
+        site.fabric().links().stream()
+            .filter(one -> one.a().equals(end) || one.b().equals(end))
+            .findAny()
+            .orElseThrow();
+    each(
+        List.of(link.b().switchId()),
+        id -> {
+          List<String> words = new ArrayList<>();
+          if (pid(id).filter(pid -> pid.isAlive() && !pid.isPaused()).isEmpty()) {
+            words.add("--no-wait");
+          }
+          words.addAll(List.of("set", "interface", "p" + link.b().number()));
+          words.add("options:stream=\"" + socket(link.a()) + (whole ? "" : "-cut") + '"');
+          PrivateOvs.vsctl(folder(id), words.toArray(String[]::new));
+        });
   }
 
   private void launch(String id) throws IOException {
@@ -155,10 +180,6 @@ final class OvsSwitches implements Switches {
 
   private void setFrozen(Collection<String> switchIds, boolean frozen) {
     cables.ifPresent(own -> switchIds.forEach(id -> own.inlet(id).setFrozen(frozen)));
-  }
-
-  private Cables cables() {
-    return cables.orElseThrow(() -> new IllegalStateException("this fault needs the lab's cables"));
   }
 
   private PrivateOvs bridge(String id) {

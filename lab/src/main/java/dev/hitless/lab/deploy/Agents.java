@@ -31,6 +31,7 @@ import java.util.stream.Gatherers;
  */
 public final class Agents {
   private static final Duration LIMIT = Duration.ofMinutes(3);
+  private static final String SWITCH_OPTION = "--switch=";
 
   private final Site site;
   private final Switches switches;
@@ -64,6 +65,26 @@ public final class Agents {
             progress.advance(1);
           });
     }
+  }
+
+  /** Takes charge of agents that another command started. A switch's is the last started for it. */
+  public synchronized void adopt() {
+    String name;
+    for (int number = 1;
+        site.supervisor().find(name = Role.AGENT.processName(number)).isPresent();
+        number++) {
+      lastNumber = Math.max(lastNumber, number);
+      var process = new AgentProcess(name, site.supervisor().get(name), controlSocket(name));
+      for (String word : site.supervisor().commandOf(name)) {
+        if (word.startsWith(SWITCH_OPTION)) {
+          current.put(word.split("=", -1)[1], process);
+        }
+      }
+    }
+  }
+
+  private Path controlSocket(String name) {
+    return site.dir().socket(name + ".control");
   }
 
   synchronized Optional<Pid> pid(String switchId) {
@@ -179,7 +200,7 @@ public final class Agents {
 
   private synchronized void launch(int number, List<String> switchIds) {
     String name = Role.AGENT.processName(number);
-    Path control = site.dir().socket(name + ".control");
+    Path control = controlSocket(name);
     List<String> arguments = new ArrayList<>();
     arguments.add("agent");
     arguments.add("--certificates=" + site.dir().certificates());
@@ -188,7 +209,7 @@ public final class Agents {
     arguments.add("--control-socket=" + control);
     site.layout().controllers().forEach(one -> arguments.add("--controller=" + one.agents()));
     for (String id : switchIds) {
-      arguments.add("--switch=" + id + "=" + switches.openflow(id));
+      arguments.add(SWITCH_OPTION + id + "=" + switches.openflow(id));
       routes
           .detourFrom(id)
           .ifPresent(via -> arguments.add("--controller-of=" + id + "=" + String.join(",", via)));

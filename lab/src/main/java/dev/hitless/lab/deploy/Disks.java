@@ -1,6 +1,7 @@
 package dev.hitless.lab.deploy;
 
 import dev.hitless.lab.workload.Fault;
+import dev.hitless.testdisk.TestDisk;
 import java.util.List;
 
 /** What faults can do to the controllers' disks. Each kind can do what those before it can. */
@@ -10,6 +11,11 @@ public enum Disks {
   DELAYABLE,
   /** They can lose power too. It costs a copy of all that is synced. */
   RECORDED;
+
+  /** For a lab whose faults aren't known yet, which must start even without a C compiler. */
+  public static Disks ifPossible(Disks wanted) {
+    return TestDisk.canBeBuilt() ? wanted : PLAIN;
+  }
 
   /** The cheapest that will do. */
   public static Disks neededBy(List<Fault> faults) {

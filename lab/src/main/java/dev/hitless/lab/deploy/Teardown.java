@@ -6,6 +6,8 @@ import dev.hitless.lab.process.Supervisor;
 
 /** Stops a lab's processes when it is closed, or when this process is told to end before that. */
 public final class Teardown implements AutoCloseable {
+  public static final String FAULT_SERVER = "fault-server";
+
   private final Site site;
   private volatile boolean armed = true;
 
@@ -16,6 +18,8 @@ public final class Teardown implements AutoCloseable {
 
   /** Returns how many processes there were. */
   public static int stop(LabDir dir, Supervisor supervisor) {
+    // First, or a fault that ends just now would start a process that we don't know of.
+    supervisor.kill(FAULT_SERVER);
     int stopped = supervisor.stopAll();
     dir.deleteSockets();
     return stopped;

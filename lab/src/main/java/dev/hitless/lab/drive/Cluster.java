@@ -18,15 +18,20 @@ import dev.hitless.wire.api.TenantSummary;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** A lab's controllers, as the public API shows them to any operator. */
 public final class Cluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final Duration LEADER_PATIENCE = Duration.ofMillis(150);
+  private static final Duration FIRST_LEADER_TIMEOUT = Duration.ofSeconds(10);
   private static final int TENANTS_PER_PAGE = 10_000;
 
   private final HitlessClient client;
   private volatile String lastLeader;
+  private volatile boolean heardOfLeader;
 
   public Cluster(LabFile lab) {
     client = lab.client();
@@ -63,10 +68,27 @@ public final class Cluster implements AutoCloseable {
             (status, failure) -> {
               if (failure == null && !status.getLeader().isEmpty()) {
                 lastLeader = status.getLeader();
+                heardOfLeader = true;
               }
               return lastLeader;
             })
         .join();
+  }
+
+  /**
+   * Keeps asking who leads for as long as this process lives, so that a fault that begins during an
+   * election knows who led last. It returns once it has heard, or has waited in vain.
+   */
+  public Supplier<String> followLeader() {
+    Waiting.within(
+        FIRST_LEADER_TIMEOUT,
+        () -> {
+          leader();
+          return heardOfLeader;
+        });
+    Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
+        .scheduleWithFixedDelay(this::leader, 0, 500, TimeUnit.MILLISECONDS);
+    return this::leader;
   }
 
   ClusterStatus status() {

@@ -53,7 +53,7 @@ final class ControllerFaults {
   }
 
   /** The occurrence tells what was done, so it says "kept" of a disk that had to be spared. */
-  Occurrence kill(Fault.KillController fault) {
+  Occurrence kill(Fault.KillController fault, Cancellation early) {
     List<String> lost = new ArrayList<>();
     var restart = new AtomicReference<Span>();
     Occurrence done =
@@ -62,7 +62,7 @@ final class ControllerFaults {
             choose(fault.target()),
             names -> {
               lost.addAll(takeDown(names, fault.disk()));
-              Waiting.pause(fault.length());
+              early.await(fault.length());
               restart.set(restart(names));
               synchronized (this) {
                 diskLost.release(lost);
@@ -76,7 +76,7 @@ final class ControllerFaults {
         Optional.ofNullable(restart.get()));
   }
 
-  Occurrence cutPower(Fault.PowerLoss fault) {
+  Occurrence cutPower(Fault.PowerLoss fault, Cancellation early) {
     var restart = new AtomicReference<Span>();
     Occurrence done =
         absence(
@@ -86,7 +86,7 @@ final class ControllerFaults {
               takeDown(names, Fault.Disk.KEPT);
               long dueNanos = System.nanoTime() + fault.length().toNanos();
               Parallel.forEach(names, names.size(), controllers::losePower);
-              Waiting.untilNanos(dueNanos);
+              early.await(Duration.ofNanos(dueNanos - System.nanoTime()));
               restart.set(restart(names));
             });
     return new Occurrence(fault, done.hit(), done.span(), Optional.ofNullable(restart.get()));
@@ -100,7 +100,7 @@ final class ControllerFaults {
     return Span.since(started);
   }
 
-  Occurrence pause(Fault.PauseController fault) {
+  Occurrence pause(Fault.PauseController fault, Cancellation early) {
     return absence(
         fault,
         choose(fault.target()),
@@ -109,35 +109,35 @@ final class ControllerFaults {
           synchronized (this) {
             paused.take(pids).forEach(Pid::pause);
           }
-          Waiting.pause(fault.length());
+          early.await(fault.length());
           synchronized (this) {
             paused.release(pids).forEach(Pid::resume);
           }
         });
   }
 
-  Occurrence isolate(Fault.IsolateController fault) {
+  Occurrence isolate(Fault.IsolateController fault, Cancellation early) {
     return absence(
         fault,
         choose(fault.target()),
         names -> {
           names.forEach(name -> network.controllerWire(name).cut());
-          Waiting.pause(fault.length());
+          early.await(fault.length());
           names.forEach(name -> network.controllerWire(name).mend());
         });
   }
 
-  Occurrence slowDisk(Fault.SlowDisk fault) {
+  Occurrence slowDisk(Fault.SlowDisk fault, Cancellation early) {
     List<String> names = choose(fault.target());
     long from = WallClock.nanos();
     names.forEach(name -> controllers.slowDisk(name, fault.delay()));
-    Waiting.pause(fault.length());
+    early.await(fault.length());
     names.forEach(name -> controllers.stopSlowingDisk(name, fault.delay()));
     return new Occurrence(fault, names, Span.since(from));
   }
 
   /** Both ends are chosen under one leader, so two followers are never the same one. */
-  Occurrence cutBetween(Fault.CutBetween fault) {
+  Occurrence cutBetween(Fault.CutBetween fault, Cancellation early) {
     String leading = leader.get();
     List<String> other =
         fault.other() == Fault.Target.LEADER ? List.of(leading) : follower(List.of(leading));
@@ -153,19 +153,19 @@ final class ControllerFaults {
     List<Wire> wires =
         targets.stream().map(name -> network.wireBetween(name, other.getFirst())).toList();
     List<String> hit = Stream.concat(targets.stream(), other.stream()).toList();
-    return new Occurrence(fault, hit, cut(wires, fault.length()));
+    return new Occurrence(fault, hit, cut(wires, fault.length(), early));
   }
 
-  Occurrence cutFromSwitches(Fault.CutFromSwitches fault) {
+  Occurrence cutFromSwitches(Fault.CutFromSwitches fault, Cancellation early) {
     List<String> names = choose(fault.target());
     List<Wire> wires = network.controlWires(fault.switches(), names);
-    return new Occurrence(fault, names, cut(wires, fault.length()));
+    return new Occurrence(fault, names, cut(wires, fault.length(), early));
   }
 
-  private static Span cut(List<Wire> wires, Duration length) {
+  private static Span cut(List<Wire> wires, Duration length, Cancellation early) {
     long from = WallClock.nanos();
     wires.forEach(Wire::cut);
-    Waiting.pause(length);
+    early.await(length);
     wires.forEach(Wire::mend);
     return Span.since(from);
   }
@@ -174,14 +174,17 @@ final class ControllerFaults {
    * The first controller goes at once, whatever else is going on. Each later one goes when all are
    * ready, as the runbook has it.
    */
-  Occurrence upgrade(Fault.UpgradeControllers fault, Jvm next) {
+  Occurrence upgrade(Fault.UpgradeControllers fault, Jvm next, Cancellation early) {
     long from = WallClock.nanos();
     List<String> names = controllers.names();
     for (String name : names) {
       Waiting.require(
           UPGRADE_PATIENCE,
-          () -> name.equals(names.getFirst()) || allReady(),
+          () -> name.equals(names.getFirst()) || early.isCancelled() || allReady(),
           () -> "the controllers are not all ready, so " + name + " can't be upgraded");
+      if (early.isCancelled()) {
+        break;
+      }
       absence(fault, List.of(name), _ -> replace(name, next));
     }
     return new Occurrence(fault, names, Span.since(from));
@@ -245,7 +248,9 @@ final class ControllerFaults {
   }
 
   private synchronized void bringUp(List<String> names) {
-    dead.release(names)
+    dead.release(names).stream()
+        // Unless lab restart has already.
+        .filter(name -> !supervisor.get(name).isAlive())
         .forEach(name -> controllers.start(name, builds.getOrDefault(name, firstBuild)));
   }
 

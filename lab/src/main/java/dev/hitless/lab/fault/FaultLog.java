@@ -1,6 +1,7 @@
 package dev.hitless.lab.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.workload.Fault;
 import dev.hitless.lab.workload.JsonLines;
@@ -66,6 +67,24 @@ public final class FaultLog {
 
   void add(Occurrence occurrence) {
     occurrences.add(occurrence);
+  }
+
+  /** The line of a fault that is over, in the form that {@link #declaredIn} reads. */
+  ObjectNode declaration(ObjectNode asked, Occurrence done) {
+    Span held = done.held();
+    long fromMs = TimeUnit.NANOSECONDS.toMillis(held.fromNanos());
+    ObjectNode line = asked.deepCopy();
+    line.put("atUnixMs", fromMs).put("forMs", Math.ceilDiv(held.untilNanos(), 1_000_000) - fromMs);
+    if (asked.has("target")) {
+      done.hit().forEach(line.putArray("controllers")::add);
+    }
+    if (done.fault() instanceof Fault.CorruptTables) {
+      damages.stream()
+          .filter(one -> done.hit().contains(one.switchId()) && held.overlaps(one.span()))
+          .flatMap(one -> one.tenants().stream())
+          .forEach(line.putArray("tenantNumbers")::add);
+    }
+    return line;
   }
 
   private Occurrence declare(JsonNode line, Workload workload) {

@@ -14,6 +14,7 @@ import dev.hitless.lab.relay.Relay;
 import dev.hitless.lab.relay.Wire;
 import dev.hitless.lab.workload.Fault;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -51,9 +52,7 @@ public final class Network implements Routes, AutoCloseable {
     cables = needsCables ? Optional.of(new Cables()) : Optional.empty();
     Map<String, List<Fault>> faultsBySwitch = new HashMap<>();
     for (Fault fault : faults) {
-      if (fault instanceof Fault.CutControl
-          || fault instanceof Fault.SlowControl
-          || fault instanceof Fault.CutFromSwitches) {
+      if (partsSwitches(fault)) {
         for (String id : ((Fault.OnSwitches) fault).switches()) {
           faultsBySwitch.computeIfAbsent(id, _ -> new ArrayList<>()).add(fault);
         }
@@ -69,6 +68,23 @@ public final class Network implements Routes, AutoCloseable {
         relayAmongControllers(one.name(), one.peerPort());
       }
     }
+  }
+
+  /** Relays between all controllers, and for each switch by itself. */
+  static Network forAnyFault(Site site) {
+    List<Fault> faults = new ArrayList<>();
+    faults.add(new Fault.IsolateController(Fault.Target.ALL, Duration.ZERO));
+    site.layout()
+        .switchIds()
+        .forEach(id -> faults.add(new Fault.CutControl(List.of(id), Duration.ZERO)));
+    return new Network(site, faults);
+  }
+
+  /** Its routes, for another process. */
+  RelayAddresses addresses() {
+    Map<String, List<String>> bySwitch = new HashMap<>();
+    detours.forEach((id, detour) -> bySwitch.put(id, detour.addresses()));
+    return new RelayAddresses(bySwitch, relayPorts);
   }
 
   @Override
@@ -169,6 +185,16 @@ public final class Network implements Routes, AutoCloseable {
 
   private List<Wire> amongAllControllers() {
     return Stream.concat(controllerWires.values().stream(), pairWires.values().stream()).toList();
+  }
+
+  static boolean needsRelays(Fault fault) {
+    return partsSwitches(fault) || partsControllers(fault);
+  }
+
+  private static boolean partsSwitches(Fault fault) {
+    return fault instanceof Fault.CutControl
+        || fault instanceof Fault.SlowControl
+        || fault instanceof Fault.CutFromSwitches;
   }
 
   private static boolean partsControllers(Fault fault) {

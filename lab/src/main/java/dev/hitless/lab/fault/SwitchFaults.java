@@ -31,7 +31,7 @@ final class SwitchFaults {
   private final Switches switches;
   private final Agents agents;
   private final Network network;
-  private final Observer observer;
+  private final Optional<Observer> observer;
   private final FaultLog log;
   private final Holds<String> agentsDead = new Holds<>();
   private final Holds<String> off = new Holds<>();
@@ -39,7 +39,7 @@ final class SwitchFaults {
   private final Holds<Set<Fabric.Port>> cutLinks = new Holds<>();
   private final Map<String, ReentrantLock> locks = new ConcurrentHashMap<>();
 
-  SwitchFaults(Lab lab, Network network, Observer observer, FaultLog log) {
+  SwitchFaults(Lab lab, Network network, Optional<Observer> observer, FaultLog log) {
     this.lab = lab;
     this.switches = lab.switches();
     this.agents = lab.agents();
@@ -48,24 +48,25 @@ final class SwitchFaults {
     this.log = log;
   }
 
-  Occurrence killAgents(Fault.KillAgents fault) {
+  Occurrence killAgents(Fault.KillAgents fault, Cancellation early) {
     List<String> ids = fault.switches();
     Span dead =
         hold(
             ids,
             fault.length(),
+            early,
             () -> agents.kill(agentsDead.take(ids)),
             () -> agents.revive(agentsDead.release(ids)));
     return untilServing(fault, dead);
   }
 
-  Occurrence upgradeAgents(Fault.UpgradeAgents fault, Jvm next) {
+  Occurrence upgradeAgents(Fault.UpgradeAgents fault, Jvm next, Cancellation early) {
     long from = WallClock.nanos();
     // Host by host: each old process can go early, and each new one has switches of every tier.
     List<String> ids = lab.site().layout().switchIds();
     // Only an agent that serves can be replaced, so those that other faults hold go last.
     List<String> left = new ArrayList<>(ids);
-    while (!left.isEmpty()) {
+    while (!left.isEmpty() && !early.isCancelled()) {
       Set<String> up = Set.copyOf(paused.free(agentsDead.free(left)));
       left.sort(Comparator.comparing(id -> !up.contains(id)));
       List<String> batch =
@@ -76,23 +77,25 @@ final class SwitchFaults {
     return new Occurrence(fault, ids, Span.since(from));
   }
 
-  Occurrence reboot(Fault.RebootSwitches fault) {
+  Occurrence reboot(Fault.RebootSwitches fault, Cancellation early) {
     List<String> ids = fault.switches();
-    return untilServing(fault, hold(ids, fault.length(), () -> powerOff(ids), () -> powerOn(ids)));
+    return untilServing(
+        fault, hold(ids, fault.length(), early, () -> powerOff(ids), () -> powerOn(ids)));
   }
 
-  Occurrence freeze(Fault.Freeze fault) {
+  Occurrence freeze(Fault.Freeze fault, Cancellation early) {
     List<String> ids = fault.switches();
     Span held =
         hold(
             ids,
             fault.length(),
+            early,
             () -> switches.pause(off.free(paused.take(ids))),
             () -> switches.resume(off.free(paused.release(ids))));
     return new Occurrence(fault, ids, Span.since(held.fromNanos()));
   }
 
-  Occurrence cutLink(Fault.CutLink fault) {
+  Occurrence cutLink(Fault.CutLink fault, Cancellation early) {
     String id = fault.switchId();
     Fabric.Port peer = requireNonNull(lab.site().fabric().peer(id, fault.port()));
     var link = List.of(Set.of(new Fabric.Port(id, fault.port()), peer));
@@ -100,28 +103,31 @@ final class SwitchFaults {
         hold(
             List.of(id, peer.switchId()),
             fault.length(),
+            early,
             () -> cutLinks.take(link).forEach(_ -> switches.cut(id, fault.port())),
             () -> cutLinks.release(link).forEach(_ -> switches.restore(id, fault.port())));
     return new Occurrence(fault, List.of(id, peer.switchId()), Span.since(held.fromNanos()));
   }
 
-  Occurrence cutControl(Fault.CutControl fault) {
+  Occurrence cutControl(Fault.CutControl fault, Cancellation early) {
     List<Wire> wires = network.controlWires(fault.switches());
     Span held =
         hold(
             List.of(),
             fault.length(),
+            early,
             () -> wires.forEach(Wire::cut),
             () -> wires.forEach(Wire::mend));
     return new Occurrence(fault, fault.switches(), Span.since(held.fromNanos()));
   }
 
-  Occurrence slowControl(Fault.SlowControl fault) {
+  Occurrence slowControl(Fault.SlowControl fault, Cancellation early) {
     List<Wire> wires = network.controlWires(fault.switches());
     Span held =
         hold(
             List.of(),
             fault.length(),
+            early,
             () -> wires.forEach(wire -> wire.slow(fault.delay())),
             () -> wires.forEach(wire -> wire.stopSlowing(fault.delay())));
     return new Occurrence(fault, fault.switches(), Span.since(held.fromNanos()));
@@ -158,9 +164,9 @@ final class SwitchFaults {
   /** Switch and agent start together, so that neither's slowness puts off the end of the excuse. */
   private void powerOn(List<String> ids) {
     List<String> back = off.release(ids);
-    observer.watchAfresh(back);
+    observer.ifPresent(one -> one.watchAfresh(back));
     Parallel.run(() -> switches.powerOn(back), () -> agents.revive(agentsDead.release(ids)));
-    observer.tap().awaitListening(back);
+    observer.ifPresent(one -> one.tap().awaitListening(back));
     switches.pause(back.stream().filter(paused::has).toList());
   }
 
@@ -171,9 +177,10 @@ final class SwitchFaults {
   }
 
   /** Returns the time from just before the first step until just before the second. */
-  private Span hold(List<String> ids, Duration length, Runnable begin, Runnable end) {
+  private Span hold(
+      List<String> ids, Duration length, Cancellation early, Runnable begin, Runnable end) {
     long from = timeOf(ids, begin);
-    Waiting.pause(length);
+    early.await(length);
     return new Span(from, timeOf(ids, end));
   }
 

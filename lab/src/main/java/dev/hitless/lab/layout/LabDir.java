@@ -38,6 +38,21 @@ public record LabDir(Path root) {
     return root.resolve("state/fabric.json");
   }
 
+  /** What {@code lab fault} must know of how the lab was started. */
+  public Path equipmentFile() {
+    return root.resolve("state/equipment.json");
+  }
+
+  /** The addresses of the relays of a lab that stays up. */
+  public Path routesFile() {
+    return root.resolve("state/routes.json");
+  }
+
+  /** The faults that were injected from outside a run, as {@code --declared-faults} reads them. */
+  public Path declaredFaults() {
+    return root.resolve("logs/faults.jsonl");
+  }
+
   public Path ca() {
     return root.resolve("ca.pem");
   }

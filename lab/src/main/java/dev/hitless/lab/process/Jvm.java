@@ -72,6 +72,16 @@ public record Jvm(
     return command;
   }
 
+  /** The command line of one of the lab's own commands, from the build that this process runs. */
+  public static List<String> labCommand(String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(shipped("every"));
+    command.addAll(List.of("-cp", Build.current().classPath(), MAIN_CLASS, "lab"));
+    command.addAll(List.of(arguments));
+    return command;
+  }
+
   /** The flags in a file of {@code packaging/jvm}, which the launcher uses too. */
   private static List<String> shipped(String name) {
     try (InputStream file = Jvm.class.getResourceAsStream(name + ".options")) {

@@ -146,10 +146,10 @@ public final class Supervisor {
     return names.length;
   }
 
-  /** Fails, quoting the end of its log, if the process has failed by itself. */
+  /** Fails, quoting the end of its log, if the process has failed by itself and is still down. */
   public void requireNotCrashed(String name) {
     String crash = crashes.get(name);
-    if (crash != null) {
+    if (crash != null && find(name).filter(Pid::isAlive).isEmpty()) {
       throw new LabException(crash + ", which ends:\n" + logTail(name));
     }
   }

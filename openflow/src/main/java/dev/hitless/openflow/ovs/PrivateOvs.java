@@ -41,7 +41,7 @@ public final class PrivateOvs implements AutoCloseable {
     this.launcher = launcher;
     this.folder = Files.createDirectories(folder).toAbsolutePath();
     if (!Files.exists(file("conf.db"))) {
-      run(List.of("ovsdb-tool", "create", file("conf.db").toString()));
+      run(this.folder, List.of("ovsdb-tool", "create", file("conf.db").toString()));
     }
     database =
         daemon("ovsdb-server", file("conf.db").toString(), "--remote=punix:" + file("db.sock"));
@@ -131,11 +131,16 @@ public final class PrivateOvs implements AutoCloseable {
 
   /** Runs {@code ovs-vsctl}, which waits until the change is in effect, and returns its output. */
   public String vsctl(String... arguments) throws IOException {
-    return run(command("ovs-vsctl", "--db=unix:" + file("db.sock"), arguments));
+    return vsctl(folder, arguments);
+  }
+
+  /** As {@link #vsctl(String...)}, for the switch in a folder, whoever started it. */
+  public static String vsctl(Path folder, String... arguments) throws IOException {
+    return run(folder, command("ovs-vsctl", "--db=unix:" + folder.resolve("db.sock"), arguments));
   }
 
   public String appctl(String... arguments) throws IOException {
-    return run(command("ovs-appctl", "--target=" + controlSocket(), arguments));
+    return run(folder, command("ovs-appctl", "--target=" + controlSocket(), arguments));
   }
 
   /** Kills {@code ovs-vswitchd}, and with it the flows. */
@@ -201,11 +206,12 @@ public final class PrivateOvs implements AutoCloseable {
             .orElse(name);
     List<String> command = new ArrayList<>(List.of(program, "--pidfile"));
     command.addAll(List.of(arguments));
-    return launcher.launch(name, inFolder(command));
+    return launcher.launch(name, inFolder(folder, command));
   }
 
-  private String run(List<String> command) throws IOException {
-    Process process = new ProcessBuilder(inFolder(command)).redirectErrorStream(true).start();
+  private static String run(Path folder, List<String> command) throws IOException {
+    Process process =
+        new ProcessBuilder(inFolder(folder, command)).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     try {
       if (process.waitFor() != 0) {
@@ -221,7 +227,7 @@ public final class PrivateOvs implements AutoCloseable {
     return output;
   }
 
-  private List<String> inFolder(List<String> command) {
+  private static List<String> inFolder(Path folder, List<String> command) {
     List<String> wrapped = new ArrayList<>(List.of("env"));
     Stream.of("OVS_RUNDIR", "OVS_LOGDIR", "OVS_DBDIR", "OVS_SYSCONFDIR")
         .forEach(variable -> wrapped.add(variable + "=" + folder));
