@@ -21,6 +21,7 @@ public record Report(
     Map<String, Spread> inForceMs,
     Map<String, Spread> bystandersMs,
     Map<String, Spread> requestsMs,
+    Map<String, Throughput> perSecond,
     Spread collectedMs,
     Spread refusedMs,
     Spread sentLateMs,

@@ -52,6 +52,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
         inForce(),
         bystanders.byCompany(),
         requests(),
+        Throughput.byLabel(run.commits()),
         Spread.of(commits(CommitTiming::wasInForce).mapToDouble(CommitTiming::collectionMs)),
         Spread.of(commits(CommitTiming::wasRefused).mapToDouble(c -> c.answeredMs() - c.atMs())),
         Spread.of(commits(CommitTiming::wasSent).mapToDouble(c -> c.sentMs() - c.atMs())),

@@ -48,6 +48,22 @@ final class Tables {
     return rows;
   }
 
+  static List<List<String>> throughput(Report report) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("Commits a second, during", "offered", "done", "least done"));
+    report
+        .perSecond()
+        .forEach(
+            (label, rate) ->
+                rows.add(
+                    List.of(
+                        label,
+                        format("%,d", rate.offered()),
+                        format("%,d", rate.done()),
+                        format("%,d", rate.leastDone()))));
+    return rows;
+  }
+
   static List<List<String>> faults(Report report) {
     List<List<String>> rows = new ArrayList<>();
     rows.add(

@@ -10,6 +10,9 @@ public final class TextReport {
     var text = new StringBuilder("\n");
     report.findings().forEach(finding -> text.append(finding).append("\n\n"));
     append(text, Tables.latency(report));
+    if (report.perSecond().values().stream().anyMatch(rate -> rate.done() < 0.9 * rate.offered())) {
+      append(text, Tables.throughput(report));
+    }
     if (!report.faults().isEmpty()) {
       append(text, Tables.bystanders(report));
       append(text, Tables.faults(report));
