@@ -72,6 +72,10 @@ public enum Check {
   NOTHING_MOVES_WITHOUT_CAUSE,
   /** A controller that has recovered gets its share of the shards back, a few at a time. */
   SHARDS_RETURN_GRADUALLY,
+  /** Among callers that all keep asking, none gets more than its share and a fixed bound. */
+  QUEUE_IS_FAIR,
+  /** Under overload alone, each commit is made or turned away by its deadline, and not refused. */
+  QUEUED_COMMIT_IS_ANSWERED,
   /** Once the faults stop, every request is answered and no garbage or pin is left. */
   SETTLES,
   /** A settled cluster writes nothing, and appends only one tick from each controller. */

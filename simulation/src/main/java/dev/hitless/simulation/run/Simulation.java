@@ -39,6 +39,8 @@ public final class Simulation {
   /** They are cheap, and the faults that they look for are rare. */
   private static final int GATE_TRIALS = 5;
 
+  private static final int QUEUE_TRIAL_EVERY = 5;
+
   private final Engine engine;
   private final Scenario scenario;
   private final Referee referee;
@@ -68,6 +70,11 @@ public final class Simulation {
       var stopsEngine = new Engine(seed, timeline);
       new GateTrial(stopsEngine).playCleanStops();
       engine.coverage().addAll(stopsEngine.coverage());
+      if (seed % QUEUE_TRIAL_EVERY == 0) {
+        var queueEngine = new Engine(seed, timeline);
+        new QueueTrial(queueEngine).play();
+        engine.coverage().addAll(queueEngine.coverage());
+      }
     } catch (Violation violation) {
       found = violation;
     } catch (RuntimeException crash) {

@@ -61,6 +61,27 @@ public record Scenario(
                 dice.oneOf(0, 0, 2, 10)));
   }
 
+  /** Many tenants of one owner, which lets out one wave at a time. Nothing fails. */
+  public static Scenario crowded(Dice dice) {
+    Tuning usual = Tuning.DEFAULT;
+    var tuning =
+        new Tuning(
+            1,
+            usual.silenceMs(),
+            0,
+            usual.repairEntriesPerSecond(),
+            usual.refillEntriesPerSecond(),
+            // Room for the thirty commits that a tenant may keep waiting, and little more.
+            192,
+            usual.fewEdges(),
+            4,
+            usual.retention(),
+            400,
+            usual.inlineSteps());
+    return new Scenario(
+        Blueprint.draw(dice), dice.oneOf(1, 3), tuning, 30, 1, 0, 0, 0, Weather.FAIR);
+  }
+
   private static Tuning drawTuning(Dice dice) {
     int shardCount = dice.oneOf(1, 2, 3, 7, 60);
     int silenceMs = dice.oneOf(200, 400, 400);
