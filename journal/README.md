@@ -49,7 +49,7 @@ a commit of this repository. Read the first two entries first.
 
 ## Overload and recovery
 
-- [Letting in what can be done promptly](admitting-by-delay.md)
+- [One fair queue](fair-queue.md), which replaced [letting in what can be done promptly](admitting-by-delay.md)
 - [Budgets at the edge: the largest holder makes way](budgets-at-the-edge.md)
 - [What happens when the machine is starved](starved-machine.md)
 - [Refilling many empty tables](refilling-tables.md)

@@ -1,5 +1,7 @@
 # Letting in what can be done promptly
 
+[One fair queue](fair-queue.md) has since replaced what is described here.
+
 ## The problem
 
 Commits were admitted by count: 2,500 undecided at each owner, and "retry in 200 ms" beyond that. In the `flood` workload, 900 tenants send

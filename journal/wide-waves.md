@@ -1,5 +1,7 @@
 # Wide waves take turns
 
+[One fair queue](fair-queue.md) has since replaced what is described here.
+
 ## The problem
 
 In the first `burst` that ran to its end at full size (`7d940a1`, seed 9101), the leader was killed at 500 commits a second and the

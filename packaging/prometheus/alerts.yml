@@ -62,7 +62,7 @@ groups:
           summary: "One commit in a hundred takes over 500 ms to come into force."
           runbook: docs/runbook.md#hitlesscommitsslow
       - alert: HitlessOverloaded
-        expr: sum(rate(hitless_calls_shed_total[5m])) > 0
+        expr: sum(rate(hitless_calls_shed_total[5m]) + rate(hitless_commits_too_late_total[5m])) > 0
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -162,7 +162,7 @@ public final class Gateway {
     }
   }
 
-  /** A client that comes back before its turn is told to wait for the rest of it. */
+  /** The API promises this of every 503, whichever part gave it. */
   private static Problem withShortWait(Problem problem) {
     return problem.getRetryAfterMs() > MAX_RETRY_AFTER_MS
         ? problem.toBuilder().setRetryAfterMs(MAX_RETRY_AFTER_MS).build()

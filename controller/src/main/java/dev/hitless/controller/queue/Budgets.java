@@ -13,4 +13,8 @@ public record Budgets(Shares ready, Shares blocked) {
     return new Budgets(
         new Shares(queuedCalls, perTenant), new Shares(queuedCalls / BLOCKED_FRACTION, perTenant));
   }
+
+  public boolean areUnused() {
+    return ready.isUnused() && blocked.isUnused();
+  }
 }

@@ -55,6 +55,11 @@ final class DeficitRoundRobin<K> {
     }
   }
 
+  /** It has asked for more since it was added, and so waits for the round after all. */
+  void holdBack(K key) {
+    ahead.remove(key);
+  }
+
   void remove(K key) {
     Flow flow = round.get(key);
     if (flow != null && flow.waiting) {

@@ -23,6 +23,9 @@ public final class FairQueue {
   /** So that the many small commits of one tenant, which share a wave, can't fill the window. */
   private static final int MIN_NARROW_WAVES = 4;
 
+  /** A tenant with more commits waiting is not served ahead of the round. */
+  private static final int MAX_QUIET_COMMITS = 2;
+
   private enum State {
     IDLE,
     WAITING,
@@ -52,7 +55,7 @@ public final class FairQueue {
      *
      * @param expectedCost of its costliest commit
      */
-    public boolean ask(SequencedSet<String> asking, long expectedCost) {
+    public boolean ask(SequencedSet<String> asking, int commits, long expectedCost) {
       Line right = expectedCost > window / WIDE_FRACTION ? wide : narrow;
       if (state == State.BEGUN || (state == State.WAITING && right != line)) {
         leave();
@@ -71,6 +74,9 @@ public final class FairQueue {
       }
       if (state == State.WAITING) {
         asking.forEach(this::waitUnder);
+        if (commits > MAX_QUIET_COMMITS) {
+          tokens.forEach(token -> line.holdBack(token, tenant));
+        }
       }
       return state == State.HAS_TURN;
     }
@@ -84,6 +90,16 @@ public final class FairQueue {
     /** While it waits: when its turn should come, by the queue that it found. */
     public long expectedTurnMs() {
       return expectedTurnMs;
+    }
+
+    /** Whether anybody waits for the window that this tenant last used. */
+    public boolean isCrowded() {
+      return !line.isEmpty();
+    }
+
+    /** How long the last wave in that window took, from its turn until it was decided. */
+    public long lastWaveMs() {
+      return line.window.lastWaveMs();
     }
 
     private void takeTurn(String token) {
@@ -146,6 +162,10 @@ public final class FairQueue {
 
   public Place newPlace(TenantId tenant) {
     return new Place(tenant);
+  }
+
+  public boolean isUnused() {
+    return narrow.isEmpty() && wide.isEmpty() && narrow.window.isUnused() && wide.window.isUnused();
   }
 
   /** Gives one tenant its turn, if there is room for one that waits. */

@@ -41,6 +41,10 @@ final class Line {
     return window.timeToPassMs(Math.min(cost, ownAhead * tokens.size()));
   }
 
+  void holdBack(String token, TenantId tenant) {
+    Objects.requireNonNull(byToken.get(token)).tenants.holdBack(tenant);
+  }
+
   void remove(String token, FairQueue.Place place) {
     TokenLine line = Objects.requireNonNull(byToken.get(token));
     line.places.remove(place.tenant);

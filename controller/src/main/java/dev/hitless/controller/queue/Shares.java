@@ -119,6 +119,10 @@ public final class Shares {
     return call.getTokenKey().isEmpty() ? call.getProvenance().getAuthor() : call.getTokenKey();
   }
 
+  boolean isUnused() {
+    return all.held == 0;
+  }
+
   private void add(Claim claim) {
     Holder tenant = all.member(claim.token).member(claim.tenant);
     tenant.claims.add(claim);

@@ -13,6 +13,7 @@ final class Window {
   private final long[] latestMs = new long[SAMPLES];
   private long samples;
   private long medianMs;
+  private long lastWaveMs;
   private long used;
 
   Window(int size) {
@@ -23,11 +24,20 @@ final class Window {
     return used < size;
   }
 
+  boolean isUnused() {
+    return used == 0;
+  }
+
   void add(long cost) {
     used += cost;
   }
 
+  long lastWaveMs() {
+    return lastWaveMs;
+  }
+
   void onWaveEnded(long tookMs) {
+    lastWaveMs = tookMs;
     latestMs[(int) (samples++ % SAMPLES)] = tookMs;
     if (samples % SAMPLES_PER_MEDIAN == 0) {
       long[] sorted = latestMs.clone();

@@ -53,8 +53,8 @@ final class Backlog {
           Answers.MAX_RETRY_AFTER_MS);
   private static final Answer TOO_EARLY =
       Answers.undecided(
-          "the controllers are still waiting to hear from the agents, so this commit was not begun."
-              + " Send it again under the same requestId");
+          "this commit came while the controllers were waiting to hear from the agents, and was not"
+              + " begun in time. Send it again under the same requestId");
   private static final Refusal NO_MAJORITY =
       Refusal.newBuilder()
           .setReason(Refusal.Reason.TIMED_OUT)
@@ -110,6 +110,7 @@ final class Backlog {
     String requestId = call.getRequestId();
     var request = newRequest(call);
     if (requests.putIfAbsent(requestId, request) == null && !Rollback.isReserved(requestId)) {
+      request.queued = call.getTimeoutUsedMs() > 0;
       request.early = around.switches().awaitsAgents();
       var room = new Shares.Claim(call, call.getSerializedSize(), () -> shed(requestId));
       request.room = Optional.of(room);
@@ -186,7 +187,7 @@ final class Backlog {
       if (refused.contains(request.id())
           || tenant.open().filter(wave -> wave.includes(request.id())).isPresent()) {
         continue;
-      } else if ((request.queued || request.early) && timer.reached(request.lastChanceMs())) {
+      } else if (isDelayed(request) && timer.reached(request.lastChanceMs(place.lastWaveMs()))) {
         turnAway(request);
       } else if (timer.reached(request.deadlineMs())) {
         refuse(
@@ -201,6 +202,16 @@ final class Backlog {
                         .refusal()));
       }
     }
+  }
+
+  /**
+   * Whether its time goes on the controllers. One that is blocked is refused for what blocks it.
+   */
+  private boolean isDelayed(Request request) {
+    return request.early
+        || (request.room.isPresent()
+            && request.waitingFor.isEmpty()
+            && (request.queued || place.isCrowded()));
   }
 
   /** Nothing is recorded, since nothing is wrong with the commit, and it may be sent again. */
@@ -289,7 +300,7 @@ final class Backlog {
       keepWaiting(around.nowMs());
     } else if (requests.values().iterator().next().drafter().isWorking()) {
       place.leave();
-    } else if (!place.ask(tokens, cost)) {
+    } else if (!place.ask(tokens, requests.size(), cost)) {
       // The estimate is rough, so it must leave half as much again.
       keepWaiting(place.expectedTurnMs() + (place.expectedTurnMs() - around.nowMs()) / 2);
     } else {
@@ -302,12 +313,12 @@ final class Backlog {
     }
   }
 
-  /** One that is blocked is refused at its deadline for that, and not for the queue. */
   private void keepWaiting(long turnMs) {
     for (Request request : requests.values()) {
       if (request.room.isPresent() && request.waitingFor.isEmpty() && !isEnding(request)) {
         request.queued = true;
-        if (timer.reached(request.lastChanceMs()) || turnMs > request.lastChanceMs()) {
+        if (timer.reached(request.lastChanceMs(place.lastWaveMs()))
+            || turnMs > request.lastChanceMs(0)) {
           turnAway(request);
         }
       }

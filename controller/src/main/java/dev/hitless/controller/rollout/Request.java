@@ -9,8 +9,8 @@ import java.util.Optional;
 
 /** A change that has no outcome yet, however many calls are waiting for it. */
 final class Request {
-  /** A commit that has only this part of its time left when its turn comes is not begun. */
-  private static final int LAST_FRACTION = 4;
+  /** A commit is let out of the queue only with time for this many waves like the last. */
+  private static final int WAVES_OF_SLACK = 3;
 
   private final Call call;
   private final long arrivedMs;
@@ -31,7 +31,7 @@ final class Request {
   /** Empty for a controller's own request, which is never turned away. */
   Optional<Shares.Claim> room = Optional.empty();
 
-  /** It has waited for a turn, and has not had one since. */
+  /** It has waited for a turn or on its way here, and has not had a turn since. */
   boolean queued;
 
   /** It came while the agents were still finding this controller, which is no fault of theirs. */
@@ -59,9 +59,13 @@ final class Request {
     return arrivedMs + Integer.toUnsignedLong(call.getTimeoutMs());
   }
 
-  /** After this it would be let out of the queue only to miss its deadline. */
-  long lastChanceMs() {
-    return deadlineMs() - ((long) call.getTimeoutMs() + call.getTimeoutUsedMs()) / LAST_FRACTION;
+  /**
+   * After this it would be let out of the queue only to miss its deadline. It may always wait for a
+   * quarter of its time, so a wave that an election has delayed turns nobody away.
+   */
+  long lastChanceMs(long lastWaveMs) {
+    long quarterMs = ((long) call.getTimeoutMs() + call.getTimeoutUsedMs()) / 4;
+    return deadlineMs() - Math.clamp(WAVES_OF_SLACK * lastWaveMs, quarterMs, 3 * quarterMs);
   }
 
   Drafter drafter() {

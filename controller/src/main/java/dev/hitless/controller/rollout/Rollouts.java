@@ -176,6 +176,10 @@ public final class Rollouts {
       // One at a time, since only the planning of a wave shows what it costs.
       queue.nextTurn().ifPresent(stirred::add);
     } while (!stirred.isEmpty());
+    if (active.isEmpty() && !(queue.isUnused() && budgets.areUnused())) {
+      throw new IllegalStateException(
+          "nothing is under way, yet some of the queue's room is taken");
+    }
   }
 
   private void advance(TenantId id) {

@@ -58,13 +58,14 @@ final class Commits {
     return status;
   }
 
-  CommitStatus get(GetCommitRequest request) {
+  CommitStatus get(Principal caller, GetCommitRequest request) {
     Call.Builder lookup =
         CommitCalls.about(request.getTenant(), request.getRequestId()).setKind(Call.Kind.LOOKUP);
     if (request.getWait() != CommitState.STATE_UNSPECIFIED) {
       lookup.setKind(Call.Kind.AWAIT).setWait(CommitCalls.stage(request.getWait()));
     }
-    Call call = lookup.build();
+    // So that one token's lookups can't take the room of another's.
+    Call call = lookup.setTokenKey(caller.tokenKey()).build();
     return committed(call, ask(desk, call));
   }
 

@@ -44,7 +44,7 @@ public final class OperatorApi {
     var policies = new Policies(parts.desk());
     var watches = new Watches(parts.desk(), parts.health()::isReady);
     add(OperatorGrpc.getCommitMethod(), CHANGE_TENANT, commits::commit);
-    add(OperatorGrpc.getGetCommitMethod(), READ_TENANT, (_, request) -> commits.get(request));
+    add(OperatorGrpc.getGetCommitMethod(), READ_TENANT, commits::get);
     add(OperatorGrpc.getGetTenantMethod(), READ_TENANT, (_, request) -> policies.get(request));
     add(OperatorGrpc.getListTenantsMethod(), READ, policies::list);
     add(OperatorGrpc.getGetHistoryMethod(), READ_TENANT, (_, request) -> policies.history(request));

@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static dev.hitless.controller.core.Bench.LEAF;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.controller.event.CallId;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
@@ -42,6 +43,19 @@ class ArrivalTest {
     bench.connect(LEAF);
     bench.run(100);
     assertThat(commit().hasCommitted()).isTrue();
+  }
+
+  @Test
+  void afterAColdStartACommitWaitsForTheAgentsInTheQueue() {
+    List.copyOf(bench.controllers.keySet()).forEach(bench::restart);
+    bench.run(1_000);
+    var call = Call.newBuilder().setTenant("acme").setRequestId("r").setTimeoutMs(10_000);
+    CallId waiting = bench.call(bench.controllers.firstKey(), call);
+    bench.run(1_500);
+    assertThat(bench.isAnswered(waiting)).isFalse();
+
+    bench.connect(LEAF);
+    assertThat(bench.await(waiting).hasCommitted()).isTrue();
   }
 
   @Test

@@ -1,0 +1,145 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Event;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class QueueTest extends ThreeSwitches {
+  @Test
+  void tenantsThatQueueForADeadSwitchAreShedBeforeTheOthers() {
+    bench.disconnect(CORE);
+    List<TenantId> neighbours = neighbours(4);
+    var flood = new Change.Builder().put(CORE, rule(1));
+    for (TenantId id : neighbours) {
+      for (int queued = 0; queued < 900; queued++) {
+        submit(call(flood, Stage.COMMITTED).setTenant(id.value()));
+      }
+    }
+    CallId shed = submit(call(flood, Stage.COMMITTED).setTenant(neighbours.getLast().value()));
+
+    assertThat(bench.await(shed).getUndecided().getRetryAfterMs()).isPositive();
+    Answer bystander = commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    assertThat(bystander.getCommitted().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void oneTenantMayQueueAThousandCommitsAndNoMore() {
+    bench.disconnect(CORE);
+    var change = new Change.Builder().put(CORE, rule(2));
+    List<CallId> queued =
+        Stream.generate(() -> submit(call(change, Stage.COMMITTED))).limit(1_001).toList();
+    bench.run(100);
+
+    assertThat(queued.stream().filter(bench::isAnswered)).containsExactly(queued.getLast());
+    assertThat(bench.await(queued.getLast()).getUndecided().getRetryAfterMs()).isPositive();
+  }
+
+  @Test
+  void aBurstWaitsInTheQueueAndNotAtTheClients() {
+    List<CallId> burst =
+        IntStream.range(0, 3_000)
+            .mapToObj(
+                number ->
+                    submit(call(new Change.Builder(), Stage.COMMITTED).setTenant("t" + number)))
+            .toList();
+
+    assertThat(burst.stream().map(bench::await)).allMatch(Answer::hasCommitted);
+  }
+
+  @Test
+  void commitsOfManyTenantsThatWaitForADeadSwitchShutOutNoOtherTenantOfTheirToken() {
+    bench.disconnect(CORE);
+    var blocked = new Change.Builder().put(CORE, rule(1));
+    for (TenantId id : neighbours(7_000)) {
+      submit(call(blocked, Stage.COMMITTED).setTenant(id.value()).setTimeoutMs(3_600_000));
+    }
+    bench.run(20);
+
+    assertThat(bench.controllers.values().stream().mapToInt(each -> each.activity().calls()).sum())
+        .isEqualTo(2_000);
+    assertThat(commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE).hasCommitted())
+        .isTrue();
+  }
+
+  @Test
+  void aTokenThatFillsTheMemoryGivesWayToAnother() {
+    List<CallId> flood = neighbours(7_000).stream().map(id -> submit(empty(id, "greedy"))).toList();
+    CallId modest = submit(empty(ACME, "modest"));
+
+    assertThat(bench.await(modest).hasCommitted()).isTrue();
+    List<Answer> answered = flood.stream().filter(bench::isAnswered).map(bench::await).toList();
+    assertThat(answered.stream().filter(Answer::hasCommitted)).hasSizeLessThan(500);
+    assertThat(answered.stream().filter(Answer::hasUndecided))
+        .hasSize(1_001)
+        .allMatch(answer -> answer.getUndecided().getRetryAfterMs() <= 1_000);
+  }
+
+  @Test
+  void aQuietTenantDoesNotWaitForTheRoundOfThoseThatFlood() {
+    List<TenantId> flooding = neighbours(900);
+    for (int step = 0; step < 60; step++) {
+      for (int i = 0; i < 300; i++) {
+        submit(empty(flooding.get((step * 300 + i) % flooding.size()), "shared"));
+      }
+      bench.run(1);
+    }
+    long begunBefore = wavesBegun();
+
+    assertThat(bench.await(submit(empty(ACME, "shared"))).hasCommitted()).isTrue();
+    assertThat(wavesBegun() - begunBefore).isLessThan(flooding.size() / 2);
+  }
+
+  @Test
+  void aPauseIsNotOverload() {
+    List<TenantId> tenants = neighbours(200);
+    tenants.subList(0, 100).forEach(id -> submit(empty(id, "shared")));
+    bench.run(2);
+    bench.tellAll(new Event.Lagged(5_000));
+
+    assertThat(tenants.subList(100, 200).stream().map(id -> submit(empty(id, "shared"))).toList())
+        .allMatch(id -> bench.await(id).hasCommitted());
+  }
+
+  @Test
+  void aCommitThatTheQueueWouldMakeLateIsTurnedAwayAndNotRefused() {
+    List<CallId> hasty =
+        neighbours(3_000).stream().map(id -> submit(empty(id, "shared").setTimeoutMs(40))).toList();
+
+    assertThat(hasty.stream().map(bench::await))
+        .noneMatch(Answer::hasRefused)
+        .anyMatch(Answer::hasCommitted)
+        .anyMatch(Answer::hasUndecided);
+  }
+
+  private long wavesBegun() {
+    return bench.records.stream().filter(record -> record.getTenant().hasBegin()).count();
+  }
+
+  private Call.Builder empty(TenantId id, String token) {
+    return call(new Change.Builder(), Stage.COMMITTED)
+        .setTenant(id.value())
+        .setProvenance(Provenance.newBuilder().setAuthor(token));
+  }
+
+  /** Tenants with the same owner as acme. */
+  private List<TenantId> neighbours(int count) {
+    Ownership map = bench.ledger().ownership();
+    return Stream.iterate(0, number -> number + 1)
+        .map(number -> new TenantId("flood-" + number))
+        .filter(id -> map.owners().get(map.shardOf(id)).equals(owner()))
+        .limit(count)
+        .toList();
+  }
+}
