@@ -3,7 +3,6 @@ package dev.hitless.controller.rollout;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.event.Counters;
-import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.queue.Budgets;
 import dev.hitless.controller.queue.Cost;
 import dev.hitless.controller.queue.FairQueue;
@@ -14,10 +13,7 @@ import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
-import dev.hitless.policy.Budget;
-import dev.hitless.policy.Policy;
 import dev.hitless.policy.Version;
-import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Binding;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Provenance;
@@ -27,7 +23,6 @@ import dev.hitless.wire.ledger.TenantRecord;
 import dev.hitless.wire.ledger.Verdict;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,13 +34,9 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** One tenant's undecided requests in order of arrival, and the making of waves from them. */
+/** One tenant's undecided requests in order of arrival, and their wait for a turn. */
 final class Backlog {
-  private static final int MOST_STEPS = 256;
-  private static final int MOST_SHARED_BYTES = 4 << 20;
   private static final int MAX_MESSAGE_LENGTH = 1_000;
-  private static final long LEAST_ROOM_POLL_MS = 10;
-  private static final long MOST_ROOM_POLL_MS = 100;
   private static final Answer TOO_LATE =
       Answers.undecided(
           "so many commits are queued that this one would miss its deadline, so it was not begun."
@@ -68,8 +59,7 @@ final class Backlog {
   private final FairQueue.Place place;
   private final Budgets budgets;
   private final Runnable onNews;
-  private final Admission admission;
-  private final LivenessCheck liveness;
+  private final WavePlanner planner;
   private final Map<String, Request> requests = new LinkedHashMap<>();
   private final Map<String, Binding> unbound = new LinkedHashMap<>();
   private final Map<String, Answer> unrecorded = new LinkedHashMap<>();
@@ -84,8 +74,7 @@ final class Backlog {
     this.around = around;
     this.timer = timer;
     this.onNews = onNews;
-    this.admission = new Admission(around);
-    this.liveness = new LivenessCheck(around, onNews);
+    this.planner = new WavePlanner(around, timer, this, onNews);
   }
 
   int size() {
@@ -304,7 +293,11 @@ final class Backlog {
       // The estimate is rough, so it must leave half as much again.
       keepWaiting(place.expectedTurnMs() + (place.expectedTurnMs() - around.nowMs()) / 2);
     } else {
-      fill(tenant, record);
+      for (Request request : planner.fill(requests.values(), tenant, record)) {
+        if (request.waitingFor.isPresent()) {
+          request.room.ifPresent(room -> room.moveTo(budgets.blocked()));
+        }
+      }
       if (record.hasBegin()) {
         place.begin(Cost.of(record.getBegin().getStepsList(), edges));
       } else {
@@ -329,88 +322,11 @@ final class Backlog {
     return refused.contains(requestId);
   }
 
-  private boolean isEnding(Request request) {
+  boolean isEnding(Request request) {
     return around.nowMs() >= request.deadlineMs()
         || unrecorded.containsKey(request.id())
         || refused.contains(request.id())
         || around.ledger().lacksToken(request.call().getTokenKey());
-  }
-
-  private void fill(Tenant tenant, TenantRecord.Builder record) {
-    var begin = Begin.newBuilder().setReadFabricRevision(around.ledger().fabricRevision());
-    var waiting = new ArrayList<Request>();
-    Policy policy = tenant.committed();
-    long bytes = 0;
-    var budget = new Budget(around.tuning().inlineSteps());
-    for (Request request : requests.values()) {
-      if (begin.getStepsCount() == MOST_STEPS || bytes > MOST_SHARED_BYTES) {
-        break;
-      } else if (isEnding(request)) {
-        continue;
-      }
-      request.queued = false;
-      Admission.Judgement judgement = admission.judge(request, tenant, policy, budget);
-      if (judgement instanceof Admission.Pending) {
-        // Whatever passed it would change the policy that it is being checked against.
-        break;
-      }
-      switch (liveness.review(judgement, request, tenant)) {
-        case Admission.Pending _ -> {}
-        case Admission.Go go when mayOvertake(request, go, waiting) -> {
-          int skipped = go.edits().result().version().value() - policy.version().value() - 1;
-          Step step = stepOf(request, go.edits()).setSkipped(skipped).build();
-          begin.addSteps(step);
-          bytes += step.getSerializedSize();
-          policy = go.edits().result();
-          around.out().count(Counters.Name.COMMITS_OVERTAKING, waiting.isEmpty() ? 0 : 1);
-        }
-        case Admission.Go _ -> waiting.add(request);
-        case Admission.Stop stop -> {
-          // Against a wave that may yet be aborted, no judgement is final.
-          if (begin.getStepsCount() == 0) {
-            hold(request, stop, waiting, tenant, record);
-          } else {
-            waiting.add(request);
-          }
-        }
-      }
-    }
-    for (Request request : waiting) {
-      if (request.waitingFor.isPresent()) {
-        request.room.ifPresent(room -> room.moveTo(budgets.blocked()));
-      }
-    }
-    if (begin.getStepsCount() > 0) {
-      record.setBegin(begin);
-    }
-  }
-
-  private void hold(
-      Request request,
-      Admission.Stop stop,
-      List<Request> waiting,
-      Tenant tenant,
-      TenantRecord.Builder record) {
-    Obstacle obstacle = stop.obstacle();
-    if (obstacle.passing()) {
-      around.out().count(Counters.Name.COMMITS_HELD_BACK, request.waitingFor.isEmpty() ? 1 : 0);
-      request.waitingFor = Optional.of(obstacle.refusal());
-      request.waitingForSwitches = stop.unreachable();
-      waiting.add(request);
-      if (stop.unreachable().isEmpty()) {
-        // Judging costs as much as the change is large, so a long wait is looked at less often.
-        long waitedMs = around.nowMs() - request.arrivedMs();
-        timer.reached(
-            around.nowMs() + Math.clamp(waitedMs / 16, LEAST_ROOM_POLL_MS, MOST_ROOM_POLL_MS));
-      }
-    } else if (request.call().getMalformed().isEmpty()
-        && waiting.stream().anyMatch(request::interferesWith)) {
-      // What is missing may be just what an earlier request is waiting to bring.
-      request.waitingFor = Optional.of(obstacle.refusal());
-      waiting.add(request);
-    } else if (!request.call().getMalformed().isEmpty() || isFresh(request)) {
-      refuse(record, tenant, request.id(), obstacle.refusal());
-    }
   }
 
   /** Whether the ledger has been read since the request arrived. If not, it will be. */
@@ -426,30 +342,5 @@ final class Backlog {
               });
     }
     return request.fresh;
-  }
-
-  /**
-   * A change that interferes with a waiting one keeps its place for half of its time, as its author
-   * probably meant that order; but not one that takes the tenant off the switch being waited for.
-   */
-  private boolean mayOvertake(Request request, Admission.Go go, List<Request> waiting) {
-    return waiting.stream().noneMatch(request::interferesWith)
-        || waiting.stream()
-            .flatMap(other -> other.waitingForSwitches.stream())
-            .anyMatch(go.edits().difference().edits()::containsKey)
-        || timer.reached((request.arrivedMs() + request.deadlineMs()) / 2);
-  }
-
-  private Step.Builder stepOf(Request request, Draft.Edits edits) {
-    Call call = request.call();
-    around.out().emit(new Effect.Timed(Effect.Phase.QUEUE, around.nowMs() - request.arrivedMs()));
-    return Step.newBuilder()
-        .setRequestId(request.id())
-        .setFingerprint(call.getFingerprint())
-        .setTokenKey(call.getTokenKey())
-        .setDeadlineMs(around.replica().clocks().toAgreedMs(request.deadlineMs()))
-        .setDifference(edits.packed())
-        .setProvenance(call.getProvenance().toBuilder().setSource(edits.source()))
-        .setConfirmWithinMs(call.getConfirmWithinMs());
   }
 }

@@ -1,17 +1,13 @@
 package dev.hitless.controller.rollout;
 
-import com.google.protobuf.ByteString;
-import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.queue.Budgets;
 import dev.hitless.controller.queue.Cost;
 import dev.hitless.controller.queue.FairQueue;
-import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Applied;
-import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.LiveSlice;
@@ -26,8 +22,6 @@ import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
 import dev.hitless.wire.ledger.TenantRecordOrBuilder;
-import dev.hitless.wire.peer.Answer;
-import dev.hitless.wire.peer.Call;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -90,112 +84,15 @@ final class Rollout {
     around.out().count(Counters.Name.WAVES_INHERITED, tenant.open().isPresent() ? 1 : 0);
   }
 
-  /** Rule 10: the first outcome for a request id stands, so it is looked up before all else. */
-  void commit(Caller caller, Call call) {
-    if (waiters.includes(caller)) {
-      return;
-    }
-    follow();
-    String requestId = call.getRequestId();
-    Optional<Outcome> recorded = around.ledger().archive().recorded(tenant.id(), requestId);
-    Optional<ByteString> other =
-        recorded
-            .map(Outcome::getFingerprint)
-            .or(() -> tenant.open().flatMap(wave -> wave.step(requestId)).map(Step::getFingerprint))
-            .or(() -> backlog.fingerprintOf(requestId))
-            .filter(first -> !first.equals(call.getFingerprint()));
-    Optional<Outcome> outcome =
-        recorded.filter(first -> other.isPresent() || Archive.isDecided(first));
-    boolean isNew = outcome.isEmpty() && other.isEmpty() && backlog.find(requestId).isEmpty();
-    if (call.getById()) {
-      // Only the change itself can begin a request, or be told that its id is another's.
-      if (other.isEmpty() && (outcome.isPresent() || isUnderWay(requestId))) {
-        around.out().count(Counters.Name.CALLS_JOINED_BY_ID);
-        waiters.add(caller, call, outcome, false);
-      } else {
-        around.post().answer(caller, Answers.SEND_CHANGE);
-      }
-      return;
-    }
-    boolean mustBind = other.isPresent() && recorded.isEmpty();
-    String account = Quota.accountOf(tenant, call.getProvenance());
-    Optional<Answer> objection =
-        mustBind
-            ? Quota.of(around).inPlaceOfRefusal(account, requestId, "the requestId is in use")
-            : around.switches().quarantines().whyHeld().filter(_ -> isNew).map(Answers::undecided);
-    if (objection.isPresent()) {
-      around.post().answer(caller, objection.get());
-      return;
-    }
-    if (isNew) {
-      backlog.add(call);
-    } else if (mustBind) {
-      // A queue dies with its owner, and the next might take this call for the first. So it is
-      // turned away only once the ledger knows which change the id belongs to.
-      backlog.bind(requestId, other.get(), account);
-    }
-    waiters.add(caller, call, outcome, isNew);
-  }
-
-  private boolean isUnderWay(String requestId) {
-    return backlog.isUnderWay(tenant, requestId);
-  }
-
-  /** The call gets the first outcome that the ledger records for the id, whichever that is. */
-  void cancel(Caller caller, Call call) {
-    follow();
-    String requestId = call.getRequestId();
-    Optional<Outcome> outcome = around.ledger().archive().outcome(tenant.id(), requestId);
-    String account = Quota.accountOf(tenant, call.getProvenance());
-    Optional<Answer> objection =
-        Quota.of(around)
-            .inPlaceOfRefusal(account, requestId, "cancelled")
-            .or(() -> around.switches().quarantines().whyHeld().map(Answers::undecided));
-    if (outcome.isEmpty() && objection.isPresent()) {
-      around.post().answer(caller, objection.get());
-    } else {
-      waiters.add(caller, call, outcome, false);
-    }
+  TenantCalls calls() {
+    return new TenantCalls(
+        around, backlog, waiters, this::follow, this::unprepared, () -> needed.size());
   }
 
   /** The requests that have no outcome yet. */
   List<QueuedCommit> queued() {
     return new QueueListing(around, tenant, backlog, this::phaseOf)
         .list(tenant.open().map(this::unprepared).orElse(List.of()));
-  }
-
-  /** Answers a lookup or a status call. A linearizable one needs a read of the ledger first. */
-  void describe(Caller caller, Call call) {
-    if (waiters.includes(caller)) {
-      return;
-    }
-    follow();
-    String requestId = call.getRequestId();
-    Optional<Outcome> outcome =
-        call.getKind() != Call.Kind.STATUS
-            ? around.ledger().archive().outcome(tenant.id(), requestId)
-            : Optional.of(Outcome.newBuilder().setVersion(tenant.version().value()).build())
-                .filter(current -> current.getVersion() > 0);
-    Optional<Wave> wave = tenant.open().filter(open -> open.includes(requestId));
-    if (outcome.isPresent()) {
-      waiters.add(caller, call, outcome, false);
-    } else if (wave.isPresent() || backlog.find(requestId).isPresent()) {
-      List<SwitchId> pending =
-          wave.map(this::unprepared)
-              .orElseGet(() -> backlog.find(requestId).orElseThrow().waitingForSwitches);
-      var answer =
-          Answers.undecided(
-              "the commit is under way"
-                  + (pending.isEmpty() ? "" : ", and waits for " + Admission.named(pending)))
-              .toBuilder();
-      answer
-          .getUndecidedBuilder()
-          .addAllPendingSwitches(pending.stream().map(SwitchId::value).toList())
-          .setSwitchCount(wave.isPresent() ? needed.size() : pending.size());
-      around.post().answer(caller, answer.build());
-    } else {
-      around.post().answer(caller, Answers.NOT_FOUND);
-    }
   }
 
   void onOutcomes(Map<String, Outcome> outcomes) {
@@ -221,7 +118,7 @@ final class Rollout {
       flipBeganMs = OptionalLong.empty();
     }
     waiters.answer(tenant);
-    waiters.askForLostChanges(this::isUnderWay);
+    waiters.askForLostChanges(id -> backlog.isUnderWay(tenant, id));
     backlog.takeUnrecorded().forEach(waiters::answerUndecided);
     if (proposal == null && !around.switches().quarantines().isHeld()) {
       decide();
@@ -257,7 +154,7 @@ final class Rollout {
     return backlog.find(requestId).flatMap(request -> request.waitingFor).map(Refusal::getMessage);
   }
 
-  private void follow() {
+  private Tenant follow() {
     Tenant latest = around.ledger().tenantOrUnborn(tenant.id());
     if (latest.revision() != tenant.revision()) {
       if (!latest.version().equals(tenant.version())) {
@@ -267,6 +164,7 @@ final class Rollout {
       delivery.follow(latest);
       findNeeded();
     }
+    return tenant;
   }
 
   private void findNeeded() {

@@ -64,9 +64,9 @@ public final class Rollouts {
     if (!around.replica().owns(id)) {
       parked.add(new Parked(caller, call, around.nowMs() + PARKED_MS));
     } else if (call.getKind() == Call.Kind.COMMIT) {
-      change(id, rollout -> rollout.commit(caller, call));
+      change(id, rollout -> rollout.calls().commit(caller, call));
     } else if (call.getKind() == Call.Kind.CANCEL) {
-      change(id, rollout -> rollout.cancel(caller, call));
+      change(id, rollout -> rollout.calls().cancel(caller, call));
     } else if (call.getKind() == Call.Kind.AWAIT
         && around.ledger().archive().outcome(id, call.getRequestId()).isPresent()) {
       // An outcome never changes, so only its absence needs a read.
@@ -80,7 +80,7 @@ public final class Rollouts {
     if (call.getKind() == Call.Kind.VALIDATE) {
       dryRuns.take(caller, call);
     } else if (around.replica().owns(id)) {
-      change(id, rollout -> rollout.describe(caller, call));
+      change(id, rollout -> rollout.calls().describe(caller, call));
     }
   }
 

@@ -1,0 +1,140 @@
+package dev.hitless.controller.rollout;
+
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Obstacle;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Budget;
+import dev.hitless.policy.Policy;
+import dev.hitless.wire.ledger.Begin;
+import dev.hitless.wire.ledger.Step;
+import dev.hitless.wire.ledger.TenantRecord;
+import dev.hitless.wire.peer.Call;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Makes a wave from those of a tenant's requests that can go now, and holds or refuses the rest.
+ */
+final class WavePlanner {
+  private static final int MOST_STEPS = 256;
+  private static final int MOST_SHARED_BYTES = 4 << 20;
+  private static final long LEAST_ROOM_POLL_MS = 10;
+  private static final long MOST_ROOM_POLL_MS = 100;
+
+  private final Surroundings around;
+  private final Timer timer;
+  private final Backlog backlog;
+  private final Admission admission;
+  private final LivenessCheck liveness;
+
+  WavePlanner(Surroundings around, Timer timer, Backlog backlog, Runnable onNews) {
+    this.around = around;
+    this.timer = timer;
+    this.backlog = backlog;
+    admission = new Admission(around);
+    liveness = new LivenessCheck(around, onNews);
+  }
+
+  /** Returns the requests that have to wait. */
+  List<Request> fill(Collection<Request> requests, Tenant tenant, TenantRecord.Builder record) {
+    var begin = Begin.newBuilder().setReadFabricRevision(around.ledger().fabricRevision());
+    var waiting = new ArrayList<Request>();
+    Policy policy = tenant.committed();
+    long bytes = 0;
+    var budget = new Budget(around.tuning().inlineSteps());
+    for (Request request : requests) {
+      if (begin.getStepsCount() == MOST_STEPS || bytes > MOST_SHARED_BYTES) {
+        break;
+      } else if (backlog.isEnding(request)) {
+        continue;
+      }
+      request.queued = false;
+      Admission.Judgement judgement = admission.judge(request, tenant, policy, budget);
+      if (judgement instanceof Admission.Pending) {
+        // Whatever passed it would change the policy that it is being checked against.
+        break;
+      }
+      switch (liveness.review(judgement, request, tenant)) {
+        case Admission.Pending _ -> {}
+        case Admission.Go go when mayOvertake(request, go, waiting) -> {
+          int skipped = go.edits().result().version().value() - policy.version().value() - 1;
+          Step step = stepOf(request, go.edits()).setSkipped(skipped).build();
+          begin.addSteps(step);
+          bytes += step.getSerializedSize();
+          policy = go.edits().result();
+          around.out().count(Counters.Name.COMMITS_OVERTAKING, waiting.isEmpty() ? 0 : 1);
+        }
+        case Admission.Go _ -> waiting.add(request);
+        case Admission.Stop stop -> {
+          // Against a wave that may yet be aborted, no judgement is final.
+          if (begin.getStepsCount() == 0) {
+            hold(request, stop, waiting, tenant, record);
+          } else {
+            waiting.add(request);
+          }
+        }
+      }
+    }
+    if (begin.getStepsCount() > 0) {
+      record.setBegin(begin);
+    }
+    return waiting;
+  }
+
+  private void hold(
+      Request request,
+      Admission.Stop stop,
+      List<Request> waiting,
+      Tenant tenant,
+      TenantRecord.Builder record) {
+    Obstacle obstacle = stop.obstacle();
+    if (obstacle.passing()) {
+      around.out().count(Counters.Name.COMMITS_HELD_BACK, request.waitingFor.isEmpty() ? 1 : 0);
+      request.waitingFor = Optional.of(obstacle.refusal());
+      request.waitingForSwitches = stop.unreachable();
+      waiting.add(request);
+      if (stop.unreachable().isEmpty()) {
+        // Judging costs as much as the change is large, so a long wait is looked at less often.
+        long waitedMs = around.nowMs() - request.arrivedMs();
+        timer.reached(
+            around.nowMs() + Math.clamp(waitedMs / 16, LEAST_ROOM_POLL_MS, MOST_ROOM_POLL_MS));
+      }
+    } else if (request.call().getMalformed().isEmpty()
+        && waiting.stream().anyMatch(request::interferesWith)) {
+      // What is missing may be just what an earlier request is waiting to bring.
+      request.waitingFor = Optional.of(obstacle.refusal());
+      waiting.add(request);
+    } else if (!request.call().getMalformed().isEmpty() || backlog.isFresh(request)) {
+      backlog.refuse(record, tenant, request.id(), obstacle.refusal());
+    }
+  }
+
+  /**
+   * A change that interferes with a waiting one keeps its place for half of its time, as its author
+   * probably meant that order; but not one that takes the tenant off the switch being waited for.
+   */
+  private boolean mayOvertake(Request request, Admission.Go go, List<Request> waiting) {
+    return waiting.stream().noneMatch(request::interferesWith)
+        || waiting.stream()
+            .flatMap(other -> other.waitingForSwitches.stream())
+            .anyMatch(go.edits().difference().edits()::containsKey)
+        || timer.reached((request.arrivedMs() + request.deadlineMs()) / 2);
+  }
+
+  private Step.Builder stepOf(Request request, Draft.Edits edits) {
+    Call call = request.call();
+    around.out().emit(new Effect.Timed(Effect.Phase.QUEUE, around.nowMs() - request.arrivedMs()));
+    return Step.newBuilder()
+        .setRequestId(request.id())
+        .setFingerprint(call.getFingerprint())
+        .setTokenKey(call.getTokenKey())
+        .setDeadlineMs(around.replica().clocks().toAgreedMs(request.deadlineMs()))
+        .setDifference(edits.packed())
+        .setProvenance(call.getProvenance().toBuilder().setSource(edits.source()))
+        .setConfirmWithinMs(call.getConfirmWithinMs());
+  }
+}
