@@ -308,12 +308,20 @@ final class Backlog {
 
   private void keepWaiting(long turnMs) {
     for (Request request : requests.values()) {
-      if (request.room.isPresent() && request.waitingFor.isEmpty() && !isEnding(request)) {
-        request.queued = true;
-        if (timer.reached(request.lastChanceMs(place.lastWaveMs()))
-            || turnMs > request.lastChanceMs(0)) {
-          turnAway(request);
-        }
+      if (request.room.isEmpty() || isEnding(request)) {
+        continue;
+      }
+      request.queuedSinceMs = request.queued ? request.queuedSinceMs : around.nowMs();
+      request.queued = true;
+      if (request.waitingFor.isPresent()
+          && timer.reached(request.queuedSinceMs + request.quarterMs())) {
+        // What blocked it may be long gone, and it must not be refused for that.
+        request.waitingFor = Optional.empty();
+      }
+      if (request.waitingFor.isEmpty()
+          && (timer.reached(request.lastChanceMs(place.lastWaveMs()))
+              || turnMs > request.lastChanceMs(0))) {
+        turnAway(request);
       }
     }
   }

@@ -34,6 +34,8 @@ final class Request {
   /** It has waited for a turn or on its way here, and has not had a turn since. */
   boolean queued;
 
+  long queuedSinceMs;
+
   /** It came while the agents were still finding this controller, which is no fault of theirs. */
   boolean early;
 
@@ -64,8 +66,11 @@ final class Request {
    * quarter of its time, so a wave that an election has delayed turns nobody away.
    */
   long lastChanceMs(long lastWaveMs) {
-    long quarterMs = ((long) call.getTimeoutMs() + call.getTimeoutUsedMs()) / 4;
-    return deadlineMs() - Math.clamp(WAVES_OF_SLACK * lastWaveMs, quarterMs, 3 * quarterMs);
+    return deadlineMs() - Math.clamp(WAVES_OF_SLACK * lastWaveMs, quarterMs(), 3 * quarterMs());
+  }
+
+  long quarterMs() {
+    return ((long) call.getTimeoutMs() + call.getTimeoutUsedMs()) / 4;
   }
 
   Drafter drafter() {

@@ -123,6 +123,22 @@ class QueueTest extends ThreeSwitches {
         .anyMatch(Answer::hasUndecided);
   }
 
+  @Test
+  void aCommitThatOnceWaitedForASwitchIsNotRefusedForThatWhileItWaitsForItsTurn() {
+    bench.disconnect(CORE);
+    var change = new Change.Builder().put(CORE, rule(2));
+    CallId blocked = submit(call(change, Stage.COMMITTED).setTimeoutMs(100));
+    for (int more = 0; more < 2; more++) {
+      submit(call(change, Stage.COMMITTED));
+    }
+    bench.run(10);
+    neighbours(5_000).forEach(id -> submit(empty(id, "")));
+    bench.run(5);
+    bench.connect(CORE);
+
+    assertThat(bench.await(blocked).hasRefused()).isFalse();
+  }
+
   private long wavesBegun() {
     return bench.records.stream().filter(record -> record.getTenant().hasBegin()).count();
   }
