@@ -6,6 +6,8 @@ import dev.hitless.wire.agent.Reports;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
+import io.netty.channel.ConnectTimeoutException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +35,7 @@ final class Link implements Call.Listener {
   private @Nullable ManagedChannel spare;
   private long stream;
   private boolean heard;
-  private boolean tried;
+  private boolean refused;
   private boolean queued;
   private boolean closed;
   private final long madeNanos = System.nanoTime();
@@ -46,9 +48,9 @@ final class Link implements Call.Listener {
     this.owner = owner;
   }
 
-  /** Whether the first dial has had an outcome. */
-  boolean isTried() {
-    return tried;
+  /** Whether it has no stream, though nothing shows that the controller is away. */
+  boolean isMissing() {
+    return current == null && !refused && !closed;
   }
 
   Optional<Call> carrying(long wanted) {
@@ -112,7 +114,6 @@ final class Link implements Call.Listener {
     heard = false;
     call.sendSignOfLife(Reports.getDefaultInstance());
     stream = owner.open(call.controller());
-    markTried();
   }
 
   @Override
@@ -152,8 +153,10 @@ final class Link implements Call.Listener {
   private void missed(Status status) {
     complain(status);
     dialer.redialer().missed(address);
+    refused =
+        status.getCause() instanceof ConnectException
+            && !(status.getCause() instanceof ConnectTimeoutException);
     redialIfNeeded();
-    markTried();
   }
 
   /**
@@ -171,13 +174,6 @@ final class Link implements Call.Listener {
     if (!routine && !why.equals(complaint)) {
       complaint = why;
       log.warn("{} has no stream to controller {}: {}", dialer.id(), address, why);
-    }
-  }
-
-  private void markTried() {
-    if (!tried) {
-      tried = true;
-      owner.linkTried();
     }
   }
 

@@ -40,7 +40,6 @@ public final class Links implements AutoCloseable {
   private final Map<ControllerAddress, Link> links = new LinkedHashMap<>();
   private final List<RelayedLink> relays = new ArrayList<>();
   private final RelayChoice relayChoice = new RelayChoice(nowMs());
-  private final CompletableFuture<Void> tried = new CompletableFuture<>();
   private final ScheduledFuture<?> beat;
   private final LongSupplier coreProgress;
   private final StallDetector coreStall = new StallDetector();
@@ -141,11 +140,10 @@ public final class Links implements AutoCloseable {
     call.hangUp();
   }
 
-  /**
-   * Completes once each controller has answered, or proved to be away. A paused one does neither.
-   */
-  public CompletableFuture<Void> tried() {
-    return tried.copy();
+  /** Completes once each controller has answered, is away, or has been waited for long enough. */
+  public CompletableFuture<Void> connected(ConnectWait wait) {
+    return wait.await(
+        dialer.loop(), () -> (int) links.values().stream().filter(Link::isMissing).count());
   }
 
   /** Those given at the start, or the last that a controller named. */
@@ -175,12 +173,6 @@ public final class Links implements AutoCloseable {
 
   CompletableFuture<Void> emit(Event event) {
     return core.apply(event);
-  }
-
-  void linkTried() {
-    if (links.values().stream().allMatch(Link::isTried)) {
-      tried.complete(null);
-    }
   }
 
   void follow(List<String> named) {

@@ -1,6 +1,7 @@
 package dev.hitless.agent.process;
 
 import dev.hitless.agent.disk.Witness;
+import dev.hitless.agent.link.ConnectWait;
 import dev.hitless.agent.link.Redialer;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
@@ -17,6 +18,7 @@ record Facilities(
     Executor disk,
     EventLoopGroup linkLoops,
     Redialer redialer,
+    ConnectWait connectWait,
     Witness witness,
     Duration rereadPeriod,
     CompletableFuture<Void> rehearsed) {}

@@ -1,6 +1,7 @@
 package dev.hitless.agent.process;
 
 import dev.hitless.agent.disk.Witness;
+import dev.hitless.agent.link.ConnectWait;
 import dev.hitless.agent.link.Redialer;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.policy.SwitchId;
@@ -22,6 +23,12 @@ import java.util.stream.Stream;
 
 /** The agents of one process, each pinned to one of a few threads. Thread-safe. */
 final class Host implements AutoCloseable {
+  /**
+   * A demoted agent waits this long to close its connections and exit. That is code which it has
+   * never run, and on a weak CPU it would hold up its successor's first orders.
+   */
+  static final Duration LINGER = Duration.ofSeconds(1);
+
   private static final int AGENTS_PER_THREAD = 12;
   private static final int MOST_THREADS = 4;
 
@@ -48,7 +55,9 @@ final class Host implements AutoCloseable {
             new DefaultThreadFactory("disk", true));
     var rehearsed = CompletableFuture.runAsync(Rehearsal::run, disk);
     var redialer = new Redialer(linkLoops, assignments.size());
-    facilities = new Facilities(disk, linkLoops, redialer, witness, rereadPeriod, rehearsed);
+    facilities =
+        new Facilities(
+            disk, linkLoops, redialer, new ConnectWait(), witness, rereadPeriod, rehearsed);
     List<Turnstile> turnstiles =
         Stream.generate(() -> new Turnstile(loops.next())).limit(threads).toList();
     for (Assignment assignment : assignments) {
@@ -102,7 +111,10 @@ final class Host implements AutoCloseable {
 
   /** Waits until every agent is demoted or has failed, and says whether none has failed. */
   boolean awaitFinished() {
-    finished.join();
+    finished
+        .thenRunAsync(
+            () -> {}, CompletableFuture.delayedExecutor(LINGER.toMillis(), TimeUnit.MILLISECONDS))
+        .join();
     return switches().stream().map(this::stateOf).noneMatch(Station.State.FAILED::equals);
   }
 

@@ -19,9 +19,6 @@ final class Station {
   private static final Logger log = LoggerFactory.getLogger(Station.class);
   private static final long RECONNECT_MS = 100;
 
-  /** How long a takeover waits for a controller that neither answers nor refuses. */
-  private static final long LINK_WAIT_MS = 2_000;
-
   enum State {
     STARTING,
     /** For a controller to admit it. */
@@ -87,6 +84,7 @@ final class Station {
       var fresh = new Session(assignment, facilities, loop, agent, device);
       session = fresh;
       fresh.ended().thenAccept(end -> ended(fresh, end));
+      log.info("Connected to switch {}", assignment.id());
       // With nobody to take the switch from, every wait would only leave it untended for longer.
       var mayDemote = hasServed ? CompletableFuture.completedFuture(false) : device.hasHadMaster();
       mayDemote
@@ -96,7 +94,7 @@ final class Station {
   }
 
   private CompletableFuture<Void> readyToSucceed(Session fresh) {
-    var linked = fresh.links().tried().orTimeout(LINK_WAIT_MS, TimeUnit.MILLISECONDS);
+    var linked = fresh.links().connected(facilities.connectWait());
     return CompletableFuture.allOf(linked, facilities.rehearsed());
   }
 
