@@ -20,7 +20,7 @@ public final class Agent {
   private static final int TURNS_PER_BACKGROUND_TURN = 16;
 
   private final SwitchId id;
-  private final Outbox outbox = new Outbox();
+  private final Outbox outbox = new Outbox(() -> this.streams.tellOfDemotion());
   private final Tables tables = new Tables();
   private final Suspicion suspicion = new Suspicion();
   private final Streams streams = new Streams(outbox, suspicion);
@@ -95,7 +95,7 @@ public final class Agent {
         identification.lookAgain();
       }
       case Event.Checked(boolean switchWasHeard) -> progress.check(switchWasHeard);
-      case Event.Demoted _ -> outbox.stop(new Effect.Replaced());
+      case Event.Demoted _ -> outbox.stopAsReplaced();
       case Event.Reply reply -> outbox.resume(reply);
     }
     if (fence != null && outbox.isIdle()) {

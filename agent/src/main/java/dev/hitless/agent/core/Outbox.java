@@ -13,11 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects an agent's effects, and remembers what is to follow its one request under way. */
 final class Outbox {
+  private final Runnable farewell;
   private List<Effect> effects = new ArrayList<>();
   private @Nullable Consumer<Event.Reply> awaiting;
   private Effect.@Nullable Request underWay;
   private long requestCount;
   private boolean stopped;
+
+  /** The farewell emits the last effects of an agent that another has replaced. */
+  Outbox(Runnable farewell) {
+    this.farewell = farewell;
+  }
 
   void emit(Effect effect) {
     effects.add(effect);
@@ -50,7 +56,7 @@ final class Outbox {
           if (reply instanceof Event.RoleKnown(RoleState state) && state.role() == Role.MASTER) {
             then.run();
           } else {
-            stop(new Effect.Replaced());
+            stopAsReplaced();
           }
         });
   }
@@ -86,6 +92,11 @@ final class Outbox {
     awaiting = null;
     underWay = null;
     then.accept(reply);
+  }
+
+  void stopAsReplaced() {
+    farewell.run();
+    stop(new Effect.Replaced());
   }
 
   void stop(Effect last) {

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.wire.agent.Demoted;
 import dev.hitless.wire.agent.Drifted;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -85,12 +86,21 @@ final class Streams {
   /** This confirms nothing, so it is never held back. */
   void tellOfDrift() {
     var drifted = Report.newBuilder().setDrifted(Drifted.getDefaultInstance()).build();
-    for (Inbox inbox : where(each -> each.isGreeted() && !each.isToldOfDrift())) {
-      if (held.stream().noneMatch(each -> each.inbox() == inbox && each.isHello())) {
-        inbox.noteToldOfDrift();
-        emit(inbox, List.of(drifted));
-      }
+    for (Inbox inbox : where(each -> hasSentHello(each) && !each.isToldOfDrift())) {
+      inbox.noteToldOfDrift();
+      emit(inbox, List.of(drifted));
     }
+  }
+
+  /** The controllers accept no successor while this agent may still be serving. */
+  void tellOfDemotion() {
+    var demoted = Report.newBuilder().setDemoted(Demoted.getDefaultInstance()).build();
+    where(this::hasSentHello).forEach(inbox -> emit(inbox, List.of(demoted)));
+  }
+
+  private boolean hasSentHello(Inbox inbox) {
+    return inbox.isGreeted()
+        && held.stream().noneMatch(each -> each.inbox() == inbox && each.isHello());
   }
 
   boolean holdsReports() {

@@ -164,7 +164,7 @@ final class Takeover {
     long stored = disk.generation();
     if (formerGeneration > 0 && stored > formerGeneration) {
       // A successor came while this agent was cut off from the switch, and no demotion reached it.
-      outbox.stop(new Effect.Replaced());
+      outbox.stopAsReplaced();
     } else if (formerGeneration == 0 && strays > 0 && !signed && tables.isEmpty()) {
       outbox.stop(
           new Effect.Unfit(

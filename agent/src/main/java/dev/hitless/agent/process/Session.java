@@ -17,6 +17,7 @@ import dev.hitless.wire.agent.Report;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
@@ -238,16 +239,24 @@ final class Session {
 
   private void end(End end) {
     if (!closed) {
-      close();
+      close(end instanceof End.Replaced ? Host.LINGER : Duration.ZERO);
       ended.complete(end);
     }
   }
 
   void close() {
+    close(Duration.ZERO);
+  }
+
+  private void close(Duration linger) {
     closed = true;
     rereads.cancel(false);
     checks.cancel(false);
-    links.close();
+    if (linger.isZero()) {
+      links.close();
+    } else {
+      loop.schedule(links::close, linger.toMillis(), TimeUnit.MILLISECONDS);
+    }
     device.close();
     serving.complete(null);
   }

@@ -116,6 +116,23 @@ class TakeoverTest {
   }
 
   @Test
+  void aDemotedAgentSaysSoOnlyWhereItHasSaidHello() {
+    Rig.Running old = rig.serving();
+    old.tell(new Event.StreamOpened(2, "c2"));
+    old.seen.clear();
+
+    old.tell(new Event.Demoted());
+
+    assertThat(old.seen).hasSize(2).endsWith(new Effect.Replaced());
+    assertThat(old.seen.getFirst())
+        .matches(
+            said ->
+                said instanceof Effect.Send(long stream, var reports)
+                    && stream == 1
+                    && reports.getFirst().hasDemoted());
+  }
+
+  @Test
   void anEpochStoredJustBeforeTheDemotionReachesTheSuccessor() {
     Rig.Running old = rig.serving();
     Rig.Running fresh = rig.starting();

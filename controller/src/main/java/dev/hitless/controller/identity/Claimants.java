@@ -35,7 +35,7 @@ public final class Claimants {
   private static final int MAX_STREAMS_PER_SWITCH = 8;
   private static final long EXPIRE_EVERY_MS = 20;
 
-  /** A demoted agent ends its streams at once, so an upgrade waits this long only if it hangs. */
+  /** A demoted agent says so at once, so an upgrade waits this long only if it hangs. */
   private static final long PREDECESSOR_TIMEOUT_MS = 250;
 
   private final Surroundings around;
@@ -56,6 +56,8 @@ public final class Claimants {
   public void onReport(StreamId stream, Report report) {
     if (report.hasClaim() || report.hasHello()) {
       onClaim(new Claimant(stream, report));
+    } else if (report.hasDemoted()) {
+      onLost(stream);
     } else if (Echoes.isAnswer(report)) {
       echoes.onAnswer(stream, report);
     } else {

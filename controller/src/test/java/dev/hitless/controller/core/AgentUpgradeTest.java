@@ -9,6 +9,7 @@ import dev.hitless.controller.event.StreamId;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
+import dev.hitless.wire.agent.Demoted;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Stage;
@@ -83,7 +84,8 @@ class AgentUpgradeTest extends ThreeSwitches {
     agent.claim.setNameHash(SwitchIdentity.hashOf(id));
     List<StreamId> old = bench.streamsOf(id);
     StreamId successor = bench.connect(id, Report.newBuilder().setClaim(agent.claim).build());
-    old.forEach(stream -> bench.tellAll(new Event.AgentLost(stream)));
+    var demoted = Report.newBuilder().setDemoted(Demoted.getDefaultInstance()).build();
+    old.forEach(stream -> bench.tellAll(new Event.AgentSaid(stream, demoted)));
     return successor;
   }
 
