@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from . import frames, policy, tables
+from .disks import Disks
 from .lab import hitless
 from .processes import Processes
 from .record import AuditError, now, wait_until
@@ -22,6 +23,7 @@ class Faults:
         self.processes = Processes(lab)
         self._controllers, self._agents = self.processes.controllers, self.processes.agents
         self._relays = Relays(self.processes.diallers)
+        self._disks = Disks(lab.folder)
         self._away = set()
         for each in self._agents.values():
             # An old and a new agent can't share it.
@@ -39,7 +41,7 @@ class Faults:
             self._controllers[victim] = Processes(self._lab).controllers[victim]
 
     def kill_all_controllers(self):
-        """They come back behind relays, which all cuts need. Their disks are copied for later."""
+        """They come back fit for cuts and slow disks. Their disks are copied for later."""
         with self._fault("killAllControllers"):
             for each in self._controllers.values():
                 each.send(signal.SIGKILL)
@@ -52,6 +54,7 @@ class Faults:
                     self._relays.open(name, int(address.partition(":")[2]))
                     place = each.command.index(f"{flag}={address}")
                     each.command[place] = f"{flag}={address.replace(FRONT, BEHIND)}"
+                each.command = self._disks.command(name, each.command)
                 each.start()
 
     def kill_leader(self, disk):
@@ -74,6 +77,42 @@ class Faults:
         side = [victim, *stranded]
         with self._fault("isolateController"), self._relays.cutting(side, self._others(victim)):
             time.sleep(seconds)
+
+    def slow_disk(self, role, delay_ms):
+        """It lasts until that controller neither leads nor owns, and every tenant has committed."""
+        victim = self._controller(role)
+        with self._fault("slowDisk"), self._disks.slowing(victim, delay_ms):
+            wait_until(f"{victim} doesn't lead", lambda: self._leader() != victim)
+            wait_until(f"{victim}'s shards move", lambda: victim not in self._owners(victim))
+            self._await_commits()
+
+    def cut_between(self, role):
+        """Cuts that controller from a follower, until every tenant has committed."""
+        leader = self._leader()
+        first, second = random.sample(self._others(leader), 2)
+        one = leader if role == "leader" else first
+        with self._fault("cutBetween"), self._relays.cutting([one], [second]):
+            self._await_commits()
+
+    def cut_from_switch(self, role):
+        """It lasts until every tenant has committed, which takes that switch."""
+        victim, switch = self._controller(role), random.choice(policy.LEAVES)
+        with self._fault("cutBetween", [switch]), self._relays.cutting([victim], [switch]):
+            self._await_commits()
+
+    def hang_switch(self):
+        """Its agent runs on. It lasts until every controller calls the switch unreachable."""
+        switch = random.choice(list(self._agents))
+        with self._fault("hangSwitches", [switch], recover=False):
+            wake = self.processes.switches[switch].pause()
+            for name in self._awake():
+                path = f"/v1/switches/{switch}"
+                wait_until(
+                    f"{name} calls {switch} unreachable",
+                    lambda: self._lab.read(name, path).get("reachable") is False,
+                )
+            wake()
+        self._await_recovery()
 
     def zombie(self, seconds, meanwhile=lambda: None):
         """Pauses the leader with writes on their way, which arrive once the switches are fenced.
@@ -208,6 +247,17 @@ class Faults:
         self._await_switches(lambda switch: switch["reachable"])
         wait_until("all have shards", lambda: self._owners(None) >= set(self._awake()))
 
+    def _await_commits(self):
+        """Until every tenant that has operators has a commit in force that was sent after now."""
+        began = now()
+        tenants = {each["tenant"] for each in self._record.of("request")}
+
+        def done():
+            recent = [each for each in self._record.of("request") if each["sent"] > began]
+            return {each["tenant"] for each in recent if _is_in_force(each)}
+
+        wait_until("every tenant commits in spite of the fault", lambda: done() >= tenants)
+
     def _await_replacement(self, victim):
         wait_until("its shards move", lambda: victim not in self._owners(victim))
         epoch = wait_until("the epoch is known", lambda: self._cluster().get("epoch"))
@@ -234,6 +284,10 @@ class Faults:
 
     def _leader(self):
         return wait_until("there is a leader", lambda: self._cluster().get("leader"))
+
+    def _controller(self, role):
+        leader = self._leader()
+        return leader if role == "leader" else random.choice(self._others(leader))
 
     def _awake(self):
         return [name for name in self._controllers if name not in self._away]
@@ -265,3 +319,7 @@ class Faults:
 
     def _old_disk(self, name):
         return self._lab.folder / "old-disks" / name
+
+
+def _is_in_force(request):
+    return any(answer["state"] in ("IN_FORCE", "COLLECTED") for answer in request["answers"])

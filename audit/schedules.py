@@ -12,6 +12,10 @@ def short(faults):
     faults.kill_agents()
     faults.isolate_leader(2)
     faults.kill_leader(disk="old")
+    faults.slow_disk("leader", 300)
+    faults.cut_between("follower")
+    faults.cut_from_switch("follower")
+    faults.hang_switch()
 
 
 def long(faults):
@@ -32,6 +36,16 @@ def long(faults):
     _trouble_for_agents(faults)
     _cut_links(faults)
     faults.reboot_switch("leaf-2", disk="old")
+    _partial_faults(faults)
+
+
+def _partial_faults(faults):
+    faults.slow_disk("follower", 300)
+    faults.slow_disk("leader", 1000)
+    faults.slow_disk("follower", 1000)
+    faults.cut_between("leader")
+    faults.cut_from_switch("leader")
+    faults.hang_switch()
 
 
 def _trouble_for_agents(faults):

@@ -7,6 +7,7 @@ from collections import defaultdict
 
 from .. import policy
 
+_STOP_PACKETS = ("rebootSwitches", "pauseSwitches", "hangSwitches", "cutLink")
 # A packet may be under way when a switch fails, and its queue takes a moment to drain afterwards.
 _IN_FLIGHT_S = 1
 
@@ -56,9 +57,7 @@ class History:
             events[event["kind"], event["tenant"]].append(event)
         self.tenants = [Tenant(t, events["request", t], events["read", t]) for t in policy.TENANTS]
 
-    def was_down(
-        self, switches, began, ended, verbs=("rebootSwitches", "pauseSwitches", "cutLink")
-    ):
+    def was_down(self, switches, began, ended, verbs=_STOP_PACKETS):
         """Faults of controllers and agents excuse nothing, and a cut only paths with both ends."""
         return any(
             fault["do"] in verbs
