@@ -1,5 +1,7 @@
 package dev.hitless.policy;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -63,7 +65,8 @@ public final class Fabric {
 
   /** Collects switches, then links. */
   public static final class Builder {
-    private final SortedMap<SwitchId, Switch> switches = new TreeMap<>();
+    // Mostly in order already, which makes sorting it cheap.
+    private final Map<SwitchId, Switch> switches = new LinkedHashMap<>();
     // Of the switches whose links have changed here. The others stay as they are.
     private final Map<SwitchId, SortedMap<Integer, LinkEnd>> changedLinks = new HashMap<>();
 
@@ -135,7 +138,9 @@ public final class Fabric {
     public Fabric build() {
       var frozen = new LinkedHashMap<SwitchId, Switch>();
       var byDatapath = new HashMap<DatapathId, SwitchId>();
-      for (Switch each : switches.values()) {
+      var sorted = new ArrayList<>(switches.values());
+      sorted.sort(Comparator.comparing(Switch::id));
+      for (Switch each : sorted) {
         DatapathId datapath = each.datapath();
         SwitchId other =
             datapath.equals(DatapathId.NONE) ? null : byDatapath.put(datapath, each.id());
@@ -154,8 +159,11 @@ public final class Fabric {
                     each.capacity(),
                     each.draining(),
                     datapath,
-                    Collections.unmodifiableSortedMap(new TreeMap<>(links))));
+                    Collections.unmodifiableSortedMap(links)));
       }
+      // What was built now has those maps, so a later change must copy them.
+      switches.putAll(frozen);
+      changedLinks.clear();
       return new Fabric(Collections.unmodifiableMap(frozen));
     }
   }

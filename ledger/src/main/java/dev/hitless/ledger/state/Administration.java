@@ -211,7 +211,7 @@ final class Administration {
         put.hasPatch()
             ? put.getPatch()
             : FabricPatches.between(fabric, FabricSpecs.read(put.getFabric()));
-    var change = new FabricChange(fabric, FabricPatches.apply(fabric, patch), tenants);
+    var change = FabricChange.of(fabric, patch, tenants);
     Optional<Obstacle> obstacle = change.obstacle();
     if (obstacle.isEmpty()) {
       Set<SwitchId> removed = change.removed();

@@ -1,5 +1,10 @@
 package dev.hitless.ledger.state;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.stream.Stream;
+import dev.hitless.wire.ledger.FabricPatch;
+import dev.hitless.protocol.FabricPatches;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
@@ -13,8 +18,28 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The step from one fabric to the next, and what the tenants' live versions have against it. */
-record FabricChange(Fabric before, Fabric after, Tenants tenants) {
+record FabricChange(
+    Fabric before, Fabric after, Map<SwitchId, Set<Integer>> namedPorts, Tenants tenants) {
   private static final int MOST_NAMED = 10;
+
+  static FabricChange of(Fabric before, FabricPatch patch, Tenants tenants) {
+    var ports = new HashMap<SwitchId, Set<Integer>>();
+    Stream.concat(patch.getRemovedLinksList().stream(), patch.getLinksList().stream())
+        .flatMap(link -> Stream.of(link.getA(), link.getB()))
+        .forEach(
+            end ->
+                ports
+                    .computeIfAbsent(new SwitchId(end.getSwitch()), _ -> new TreeSet<>())
+                    .add(end.getPort()));
+    return new FabricChange(before, FabricPatches.apply(before, patch), ports, tenants);
+  }
+
+  /** The ports that were in no link, and now are. */
+  private Set<Integer> linked(Fabric.Switch old) {
+    var ports = new TreeSet<>(namedPorts.getOrDefault(old.id(), Set.of()));
+    ports.removeIf(old.links()::containsKey);
+    return ports;
+  }
 
   Set<SwitchId> removed() {
     return before.switches().stream()
@@ -33,14 +58,7 @@ record FabricChange(Fabric before, Fabric after, Tenants tenants) {
   /** The switches that are new or have a new link, and must hear of it before anything uses it. */
   List<SwitchId> rewired() {
     return after.switches().stream()
-        .filter(
-            next ->
-                before
-                    .find(next.id())
-                    .map(
-                        old ->
-                            old != next && !old.links().keySet().containsAll(next.links().keySet()))
-                    .orElse(true))
+        .filter(next -> before.find(next.id()).map(old -> !linked(old).isEmpty()).orElse(true))
         .map(Fabric.Switch::id)
         .toList();
   }
@@ -56,7 +74,7 @@ record FabricChange(Fabric before, Fabric after, Tenants tenants) {
     SwitchId id = old.id();
     int fullest = tenants.on(id).room.fullest();
     Fabric.Switch next = after.find(id).orElse(null);
-    if (fullest == 0) {
+    if (fullest == 0 || old.equals(next)) {
       return Optional.empty();
     } else if (next == null) {
       return usedBy(id, _ -> true)
@@ -76,16 +94,12 @@ record FabricChange(Fabric before, Fabric after, Tenants tenants) {
               + next.capacity()
               + ". Move tenants off it first");
     }
-    if (old.links().equals(next.links())) {
-      return Optional.empty();
-    }
-    var changed = new TreeSet<>(old.links().keySet());
+    var changed = new TreeSet<>(namedPorts.getOrDefault(id, Set.of()));
     changed.removeIf(port -> peerOf(old, port).equals(peerOf(next, port)));
-    var linked = new TreeSet<>(next.links().keySet());
-    linked.removeAll(old.links().keySet());
-    changed.addAll(linked);
+    Set<Integer> linked = linked(old);
     Holdings held = tenants.on(id);
-    if (changed.stream().noneMatch(held::sendsTo) && !held.hasAttachmentOn(linked::contains)) {
+    if (changed.stream().noneMatch(held::sendsTo)
+        && (linked.isEmpty() || !held.hasAttachmentOn(linked::contains))) {
       return Optional.empty();
     }
     return usedBy(
