@@ -7,6 +7,8 @@ import dev.hitless.trust.limit.Budget;
 
 /** One call's part of the {@link CallBudgets}. One thread at a time changes its size. */
 final class CallMemory {
+  private static final long MAX_QUICK_BYTES = 1 << 20;
+
   private final CallBudgets.Kind kind;
   private final Budget.Claim small;
   private final Budget.Claim large;
@@ -29,6 +31,11 @@ final class CallMemory {
 
   boolean isSmall() {
     return bytes <= CALL_BYTES;
+  }
+
+  /** Whether its body takes more than a few milliseconds to parse. */
+  boolean isSlowToParse() {
+    return bytes > MAX_QUICK_BYTES;
   }
 
   /** Throws the answer for the client if there is no room. */

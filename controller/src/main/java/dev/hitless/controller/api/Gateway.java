@@ -109,13 +109,20 @@ public final class Gateway {
     return endpoint.permission().changes() ? OpenCall.Work.COMMIT : OpenCall.Work.READ;
   }
 
+  private static Message parse(OpenCall call, Supplier<Message> parser) {
+    if (call.memory().isSlowToParse()) {
+      LargeAnswers.awaitTurn();
+    }
+    return parser.get();
+  }
+
   private Message run(
       Endpoint<?, ?> endpoint, Caller caller, OpenCall call, Supplier<Message> parser) {
     Message request = endpoint.emptyRequest();
     boolean authorised = false;
     Message answer;
     try {
-      request = largeAnswers.resultWithin(caller.secretHash(), parser);
+      request = largeAnswers.resultWithin(caller.secretHash(), () -> parse(call, parser));
       if (endpoint.needsCluster()) {
         tokens.requireValid(caller);
       } else {

@@ -104,9 +104,10 @@ final class OpenCall {
     }
     stage = Stage.WORKING;
     work = kind;
-    // Virtual threads take turns, and thousands of other calls may be ahead.
+    // Virtual threads take turns, and thousands of other calls may be ahead. Nor is one ever
+    // interrupted for another, so a few that parse large bodies would stop all the rest.
     Thread.Builder threads =
-        kind == Work.ADMINISTRATION ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
+        kind == Work.ADMINISTRATION || memory.isSlowToParse() ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
     var over = new CompletableFuture<Boolean>();
     worker =
         threads
