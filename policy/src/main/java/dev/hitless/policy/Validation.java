@@ -28,13 +28,20 @@ public final class Validation {
    * as copying the slices that it touches.
    */
   public static Change difference(Fabric fabric, Policy before, Change change) {
+    change
+        .edits()
+        .forEach(
+            (id, edit) -> {
+              if (!edit.put().isEmpty()) {
+                fabric.require(id);
+              }
+            });
     Change difference = before.differenceMadeBy(change);
     if (difference.entryCount() > Change.MOST_ENTRIES) {
       throw new InvalidPolicyException(
           "this change adds and removes %,d rules and attachments, and the limit is %,d. Split it"
               .formatted(difference.entryCount(), Change.MOST_ENTRIES));
     }
-    difference.edits().keySet().forEach(fabric::require);
     return difference;
   }
 

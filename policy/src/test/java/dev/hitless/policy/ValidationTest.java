@@ -56,6 +56,16 @@ class ValidationTest {
   }
 
   @Test
+  void aChangeNamesOnlySoManySwitches() {
+    var change = new Change.Builder();
+    for (int each = 0; each < Change.MAX_SWITCHES; each++) {
+      change.put(new SwitchId("s" + each), HOST);
+    }
+    change.put(new SwitchId("s0"), DELIVER);
+    assertThatThrownBy(() -> change.put(LEAF, HOST)).hasMessageContaining("100,000 switches");
+  }
+
+  @Test
   void namesWhatIsWrong() {
     Fabric fabric = fabric(false);
     assertRefused(
