@@ -41,6 +41,8 @@ a commit of this repository. Read the first two entries first.
 - [One ledger write on a commit's path, against two](one-ledger-write.md)
 - [Which flips a commit waits for](fewer-flips.md)
 - [Shards are spread over all controllers](shard-placement.md)
+- [Checking ambiguity by splitting on bits](ambiguity.md)
+- [Long work leaves the deciding thread](workers.md)
 - [Wide waves take turns](wide-waves.md)
 - [A fresh JVM rehearses before it serves](warm-up.md)
 - [Garbage collectors and large pages](collectors-and-pages.md)

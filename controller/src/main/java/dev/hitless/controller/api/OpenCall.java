@@ -107,7 +107,9 @@ final class OpenCall {
     // Virtual threads take turns, and thousands of other calls may be ahead. Nor is one ever
     // interrupted for another, so a few that parse large bodies would stop all the rest.
     Thread.Builder threads =
-        kind == Work.ADMINISTRATION || memory.isSlowToParse() ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
+        kind == Work.ADMINISTRATION || memory.isSlowToParse()
+            ? Thread.ofPlatform().daemon()
+            : Thread.ofVirtual();
     var over = new CompletableFuture<Boolean>();
     worker =
         threads

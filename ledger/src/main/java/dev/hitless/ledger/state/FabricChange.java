@@ -1,21 +1,21 @@
 package dev.hitless.ledger.state;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.stream.Stream;
-import dev.hitless.wire.ledger.FabricPatch;
-import dev.hitless.protocol.FabricPatches;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FabricPatches;
+import dev.hitless.wire.ledger.FabricPatch;
 import dev.hitless.wire.ledger.Refusal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The step from one fabric to the next, and what the tenants' live versions have against it. */
 record FabricChange(
