@@ -13,6 +13,7 @@ a commit of this repository. Read the first two entries first.
 - [Room and attachments are settled in the ledger](room-in-the-ledger.md)
 - [When an old version may go: a grace period, or barriers](draining.md)
 - [A busy tenant's commits share waves](waves.md)
+- [A failed commit leaves nothing in the way](failed-commits.md)
 - [A takeover compares digests, and reads nothing back](takeover.md)
 - [What a new owner says is in force](in-force-after-a-takeover.md)
 - [A restore skips ahead, and is a versioned change](restore.md)

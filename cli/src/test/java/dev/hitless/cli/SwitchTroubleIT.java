@@ -182,7 +182,7 @@ class SwitchTroubleIT {
       }
       assertThat(lab.committed(change(deliver(2)).setTimeoutMs(10_000)).getVersion()).isEqualTo(3);
 
-      // The switch carries out the failed commit's prepare, and no agent is there to undo it.
+      // If the switch now carries out the failed commit's prepare, no agent is there to undo it.
       lab.silence("spine-1");
     } finally {
       lab.parts().switches().resume(spines);

@@ -9,6 +9,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.LedgerRecord;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,25 @@ class LeftoversTest extends OneSwitchLedger {
     beginUnchanged(0);
 
     assertThat(needed()).containsExactly(LEAF);
+  }
+
+  @Test
+  void aSwitchThatIsNeededStaysSoAfterAWaveThatBeginsASeries() {
+    for (int size = 5; size <= 6; size++) {
+      ledger.apply(begin(ACME, "r" + size, rules(1, size)));
+      abort();
+    }
+    beginUnchanged(0);
+
+    assertThat(needed()).containsExactly(LEAF);
+  }
+
+  @Test
+  void aRestoreKeepsWhatPacketsSeeAndNotTheAbortedRow() {
+    var stamp = new Stamp(new Version(2), new Version(1));
+
+    assertThat(LiveSlice.ABSENT.keeping(prepared, List.of(stamp), false).seenBy(stamp))
+        .isEqualTo(rules(1, 3));
   }
 
   @Test

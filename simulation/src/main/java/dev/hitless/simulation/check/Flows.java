@@ -58,7 +58,7 @@ final class Flows {
 
   /** Of a row that serves several, the oldest. */
   static int versionOf(Flow row) {
-    return Math.max(floorOf(row), (int) row.match().value(Field.ETH_SRC));
+    return Math.max((int) (metadata(row) >>> 32), (int) row.match().value(Field.ETH_SRC));
   }
 
   /** Whether the packets that take that row see a rule or a delivery. */

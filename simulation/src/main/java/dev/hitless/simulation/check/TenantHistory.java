@@ -170,7 +170,7 @@ public final class TenantHistory {
   }
 
   /** Whether a packet of that version can come to that switch. */
-  boolean reaches(int version, SwitchId on) {
+  public boolean reaches(int version, SwitchId on) {
     Lost known = lost.get(version);
     return (known == null ? reached.get(version) : known.reached()).contains(on);
   }

@@ -8,6 +8,7 @@ import dev.hitless.simulation.check.TenantHistory;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
 import dev.hitless.simulation.cluster.SwitchNode;
+import dev.hitless.simulation.cluster.Tripwire.Moment;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Dice;
 import dev.hitless.simulation.engine.Engine;
@@ -20,6 +21,7 @@ import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Switches fall silent together, and commits that change them come before anybody has noticed, and
@@ -27,6 +29,12 @@ import java.util.ArrayList;
  */
 final class FailedCommits {
   private static final long SILENT_MICROS = 25 * SECOND;
+
+  private enum Silence {
+    REPORTS_LOST,
+    ORDERS_LOST,
+    HUNG
+  }
 
   private final Finale finale;
   private final Cluster cluster;
@@ -44,8 +52,15 @@ final class FailedCommits {
   }
 
   void play() {
-    var healthy = new ArrayList<>(cluster.sites());
-    healthy.removeIf(site -> tenant.at(tenant.latest()).on(site.id()).isEmpty());
+    cluster.sites().stream()
+        .filter(site -> !hasEntriesOn(site) && tenant.reaches(tenant.latest(), site.id()))
+        .findFirst()
+        .ifPresent(
+            site -> {
+              failAtPrepare(site);
+              finale.settling().await("after " + site + " came back");
+            });
+    var healthy = new ArrayList<>(cluster.sites().stream().filter(this::hasEntriesOn).toList());
     var silent = new ArrayList<SwitchNode>();
     for (int count = dice.between(1, 3); count > 0 && !healthy.isEmpty(); count--) {
       silent.add(healthy.remove(dice.between(0, healthy.size() - 1)));
@@ -54,7 +69,7 @@ final class FailedCommits {
     if (!silent.isEmpty() && dice.percent(50)) {
       requireMade(change(silent.getFirst().id()));
     }
-    silent.forEach(this::silence);
+    silent.forEach(site -> silence(site, dice.oneOf(List.of(Silence.values())), SILENT_MICROS));
     for (int left = silent.isEmpty() ? 0 : dice.between(1, 4); left > 0; left--) {
       int timeoutMs = (int) dice.spread(20, 2_000);
       await(finale.operators().submitWithin(tenant, change(dice.oneOf(silent).id()), timeoutMs));
@@ -70,22 +85,39 @@ final class FailedCommits {
       requireMade(healthy.isEmpty() ? Amendment.NOTHING : change(dice.oneOf(healthy).id()));
       engine.runFor(dice.spread(MILLISECOND, SECOND));
     }
+    if (!healthy.isEmpty()) {
+      failAtPrepare(dice.oneOf(healthy));
+    }
     engine.runFor(SILENT_MICROS);
     finale.settling().await("after " + silent + " came back");
   }
 
-  /** It may get the prepare and lose only the answer, or never see it, or hang with it. */
-  private void silence(SwitchNode site) {
-    int way = dice.between(0, 2);
+  /**
+   * The switch gets a prepare, and its answer is lost. Where that makes a leftover that is not
+   * harmless, the next commit may be refused, but its packets must not meet the prepared rule.
+   */
+  private void failAtPrepare(SwitchNode site) {
+    cluster.tripwire().arm(Moment.BEGIN_PROPOSED, _ -> silence(site, Silence.REPORTS_LOST, SECOND));
+    await(finale.operators().submitWithin(tenant, change(site.id()), 200));
+    cluster.tripwire().disarm();
+    await(finale.operators().submitWithin(tenant, Amendment.NOTHING, 200));
+    engine.runFor(SECOND);
+  }
+
+  private void silence(SwitchNode site, Silence silence, long micros) {
     for (ControllerNode each : cluster.controllers()) {
       Trouble trouble =
-          switch (way) {
-            case 0 -> cluster.network().cut(site.host(), each.host());
-            case 1 -> cluster.network().cut(each.host(), site.host());
-            default -> site.frozen();
+          switch (silence) {
+            case REPORTS_LOST -> cluster.network().cut(site.host(), each.host());
+            case ORDERS_LOST -> cluster.network().cut(each.host(), site.host());
+            case HUNG -> site.frozen();
           };
-      trouble.lastFor(SILENT_MICROS);
+      trouble.lastFor(micros);
     }
+  }
+
+  private boolean hasEntriesOn(SwitchNode site) {
+    return !tenant.at(tenant.latest()).on(site.id()).isEmpty();
   }
 
   private Amendment change(SwitchId id) {
