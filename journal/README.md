@@ -12,6 +12,7 @@ a commit of this repository. Read the first two entries first.
 - [Digests have a key](keyed-digests.md)
 - [Room and attachments are settled in the ledger](room-in-the-ledger.md)
 - [When an old version may go: a grace period, or barriers](draining.md)
+- [The grace period stretches when a switch is slow](stretching-the-grace.md)
 - [A busy tenant's commits share waves](waves.md)
 - [A failed commit leaves nothing in the way](failed-commits.md)
 - [A takeover compares digests, and reads nothing back](takeover.md)

@@ -40,5 +40,5 @@ period loses is packets that a switch held for over half a second.
 Two more reasons were not measured. A one-rule change to a 500-switch tenant would cost 2,500 round trips, where a commit
 otherwise costs what it changes. And an OpenFlow barrier orders control messages, and promises nothing about packet queues.
 
-Barriers *after* the grace period would save the 17 probes, at the price of those round trips. That is the next step if
-switches turn out to stall for long.
+Barriers *after* the grace period would save the 17 probes, at the price of those round trips. [A cheaper form of that](stretching-the-grace.md)
+was built later.

@@ -95,7 +95,8 @@ final class ControllerOptions {
   @Option(
       names = "--grace-ms",
       paramLabel = "MS",
-      description = "How long old rules stay for packets in flight (default: ${DEFAULT-VALUE}).")
+      description =
+          "How long old rules stay for packets in flight; up to eight times as long while a switch is slow (default: ${DEFAULT-VALUE}).")
   private long graceMs = Tuning.DEFAULT.graceMs();
 
   @Option(
