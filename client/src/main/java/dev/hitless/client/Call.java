@@ -118,7 +118,7 @@ final class Call<R> {
     long lateNanos = timing.hedgeAfter().get().toNanos();
     long waitedNanos = nowNanos - lastSentNanos;
     if (isChangeWanted(nowNanos) || waitedNanos >= lateNanos) {
-      if (offered.hasJustAnswered() && holdsForAll(Health::isStalled)) {
+      if (holdsForAll(health -> health.isOutrunBy(offered))) {
         return Optional.of(Grounds.CONFIRMED);
       }
       boolean spaced = attempts.count() == 1 || waitedNanos >= lateNanos * HEDGE_SPACING;

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The one thread that owns the links and the open calls, and looks at them all on every tick. */
 final class Dispatcher {
-  private static final int TICK_MS = 10;
+  static final int TICK_MS = 10;
+
   private static final int BUSY_FOR_TICKS = 500;
   private static final int MOST_OPEN_CALLS = 100_000;
 

@@ -18,6 +18,7 @@ final class Health {
   private static final int DOWN_AFTER_TICKS = 15;
   private static final int STALLED_AFTER_TICKS = 20;
   private static final int JUST_ANSWERED_TICKS = 3;
+  private static final int OUTRUN_FACTOR = 3;
   private static final int LOST_AFTER_TICKS = 100;
   private static final int BUSY_PING_TICKS = 2;
   private static final int IDLE_PING_TICKS = 50;
@@ -31,6 +32,7 @@ final class Health {
   private long ticksNotReady;
   private long ticksSinceOutcome = STALLED_AFTER_TICKS;
   private long ticksOwingAnOutcome;
+  private long lastOutcomeTicks;
   // A distant controller is given its round trip on top.
   private long quickestPongTicks = LOST_AFTER_TICKS;
 
@@ -70,13 +72,17 @@ final class Health {
     complaint = why;
   }
 
-  void onOutcome() {
+  void onOutcome(long tookMs) {
+    lastOutcomeTicks = tookMs / Dispatcher.TICK_MS;
     ticksSinceOutcome = 0;
     ticksOwingAnOutcome = 0;
   }
 
-  boolean hasJustAnswered() {
-    return ticksSinceOutcome <= JUST_ANSWERED_TICKS;
+  /** Where all are merely slow, no call is finished in a fraction of the time that one stalls. */
+  boolean isOutrunBy(Health other) {
+    return isStalled()
+        && other.ticksSinceOutcome <= JUST_ANSWERED_TICKS
+        && other.lastOutcomeTicks * OUTRUN_FACTOR <= ticksOwingAnOutcome;
   }
 
   /** It has calls and finishes none, whatever its pings say: it may be cut off, or stuck. */

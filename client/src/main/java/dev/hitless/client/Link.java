@@ -87,6 +87,7 @@ final class Link {
 
   <R> void send(Encoded<R> request, Duration limit, Consumer<Reply<R>> onReply) {
     unanswered++;
+    long sentNanos = System.nanoTime();
     start(
         request.size() < BULK_BYTES ? main : bulk,
         request,
@@ -94,7 +95,7 @@ final class Link {
         reply -> {
           unanswered--;
           if (reply.answer().isPresent()) {
-            health.onOutcome();
+            health.onOutcome(NANOSECONDS.toMillis(System.nanoTime() - sentNanos));
           }
           onReply.accept(reply);
         });
