@@ -59,6 +59,9 @@ a commit of this repository. Read the first two entries first.
 - [Refilling many empty tables](refilling-tables.md)
 - [How often an agent dials a controller that is away](redialling.md)
 - [Leaving a silent controller](client-hedging.md)
+- [Repeating a commit by its id, and hedging without running dry](repeating-by-id.md)
+- [Cancelling a commit](cancelling.md)
+- [Saying where a commit's time went](where-the-time-went.md)
 - [What stands between the network and the deciding thread](controller-ports.md)
 
 ## Agents and switches

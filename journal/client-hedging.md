@@ -45,6 +45,7 @@ a fake, and was not measured.
 
 - Hedges come from a budget: a tenth of the calls, 400 in a burst, and more for each 8 KiB. The timer may
   use only half. A change over 3 MB is sent again only once its controller has been in trouble for a second.
+  ([Since then](repeating-by-id.md) a large change is repeated by its id, and leaving a stalled controller is free.)
 - An answer with a time to retry is waited out, and turns the timer off for that commit.
 - Silence is counted in the client's own ticks, so its own pause accuses nobody.
 - Requests over 256 KiB use a second connection, so that pings don't queue behind them.
