@@ -3,14 +3,15 @@ package dev.hitless.controller.decider;
 import dev.hitless.controller.health.HealthMonitor;
 import dev.hitless.controller.health.Readings;
 import dev.hitless.controller.health.Verdict;
+import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.ledger.log.SyncTimes;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.wire.peer.Heartbeat;
+import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,13 +42,12 @@ public final class HealthLane implements AutoCloseable {
   /**
    * @param out is given each heartbeat, and must not block
    */
-  public void start(
-      Supplier<SyncTimes> disk, Consumer<Heartbeat> out, Consumer<Throwable> onFailure) {
+  public void start(ReplicatedLog log, Consumer<Heartbeat> out, Consumer<Throwable> onFailure) {
     Thread.ofPlatform()
         .name("health")
         .daemon()
         .uncaughtExceptionHandler((_, failure) -> onFailure.accept(failure))
-        .start(() -> run(disk, out));
+        .start(() -> run(log, out));
   }
 
   /** The latest. Any thread. */
@@ -63,11 +63,11 @@ public final class HealthLane implements AutoCloseable {
     var _ = arrivals.offer(new Arrival(id, null));
   }
 
-  private void run(Supplier<SyncTimes> disk, Consumer<Heartbeat> out) {
+  private void run(ReplicatedLog log, Consumer<Heartbeat> out) {
     var monitor = new HealthMonitor(self, silenceMs, nowMs());
     try {
       while (!closed) {
-        SyncTimes syncs = disk.get();
+        SyncTimes syncs = log.syncTimes();
         var readings =
             new Readings(
                 decider.progress(),
@@ -79,6 +79,7 @@ public final class HealthLane implements AutoCloseable {
         out.accept(beat.heartbeat());
         verdict = beat.verdict();
         decider.follow(verdict);
+        log.tolerateSilence(Duration.ofMillis(verdict.starvedSilenceMs()));
         listen(monitor, nowMs() + monitor.periodMs());
       }
     } catch (InterruptedException e) {

@@ -27,13 +27,15 @@ public final class HealthMonitor {
   private final ControllerId self;
   private final long silenceMs;
   private long stopwatchMs;
+  private long beatMs;
   private long awakeMs;
-  private long pauseEndedMs;
+  private long pauseEndedMs = Long.MIN_VALUE / 2;
 
   public HealthMonitor(ControllerId self, long silenceMs, long nowMs) {
     this.self = self;
     this.silenceMs = silenceMs;
     stopwatchMs = nowMs;
+    beatMs = nowMs;
     members.put(self, own);
   }
 
@@ -50,9 +52,15 @@ public final class HealthMonitor {
     }
   }
 
-  /** A process that dies closes its connections, long before its silence would tell. */
+  /**
+   * A process that dies closes its connections, long before its silence would tell. But so does one
+   * that gave up on this controller while it was paused.
+   */
   public void onGone(ControllerId id, long nowMs) {
-    onHeartbeat(id, Heartbeat.getDefaultInstance(), nowMs);
+    advanceTo(nowMs);
+    if (nowMs - pauseEndedMs >= MIN_PAUSE_MS) {
+      onHeartbeat(id, Heartbeat.getDefaultInstance(), nowMs);
+    }
   }
 
   public Beat beat(Readings readings, long nowMs) {
@@ -61,6 +69,7 @@ public final class HealthMonitor {
     members.keySet().removeIf(id -> !id.equals(self) && !ids.contains(id));
     ids.forEach(id -> members.computeIfAbsent(id, _ -> new MemberHistory()));
     Heartbeat heartbeat = report(readings, nowMs);
+    beatMs = nowMs;
     own.hear(heartbeat, awakeMs);
 
     Judge judge = judge();
@@ -74,7 +83,10 @@ public final class HealthMonitor {
         });
     return new Beat(
         heartbeat,
-        new Verdict(Collections.unmodifiableSortedMap(assessments), judge.usualDelayMs()));
+        new Verdict(
+            Collections.unmodifiableSortedMap(assessments),
+            judge.usualDelayMs(),
+            judge.starvedSilenceMs()));
   }
 
   private Heartbeat report(Readings readings, long nowMs) {
@@ -86,6 +98,7 @@ public final class HealthMonitor {
     return reporter
         .report(readings, furthest, nowMs - pauseEndedMs, awakeMs)
         .addAllHears(heard.keySet().stream().map(ControllerId::value).toList())
+        .setGapMs(Math.clamp(nowMs - beatMs, 0, Integer.MAX_VALUE))
         .setRunning(true)
         .build();
   }
@@ -100,6 +113,5 @@ public final class HealthMonitor {
     stopwatchMs = nowMs;
     awakeMs += Math.min(gapMs, 2 * periodMs());
     pauseEndedMs = gapMs < MIN_PAUSE_MS ? pauseEndedMs : nowMs;
-    own.noteGap(gapMs, awakeMs);
   }
 }

@@ -42,10 +42,17 @@ final class Judge {
       long comparedMs = delayMs > FAR_OVER_FACTOR * limitMs ? bestMs : medianMs;
       return delayMs > Math.max(limitMs, OUTLIER_FACTOR * comparedMs);
     }
+
+    /** A backlog grows without bound at whoever has most to do, so its size alone says little. */
+    boolean isBacklogOfOneAlone(long delayMs, long limitMs) {
+      return isExceededBy(delayMs, limitMs)
+          && (OUTLIER_FACTOR * medianMs <= limitMs || delayMs > FAR_OVER_FACTOR * limitMs);
+    }
   }
 
   private final Collection<Evidence> all;
   private final long maxSilenceMs;
+  private final boolean starved;
   private final Usual decider;
   private final Usual replica;
   private final Usual disk;
@@ -55,6 +62,7 @@ final class Judge {
     this.all = all;
     long gapMs = median(each -> each.lately.heartbeatMs());
     maxSilenceMs = Math.max(silenceMs, Math.min(SILENCE_FACTOR * gapMs, MAX_HEARTBEAT_GAP_MS));
+    starved = maxSilenceMs > silenceMs;
     // Hosts that are late with their heartbeats are late with everything.
     long lateMs = Math.max(0, gapMs - 2 * HealthMonitor.MAX_HEARTBEAT_PERIOD_MS);
     decider = usual(Delays::deciderMs, lateMs);
@@ -81,7 +89,7 @@ final class Judge {
         || disk.isExceededBy(said.getSyncWaitingMs(), MAX_SYNC_WAITING_MS)) {
       found.add(Symptom.SLOW_DISK);
     }
-    if (replica.isExceededBy(behindMs(said), MAX_BEHIND_MS)) {
+    if (replica.isBacklogOfOneAlone(behindMs(said), MAX_BEHIND_MS)) {
       found.add(Symptom.OVERLOADED);
       if (said.getCpuPercent() < MIN_WORKING_CPU_PERCENT) {
         boolean eventsWait = OUTLIER_FACTOR * (long) said.getOldestEventMs() > behindMs(said);
@@ -103,7 +111,8 @@ final class Judge {
     if (said.getSwitches() < FIT_SHARE * maxSwitches) {
       found.add(Symptom.SOME_SWITCHES_MISSING);
     }
-    if (said.getSwitches() < IMPAIRED_SHARE * maxSwitches) {
+    // A starved controller loses agents by its own slowness, and so would the next.
+    if (!starved && said.getSwitches() < IMPAIRED_SHARE * maxSwitches) {
       found.add(Symptom.MOST_SWITCHES_MISSING);
     }
     return found;
@@ -122,6 +131,11 @@ final class Judge {
   /** How long events have lately waited for the median controller's deciding thread. */
   long usualDelayMs() {
     return decider.medianMs;
+  }
+
+  /** How long a silence is borne because most heartbeats are late; 0 if they are not. */
+  long starvedSilenceMs() {
+    return starved ? maxSilenceMs : 0;
   }
 
   private static long behindMs(Heartbeat said) {

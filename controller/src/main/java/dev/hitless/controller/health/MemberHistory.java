@@ -20,7 +20,7 @@ final class MemberHistory {
 
   void hear(Heartbeat heartbeat, long nowMs) {
     if (said.getJoined() && heartbeat.getJoined()) {
-      noteGap(nowMs - heardMs, nowMs);
+      noteGap(Math.max(nowMs - heardMs, heartbeat.getGapMs()), nowMs);
     }
     if (!said.getJoined() || probation.hasDelay()) {
       // Otherwise a sick controller, once mended, would excuse the next to fall sick.
@@ -36,7 +36,7 @@ final class MemberHistory {
   }
 
   /** A long gap was a pause or a cut, and must not slow the next failover. */
-  void noteGap(long gapMs, long nowMs) {
+  private void noteGap(long gapMs, long nowMs) {
     if (gapMs <= Judge.MAX_HEARTBEAT_GAP_MS) {
       gaps.add(gapMs, nowMs);
     }

@@ -1,6 +1,7 @@
 package dev.hitless.controller.health;
 
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.wire.peer.Heartbeat;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,12 +14,27 @@ import java.util.SortedMap;
  * wrong verdict costs a handover and never an answer.
  *
  * @param usualDelayMs how long events have lately waited for the median controller
+ * @param starvedSilenceMs a silence that means nothing, because all are late; 0 if they are not
  */
-public record Verdict(SortedMap<ControllerId, Assessment> members, long usualDelayMs) {
-  public static final Verdict NONE = new Verdict(Collections.emptySortedMap(), 0);
+public record Verdict(
+    SortedMap<ControllerId, Assessment> members, long usualDelayMs, long starvedSilenceMs) {
+  public static final Verdict NONE = new Verdict(Collections.emptySortedMap(), 0, 0);
 
   public Assessment of(ControllerId id) {
     return members.getOrDefault(id, Assessment.UNKNOWN);
+  }
+
+  /** For the log: what that controller last reported. */
+  public String figuresOf(ControllerId id) {
+    Heartbeat said = of(id).said();
+    return "stalled %d ms, oldest event %d ms, CPU %d%%, replica %d ms, sync %d ms; usual wait %d ms"
+        .formatted(
+            said.getStalledMs(),
+            said.getOldestEventMs(),
+            said.getCpuPercent(),
+            said.getReplicaLagMs(),
+            Math.max(said.getSyncMs(), said.getSyncWaitingMs()),
+            usualDelayMs);
   }
 
   /** One that is cut off can't tell who is better, so it leaves that to whoever would take over. */

@@ -226,7 +226,7 @@ public final class Node implements AutoCloseable {
       decider.post(new Event.StartedByForce());
     }
     decider.connect(new Dispatch(decider, workers, parts, audit, scrapes.meters(), logger));
-    lane.start(parts.log()::syncTimes, parts.peers()::broadcast, onFatal);
+    lane.start(parts.log(), parts.peers()::broadcast, onFatal);
     health.started();
     joined = true;
     logger.info("serving on port {}", settings.listening().api().getPort());

@@ -4,6 +4,7 @@ import dev.hitless.ledger.state.ControllerId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -29,12 +30,13 @@ final class Placement {
     return this;
   }
 
-  /** Evens the shards out among these controllers, as far as it can with so many moves. */
-  Placement spread(List<ControllerId> among, int maxMoves) {
-    for (int moves = 0; moves < maxMoves && among.size() > 1; moves++) {
+  /** Evens the shards out among these controllers, until one has gained that many. */
+  Placement spread(List<ControllerId> among, int maxGain) {
+    var gains = new HashMap<ControllerId, Integer>();
+    while (among.size() > 1) {
       ControllerId most = Collections.max(among, byLoad());
       ControllerId fewest = Collections.min(among, byLoad());
-      if (load(most) - load(fewest) <= 1) {
+      if (load(most) - load(fewest) <= 1 || gains.merge(fewest, 1, Integer::sum) > maxGain) {
         break;
       }
       owners.set(shardFor(fewest, most, among), fewest);

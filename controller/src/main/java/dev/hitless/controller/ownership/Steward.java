@@ -193,7 +193,9 @@ public final class Steward {
       if (!successors.isEmpty()) {
         String why =
             verdict.of(owner).whyUnfit().filter(_ -> members.contains(owner)).orElse("was removed");
-        around.out().emit(new Effect.Moving(owner + " " + why));
+        around
+            .out()
+            .emit(new Effect.Moving(owner + " " + why + " (" + verdict.figuresOf(owner) + ")"));
         placement.evacuate(owner::equals, successors);
       }
     }

@@ -31,6 +31,7 @@ public final class Replica {
   private static final long PROBE_EVERY_MS = 500;
   private static final long OUT_OF_TOUCH_MS = 2_500;
   private static final long REOPENING_MS = 1_000;
+  private static final long MAX_LAG_MS = 5_000;
 
   /** A record on its way, proposed again and again until it shows up in the log. */
   public final class Proposal {
@@ -69,9 +70,9 @@ public final class Replica {
   private final Outbox out;
   private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
   private final Clocks clocks;
-  private final Lag lag = new Lag();
   private @Nullable Ledger ledger;
   private Verdict verdict = Verdict.NONE;
+  private long lateUntilMs;
   private long lastSequence;
   private long lastLanded;
   private long lastLandedMs;
@@ -153,12 +154,15 @@ public final class Replica {
   }
 
   public void onLagged(long waitedMs) {
-    lag.observe(waitedMs, out.nowMs());
+    lateUntilMs = Math.max(lateUntilMs, out.nowMs() + Math.min(waitedMs, MAX_LAG_MS));
   }
 
-  /** How long an answer may have been here already, waiting for the deciding thread. */
+  /**
+   * What a time-out should allow for: an answer may have been here this long already, or be waiting
+   * at another controller. Nobody's health is judged by it.
+   */
   public long lagMs() {
-    return lag.excusedMs(out.nowMs());
+    return Math.max(lateUntilMs - out.nowMs(), Math.min(verdict.usualDelayMs(), MAX_LAG_MS));
   }
 
   public void restore(Store store) {

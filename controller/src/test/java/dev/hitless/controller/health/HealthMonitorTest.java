@@ -152,6 +152,15 @@ class HealthMonitorTest {
   }
 
   @Test
+  void onAStarvedHostTheLongestBacklogIsNoSymptom() {
+    all.forEach(each -> each.oldestEventMs = 400);
+    a.oldestEventMs = 5_000;
+    run(60_000);
+
+    assertThat(everFound).isEmpty();
+  }
+
+  @Test
   void twoThatAreStuckMakeWayInTheEnd() {
     a.stuck = true;
     b.stuck = true;
@@ -176,11 +185,12 @@ class HealthMonitorTest {
   }
 
   @Test
-  void aWokenControllerFindsNobodySilent() {
+  void aWokenControllerFindsNobodySilentOrGone() {
     a.paused = true;
     run(10_000);
     a.paused = false;
     a.oldestEventMs = 10_000;
+    a.monitor.onGone(b.id, nowMs);
     run(STEP_MS);
 
     assertThat(a.verdict.members().values()).allMatch(each -> each.symptom().isEmpty());
@@ -209,6 +219,7 @@ class HealthMonitorTest {
     c.paused = true;
     run(700);
     assertThat(everFound).isEmpty();
+    assertThat(a.verdict.starvedSilenceMs()).isGreaterThan(700);
     run(2_000);
     assertThat(successorsOf(c, a)).isNotEmpty();
 

@@ -42,7 +42,9 @@ final class GatedRpc implements RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     StartGate gate = standing.gate();
-    if (!standing.mayStand() || !Ballots.allowed(gate, request)) {
+    if (!standing.mayStand()
+        || !Ballots.allowed(gate, request)
+        || (request.getPreVote() && standing.toleratesLeadersSilence())) {
       return Ballots.refusal(gate, request);
     }
     // Until every voter has replied or timed out, Ratis holds up a rival's votes and appends too.

@@ -6,6 +6,7 @@ import dev.hitless.ledger.store.Store;
 import dev.hitless.trust.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -110,6 +111,14 @@ public final class ReplicatedLog implements AutoCloseable {
   /** A leader commits nothing that its own disk lacks: see {@link ReplicatedState#canLead}. */
   public SyncTimes syncTimes() {
     return parts.syncTimer.times();
+  }
+
+  /**
+   * Until the next call, a silence that is shorter than this causes no election, whatever the
+   * time-out. A leader whose port is closed is still replaced at once.
+   */
+  public void tolerateSilence(Duration silence) {
+    parts.standing.tolerateSilence(silence);
   }
 
   /** Asks every member how it stands. Takes half a second if one doesn't answer. */

@@ -51,6 +51,7 @@ final class Replicator extends LogAppenderBase {
   private final Snapshotter snapshotter;
   private final LogFolder folder;
   private final Alarm alarm;
+  private final Standing standing;
   private final Duration heartbeat;
   private final Semaphore wakeUps = new Semaphore(0);
 
@@ -59,6 +60,7 @@ final class Replicator extends LogAppenderBase {
 
   private long commitIndexTold = -1;
   private long sentNanos;
+  private volatile long answeredNanos = System.nanoTime();
 
   Replicator(
       RaftServer.Division division,
@@ -70,6 +72,7 @@ final class Replicator extends LogAppenderBase {
     snapshotter = parts.snapshotter();
     folder = parts.folder();
     alarm = parts.alarm();
+    standing = parts.standing();
     heartbeat = parts.settings().tuning().heartbeat();
     sentNanos = System.nanoTime() - heartbeat.toNanos();
     // Ratis admits a newcomer only after this. Whether it needs a snapshot is decided below.
@@ -208,8 +211,13 @@ final class Replicator extends LogAppenderBase {
       throws InterruptedException, ExecutionException {
     sentNanos = System.nanoTime();
     R reply = awaitWithHeartbeats(send(call, request, deadline));
-    getFollower().updateLastRpcResponseTime();
+    onAnswered();
     return reply;
+  }
+
+  private void onAnswered() {
+    answeredNanos = System.nanoTime();
+    getFollower().updateLastRpcResponseTime();
   }
 
   /** A slow disk or a large message must not look like a dead leader, or a dead follower. */
@@ -220,10 +228,14 @@ final class Replicator extends LogAppenderBase {
       try {
         return slow.get(heartbeat.toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
+        if (standing.toleratesSilenceSince(answeredNanos)) {
+          // Ratis uses this only to step down when it hears no majority. Nothing is fenced on it.
+          getFollower().updateLastRpcResponseTime();
+        }
         if (beat.isDone()) {
           beat =
               send(Calls.APPEND, request(List.of(), null), APPEND_DEADLINE)
-                  .thenRun(getFollower()::updateLastRpcResponseTime);
+                  .thenRun(this::onAnswered);
         }
       }
     }

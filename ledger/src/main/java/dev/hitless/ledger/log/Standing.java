@@ -23,6 +23,7 @@ final class Standing {
   private volatile boolean withdrawn;
   private volatile long asideUntilNanos = System.nanoTime();
   private volatile long heardNanos = System.nanoTime();
+  private volatile long toleratedNanos;
   private boolean startedByForce;
   private long committedSequence;
   private long changes;
@@ -82,6 +83,18 @@ final class Standing {
 
   void heardFromLeader() {
     heardNanos = System.nanoTime();
+  }
+
+  void tolerateSilence(Duration silence) {
+    toleratedNanos = silence.toNanos();
+  }
+
+  boolean toleratesSilenceSince(long nanos) {
+    return System.nanoTime() - nanos < toleratedNanos;
+  }
+
+  boolean toleratesLeadersSilence() {
+    return toleratesSilenceSince(heardNanos);
   }
 
   boolean missesLeader() {
