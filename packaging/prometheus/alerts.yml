@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "A controller is down or not ready."
           runbook: docs/runbook.md#hitlesscontrollerdown
+      - alert: HitlessControllerUnfit
+        expr: hitless_unfit == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is unfit ({{ $labels.reason }}). See: hitless cluster status"
+          runbook: docs/runbook.md#hitlesscontrollerunfit
       - alert: HitlessNoMajority
         expr: sum(hitless_ready) == 0 or absent(hitless_ready)
         for: 30s
