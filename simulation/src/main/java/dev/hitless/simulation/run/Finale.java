@@ -77,7 +77,10 @@ record Finale(
     var rollback = new LedgerRollback(cluster, referee, operators, administrator);
     administrator.stopWatching();
     switch (kind) {
-      case IDLE -> hold(Rest.Demand.IDLE, () -> {});
+      case IDLE -> {
+        new HealthTrial(this).awaitBalance(() -> {});
+        hold(Rest.Demand.IDLE, () -> {});
+      }
       case RESTART_CONTROLLER -> hold(Rest.Demand.QUIET_HANDOVER, this::restartController);
       case RESTART_AGENTS ->
           hold(Rest.Demand.QUIET_HANDOVER, () -> cluster.sites().forEach(SwitchNode::killAgents));

@@ -142,7 +142,8 @@ final class HealthTrial {
     }
   }
 
-  private void awaitBalance(Runnable meanwhile) {
+  /** Until every probation has ended, and the shards are spread evenly. */
+  void awaitBalance(Runnable meanwhile) {
     Check.SHARDS_RETURN_GRADUALLY.require(
         engine.runUntil(
             () -> {
