@@ -41,6 +41,7 @@ final class QueueTrial {
   private static final int WAVE_COST = 4;
 
   private static final int GREEDY_COMMITS = 30;
+  private static final int BURST_COMMITS = 250;
   private static final int ANSWER_SLACK_MS = 50;
 
   private final Engine engine;
@@ -112,19 +113,26 @@ final class QueueTrial {
 
   /** Each commit is made or turned away, and none is begun too late. */
   private void overload() {
+    // More at once than there is memory for.
+    for (int commit = 0; commit < BURST_COMMITS; commit++) {
+      commitInHaste();
+    }
     engine.repeat(
         () -> engine.dice().between(0, 1_500),
         () -> engine.nowMicros() < untilMicros,
-        () ->
-            commit(
-                engine.dice().percent(90) ? "greedy" : "modest",
-                engine.dice().oneOf(tenants),
-                engine.dice().oneOf(60, 80, 400),
-                answer ->
-                    Check.QUEUED_COMMIT_IS_ANSWERED.require(
-                        !answer.hasRefused() && answer.getUndecided().getRetryAfterMs() <= 1_000,
-                        () -> "nothing had failed, and a commit was answered with " + answer)));
+        this::commitInHaste);
     engine.runFor(PHASE_MICROS + SECOND);
+  }
+
+  private void commitInHaste() {
+    commit(
+        engine.dice().percent(90) ? "greedy" : "modest",
+        engine.dice().oneOf(tenants),
+        engine.dice().oneOf(60, 80, 400),
+        answer ->
+            Check.QUEUED_COMMIT_IS_ANSWERED.require(
+                !answer.hasRefused() && answer.getUndecided().getRetryAfterMs() <= 1_000,
+                () -> "nothing had failed, and a commit was answered with " + answer));
   }
 
   private void watch(Runnable check) {
