@@ -43,7 +43,6 @@ public final class FairQueue {
     private String payer = "";
     private long held;
     private long expectedTurnMs;
-    private long begunMs;
 
     private Place(TenantId tenant) {
       this.tenant = tenant;
@@ -64,7 +63,7 @@ public final class FairQueue {
         line = right;
         cost = expectedCost;
         expectedTurnMs = Long.MAX_VALUE;
-        if (line.isEmpty() && line.window.hasRoom()) {
+        if (line.isEmpty() && line.window.hasRoom(out.nowMs())) {
           line.forgetDebts();
           takeTurn(asking.getFirst());
         } else {
@@ -114,7 +113,7 @@ public final class FairQueue {
     public void begin(long waveCost) {
       line.charge(payer, tenant, Math.max(0, waveCost - cost));
       state = State.BEGUN;
-      begunMs = out.nowMs();
+      line.window.onWaveBegun(this, out.nowMs());
       cost = line == wide ? waveCost : Math.min(waveCost, window / MIN_NARROW_WAVES);
       hold(cost);
     }
@@ -126,11 +125,14 @@ public final class FairQueue {
       }
     }
 
+    /** Its wave waits for a switch that is slower than the rest. */
+    public void onStuck() {
+      line.window.onWaveStuck(this);
+    }
+
     /** Its wave has been committed or aborted, or it has nothing to begin. */
     public void leave() {
-      if (state == State.BEGUN) {
-        line.window.onWaveEnded(out.nowMs() - begunMs);
-      }
+      line.window.onWaveEnded(this, out.nowMs());
       stopWaiting();
       state = State.IDLE;
       hold(0);
@@ -171,7 +173,7 @@ public final class FairQueue {
   /** Gives one tenant its turn, if there is room for one that waits. */
   public Optional<TenantId> nextTurn() {
     for (Line line : List.of(narrow, wide)) {
-      if (!line.isEmpty() && line.window.hasRoom()) {
+      if (!line.isEmpty() && line.window.hasRoom(out.nowMs())) {
         Line.Turn turn = line.next();
         turn.place().takeTurn(turn.token());
         return Optional.of(turn.place().tenant);

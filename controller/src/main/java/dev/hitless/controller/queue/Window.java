@@ -1,6 +1,8 @@
 package dev.hitless.controller.queue;
 
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /** How much work may be under way at once, and so how long the work that waits will take. */
 final class Window {
@@ -9,6 +11,12 @@ final class Window {
 
   private static final int SAMPLES_PER_MEDIAN = 32;
 
+  /** On a starved machine even a window that is far from full is too much. */
+  private static final long MAX_WAVE_AGE_MS = 2_000;
+
+  private static final int MIN_WAVES = 4;
+
+  private final SequencedMap<FairQueue.Place, Long> begunMs = new LinkedHashMap<>();
   private final int size;
   private final long[] latestMs = new long[SAMPLES];
   private long samples;
@@ -20,8 +28,10 @@ final class Window {
     this.size = size;
   }
 
-  boolean hasRoom() {
-    return used < size;
+  boolean hasRoom(long nowMs) {
+    return used < size
+        && (begunMs.size() < MIN_WAVES
+            || nowMs - begunMs.firstEntry().getValue() < MAX_WAVE_AGE_MS);
   }
 
   boolean isUnused() {
@@ -36,7 +46,23 @@ final class Window {
     return lastWaveMs;
   }
 
-  void onWaveEnded(long tookMs) {
+  void onWaveBegun(FairQueue.Place place, long nowMs) {
+    begunMs.put(place, nowMs);
+  }
+
+  /** How long it takes says nothing of the other waves. */
+  void onWaveStuck(FairQueue.Place place) {
+    begunMs.remove(place);
+  }
+
+  void onWaveEnded(FairQueue.Place place, long nowMs) {
+    Long sinceMs = begunMs.remove(place);
+    if (sinceMs != null) {
+      sample(nowMs - sinceMs);
+    }
+  }
+
+  private void sample(long tookMs) {
     lastWaveMs = tookMs;
     latestMs[(int) (samples++ % SAMPLES)] = tookMs;
     if (samples % SAMPLES_PER_MEDIAN == 0) {
@@ -46,8 +72,8 @@ final class Window {
     }
   }
 
-  /** By Little's law. It is 0 until enough waves have been timed. */
+  /** By Little's law. It errs low: one quick wave shows that a slow spell is over. */
   long timeToPassMs(long cost) {
-    return cost * medianMs / size;
+    return cost * Math.min(medianMs, lastWaveMs) / size;
   }
 }

@@ -290,8 +290,7 @@ final class Backlog {
     } else if (requests.values().iterator().next().drafter().isWorking()) {
       place.leave();
     } else if (!place.ask(tokens, requests.size(), cost)) {
-      // The estimate is rough, so it must leave half as much again.
-      keepWaiting(place.expectedTurnMs() + (place.expectedTurnMs() - around.nowMs()) / 2);
+      keepWaiting(place.expectedTurnMs());
     } else {
       for (Request request : planner.fill(requests.values(), tenant, record)) {
         if (request.waitingFor.isPresent()) {

@@ -185,7 +185,7 @@ final class Rollout {
     if (open.isPresent()) {
       conclude(open.get(), record);
       if (open.get().attempt() == ownAttempt) {
-        place.limitTo(record.hasCommit() ? Long.MAX_VALUE : workLeftIn(open.get()));
+        shareWindow(open.get(), record.hasCommit());
       } else {
         place.leave();
       }
@@ -211,12 +211,16 @@ final class Rollout {
    * A wave that waits for a few switches leaves the queue's window to others. If the ledger was
    * slow to begin it, the machines are busy, and it is longer before it counts as stuck.
    */
-  private long workLeftIn(Wave wave) {
+  private void shareWindow(Wave wave, boolean committing) {
     long stuckMs = phaseBeganMs + Math.max(STUCK_MS, 4 * (phaseBeganMs - lastBeginMs));
-    if (timer.reached(stuckMs + YIELD_MS)) {
-      return 0;
+    if (committing) {
+      place.limitTo(Long.MAX_VALUE);
+    } else if (timer.reached(stuckMs)) {
+      place.onStuck();
+      place.limitTo(timer.reached(stuckMs + YIELD_MS) ? 0 : unprepared(wave).size());
+    } else {
+      place.limitTo(unprepared(wave).size() + Cost.OF_A_WAVE);
     }
-    return unprepared(wave).size() + (timer.reached(stuckMs) ? 0 : Cost.OF_A_WAVE);
   }
 
   /** Live versions are bounded by holding commits back, which then share a wave. */
