@@ -17,7 +17,7 @@ final class Window {
   private static final int MIN_WAVES = 4;
 
   private final SequencedMap<FairQueue.Place, Long> begunMs = new LinkedHashMap<>();
-  private int size;
+  private final int size;
   private final long[] latestMs = new long[SAMPLES];
   private long samples;
   private long medianMs;
@@ -63,9 +63,6 @@ final class Window {
   }
 
   private void sample(long tookMs) {
-    if (2 * used >= size) {
-      size = Math.clamp(size + (tookMs <= 100 ? 2 : -2), 64, 6_400);
-    }
     lastWaveMs = tookMs;
     latestMs[(int) (samples++ % SAMPLES)] = tookMs;
     if (samples % SAMPLES_PER_MEDIAN == 0) {
