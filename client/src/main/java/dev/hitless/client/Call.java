@@ -44,6 +44,7 @@ final class Call<R> {
   private long changeWantedUntilNanos = startedNanos;
   private int failures;
   private boolean toldToWait;
+  private boolean moved;
   private @Nullable Link lastFailedAt;
   private @Nullable Problem lastProblem;
 
@@ -94,7 +95,11 @@ final class Call<R> {
             ? Optional.of(payload.whole())
             : payload.shortest(dispatcher.worker());
     form.filter(request -> dispatcher.budget().spend(grounds, request.size()))
-        .ifPresent(request -> send(next, request, nowNanos));
+        .ifPresent(
+            request -> {
+              moved |= grounds == Grounds.CONFIRMED;
+              send(next, request, nowNanos);
+            });
   }
 
   /** The word soon goes stale, since an earlier attempt may be about to bring the change. */
@@ -111,20 +116,28 @@ final class Call<R> {
     } else if (timing.hedgeAfter().isEmpty()) {
       return Optional.empty();
     } else if (healthier) {
-      return Optional.of(holdsForAll(Health::isDown) ? Grounds.CONFIRMED : Grounds.SUSPECTED);
+      return Optional.of(
+          mayMoveTo(offered) && holdsForAll(Health::isDown)
+              ? Grounds.CONFIRMED
+              : Grounds.SUSPECTED);
     } else if (offered.state() != State.READY || toldToWait) {
       return Optional.empty();
     }
     long lateNanos = timing.hedgeAfter().get().toNanos();
     long waitedNanos = nowNanos - lastSentNanos;
     if (isChangeWanted(nowNanos) || waitedNanos >= lateNanos) {
-      if (holdsForAll(health -> health.isOutrunBy(offered))) {
+      if (mayMoveTo(offered) && holdsForAll(health -> health.isOutrunBy(offered))) {
         return Optional.of(Grounds.CONFIRMED);
       }
       boolean spaced = attempts.count() == 1 || waitedNanos >= lateNanos * HEDGE_SPACING;
       return Optional.of(Grounds.LATE).filter(_ -> spaced || isChangeWanted(nowNanos));
     }
     return Optional.empty();
+  }
+
+  /** A call moves outside the budget only once. */
+  private boolean mayMoveTo(Health offered) {
+    return !moved && offered.isSteady();
   }
 
   /** True, too, if no attempt is unanswered. */

@@ -19,6 +19,7 @@ final class Health {
   private static final int STALLED_AFTER_TICKS = 20;
   private static final int JUST_ANSWERED_TICKS = 3;
   private static final int OUTRUN_FACTOR = 3;
+  private static final int STEADY_AFTER_TICKS = 500;
   private static final int LOST_AFTER_TICKS = 100;
   private static final int BUSY_PING_TICKS = 2;
   private static final int IDLE_PING_TICKS = 50;
@@ -30,6 +31,7 @@ final class Health {
   private boolean unreachable;
   private long ticksSincePing = IDLE_PING_TICKS;
   private long ticksNotReady;
+  private long ticksSinceDown = STEADY_AFTER_TICKS;
   private long ticksSinceOutcome = STALLED_AFTER_TICKS;
   private long ticksOwingAnOutcome;
   private long lastOutcomeTicks;
@@ -42,6 +44,7 @@ final class Health {
     ticksOwingAnOutcome = owesAnswers ? ticksOwingAnOutcome + 1 : 0;
     ticksSincePing++;
     ticksNotReady = state == State.READY ? 0 : ticksNotReady + 1;
+    ticksSinceDown = isDown() ? 0 : ticksSinceDown + 1;
     if (awaitingPong) {
       if (ticksSincePing >= SILENT_AFTER_TICKS + 2 * quickestPongTicks && state != State.SILENT) {
         state = State.SILENT;
@@ -93,6 +96,11 @@ final class Health {
   /** Not ready for longer than a busy machine delays a ping. */
   boolean isDown() {
     return ticksNotReady >= DOWN_AFTER_TICKS;
+  }
+
+  /** In an overloaded cluster every controller is down now and then, and none is a refuge. */
+  boolean isSteady() {
+    return ticksSinceDown >= STEADY_AFTER_TICKS;
   }
 
   State state() {

@@ -149,16 +149,13 @@ public final class Reception {
             route(id, open);
           }
         });
-    Answer answer =
-        cutOff
-            ? ASK_ELSEWHERE
-            : Answers.undecided(
-                around
-                    .switches()
-                    .quarantines()
-                    .whyHeld()
-                    .orElse("the tenant's owner did not answer in time"));
-    hopeless.forEach(id -> end(id, answer));
+    String why =
+        around
+            .switches()
+            .quarantines()
+            .whyHeld()
+            .orElse("the tenant's owner did not answer in time");
+    hopeless.forEach(id -> end(id, cutOff ? ASK_ELSEWHERE : Answers.undecided(why)));
   }
 
   private void route(CallId id, Open open) {
