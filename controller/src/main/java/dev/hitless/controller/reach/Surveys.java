@@ -72,11 +72,19 @@ public final class Surveys {
 
   /** Queues a line that is open, and forgets one that isn't. */
   void follow(Line line) {
-    if (line.open) {
+    if (line.open && isAwaited(line)) {
+      due.addFirst(line);
+    } else if (line.open) {
       due.add(line);
     } else {
       due.remove(line);
     }
+  }
+
+  /** Commits wait for a rewired switch to hear of its links. Only its first survey goes ahead. */
+  private boolean isAwaited(Line line) {
+    Ledger ledger = replica.ledger();
+    return line.surveyedRevision != ledger.surveyRevision() && ledger.isUnready(line.switchId);
   }
 
   /** Queues a survey even if the switch has heard all that there is. */

@@ -348,6 +348,10 @@ public final class Ledger {
     return copyOf(administration.unready());
   }
 
+  public boolean isUnready(SwitchId switchId) {
+    return administration.unready().contains(switchId);
+  }
+
   public Optional<ByteString> setting(String key) {
     return Optional.ofNullable(administration.settings().get(key));
   }
