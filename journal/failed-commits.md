@@ -50,6 +50,9 @@ restarts every controller, and then requires commits on other switches to succee
 The two losers stay in `simulation/planted` under those names. The experiment on real processes now ends with `COMMITTED`.
 The cost to ordinary commits was not timed: they send the same messages as before, with one more number in each stamp and older row.
 
+Seeds 1 to 3,000 of the whole simulation made 1,221 commits past a harmless leftover, and broke no promise. Seeds 686, 716 and 2825 failed
+`NO_BUSY_LOOP` for another reason: shards were still going back to a returned controller after the cluster had counted as settled.
+
 ## What stays open
 
 [Three cases](../docs/overload.md#silent-switches) still make a leftover needed.
@@ -66,3 +69,4 @@ The cost to ordinary commits was not timed: they send the same messages as befor
 - Random faults were expected to find every planted bug. One needed 326 seeds, until the trial lost the answer to a prepare
   within a series on purpose. Another, a needed leftover that becomes harmless at a later wave, was not found in 1,000 seeds.
   `LeftoversTest` has that case, the end of a series at 16,384, and the restore's kept row. The simulation's versions never get that high.
+  Run once with a series made to end at every fourth version, 11 of 400 seeds had the refusals that must follow, and none broke another check.
