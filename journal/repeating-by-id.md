@@ -27,15 +27,18 @@ catches a leader that is cut off and doesn't know it yet, and a controller that 
 
 The first version lacked "in a third of that time". In a lab starved of CPU it made 4,260 hedges for about 21,000 calls, nearly twice the budget.
 With it, a lighter run on the same cores made 767 for 5,420, of which the budget allows about 740.
+Then a badly overloaded lab, whose controllers all missed pings in turn, showed 21,676 hedges in 46,173 attempts with that first version. So a
+call now moves outside the budget only once, and only to a controller that has not been down for 5 s. The same workload then had 2,528 in 27,647, on three
+cores in place of four and on a later commit. [Both runs failed](../docs/runs.md), by refusing commits that they had no processor time for.
 
 Three cores of a shared machine can't carry 500 commits/s, so the client was measured against three fake controllers. They answer after a fixed
-time, and hold everything for an "election" of 500 ms. Each commit is followed by a call that waits for collection. One run each:
+time, and hold everything for an "election" of 500 ms. Each commit is followed by a call that waits for collection. One run each, and the first row before the last change:
 
 | slowest commit, ms; commits over 1 s | before | after |
 |---|---|---|
 | Commits take 20 ms. The leader is paused; cut off; killed | 544; 534; 547 | 559; 553; 553 |
-| Commits take 250 ms, so that guesses drain the budget. Paused | 1,093; 12 | 787; 0 |
-| The same, cut off | 1,331; 123 | 1,229; 36 |
+| Commits take 250 ms, so that guesses drain the budget. Paused | 1,093; 12 | 778; 0 |
+| The same, cut off | 1,331; 123 | 1,288; 73 |
 
 The guess that the budget runs out at this rate on a healthy cluster was wrong: the client then adds about 30 ms to an election, before and after. It runs out
 when the cluster is slow as well. In the last row a stall must last three times as long as a commit before it counts, and that goal of 1 s is missed.
