@@ -33,7 +33,7 @@ final class Judge {
   private static final int MIN_WORKING_CPU_PERCENT = 50;
 
   // Shares of the switches that the best connected controller reaches.
-  private static final double FIT_SHARE = 1;
+  private static final double FIT_SHARE = 0.95;
   private static final double IMPAIRED_SHARE = 0.5;
 
   /** One kind of delay, of the median controller and of the best. */

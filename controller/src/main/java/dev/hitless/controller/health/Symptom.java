@@ -25,7 +25,7 @@ public enum Symptom {
   WRONG_CLOCK(IMPAIRED, FIT, 0, 0),
   /** By then the agents have found a way through another controller, if there is one. */
   MOST_SWITCHES_MISSING(IMPAIRED, FIT, 3_000, 0),
-  SOME_SWITCHES_MISSING(IMPAIRED, FIT, 0, 0);
+  SOME_SWITCHES_MISSING(DOUBTFUL, FIT, 0, 0);
 
   final Fitness toOwn;
   final Fitness toLead;

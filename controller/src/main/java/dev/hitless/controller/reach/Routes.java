@@ -37,7 +37,7 @@ public record Routes(ControllerId self, Verdict verdict) {
 
   /** The controllers that an agent's stream could be passed on to from here. */
   public List<ControllerId> reachable() {
-    return List.of();
+    return others().stream().filter(to -> nextHop(to).isPresent()).toList();
   }
 
   /** The running controllers that have no direct path to that one, or from it. */
