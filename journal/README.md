@@ -19,6 +19,7 @@ a commit of this repository. Read the first two entries first.
 - [What a new owner says is in force](in-force-after-a-takeover.md)
 - [A restore skips ahead, and is a versioned change](restore.md)
 - [Links stay closed until their far end is reconciled](distrusted-links.md)
+- [Hung switches, and cuts that leave another path](partial-cuts.md)
 - [Who raises the format level](format-levels.md)
 
 ## The ledger
