@@ -31,7 +31,7 @@ We tried two ways, with five switches and 20 commits a second from a client that
 | Each controller lacks another switch: the slowest commit | 2.1 s | 10 s, the deadline |
 | Refused from 6 to 12 s; committed and not in force | 0; 0 | 20; 33 |
 
-Moving the shards takes three changed lines, and is the commit "Move the shards off a controller that lacks any switch". But one bad cable then idles a third of the
+Moving the shards takes three changed lines, and is at `7b0bc34`. But one bad cable then idles a third of the
 cluster, and raises the epoch on every switch. And there is no owner to move to when each controller lacks something, which is
 the likely case for random faults among 2,400 switches. So we relay.
 
