@@ -57,6 +57,7 @@ a commit of this repository. Read the first two entries first.
 - [One fair queue](fair-queue.md), which replaced [letting in what can be done promptly](admitting-by-delay.md)
 - [Budgets at the edge: the largest holder makes way](budgets-at-the-edge.md)
 - [What happens when the machine is starved](starved-machine.md)
+- [One judge of health](judge-of-health.md)
 - [Refilling many empty tables](refilling-tables.md)
 - [How often an agent dials a controller that is away](redialling.md)
 - [Leaving a silent controller](client-hedging.md)

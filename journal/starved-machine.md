@@ -1,5 +1,7 @@
 # What happens when the machine is starved
 
+`Liveness` and `Lag`, which this entry describes, have since given way to [one judge of health](judge-of-health.md).
+
 ## What we saw
 
 Five `release` runs at scale 0.02 (seeds 3101 to 3105, commit `e63b6bf`) shared 32 cores with other work, at a load
