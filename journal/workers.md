@@ -51,7 +51,9 @@ would wait behind it there just the same. The cure is a record whose body replic
 One lab run of a million rules on 50 switches, before the encoding was moved, held other tenants for up to 11 s. The agents and
 switches that installed them shared the controllers' three cores, and commits took 0.27 s there with nothing going on.
 
-Parsing 26 MB of JSON takes about 1.1 s of CPU on that machine, off the deciding thread. A refusal can't come sooner than that.
+Parsing 26 MB of JSON takes about 1.1 s of CPU on that machine, off the deciding thread. A refusal can't come sooner than that:
+28 MB that can't fit were refused after 3.7 s, and 80 MiB after 10 to 25 s. A change that named 900,000 switches still got a 503 and no
+refusal from one controller of two, so a change may now name 100,000 at most.
 
 ## Results
 
