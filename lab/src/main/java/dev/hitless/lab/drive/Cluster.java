@@ -77,18 +77,15 @@ public final class Cluster implements AutoCloseable {
 
   /**
    * Keeps asking who leads for as long as this process lives, so that a fault that begins during an
-   * election knows who led last. It returns once it has heard, or has waited in vain.
+   * election knows who led last. The first answer is waited for.
    */
   public Supplier<String> followLeader() {
-    Waiting.within(
-        FIRST_LEADER_TIMEOUT,
-        () -> {
-          leader();
-          return heardOfLeader;
-        });
     Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
         .scheduleWithFixedDelay(this::leader, 0, 500, TimeUnit.MILLISECONDS);
-    return this::leader;
+    return () -> {
+      Waiting.within(FIRST_LEADER_TIMEOUT, () -> heardOfLeader);
+      return leader();
+    };
   }
 
   ClusterStatus status() {
