@@ -90,6 +90,7 @@ a commit of this repository. Read the first two entries first.
 - [The simulation judges every bundle, and aims its faults](simulation.md)
 - [Judging a run: whole traces against a second model](checker-and-workloads.md)
 - [How the lab injects faults and starts processes](lab.md)
+- [Partial faults, `lab fault`, and the workloads `peak` and `gray`](partial-faults-in-the-lab.md)
 - [The lab must not blame the system for its own faults](observing-many-hosts.md)
 - [A paused Open vSwitch lost probes as it woke](paused-open-vswitch.md)
 - [Undoing what made the fault tests softer](strict-fault-tests.md)
