@@ -233,7 +233,7 @@ public final class Controller {
         replica.clocks().isWrong(),
         replica.isRestored() ? ledger().marks().newest().getPosition() : 0,
         replica.pendingRead(),
-        switches.reachableCount());
+        switches.upCount());
   }
 
   /** Whether it has joined the ownership map and is in touch with the ledger. */

@@ -9,7 +9,7 @@ import java.util.Set;
  * @param batches counts them
  * @param applied the position of the newest record that the replica has applied
  * @param pendingRead the id of the read of the ledger that is under way, or 0
- * @param switches how many it can write to
+ * @param switches how many it can write to, or will as soon as their agents are replaced
  */
 public record Progress(
     long batches,

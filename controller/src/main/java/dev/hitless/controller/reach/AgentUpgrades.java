@@ -41,6 +41,10 @@ public final class AgentUpgrades {
     byStream.put(successor, switchId);
   }
 
+  Set<SwitchId> switches() {
+    return bySwitch.keySet();
+  }
+
   boolean includes(SwitchId switchId) {
     return bySwitch.containsKey(switchId);
   }

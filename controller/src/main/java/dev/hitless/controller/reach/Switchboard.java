@@ -98,6 +98,11 @@ public final class Switchboard {
     return hellos;
   }
 
+  public int upCount() {
+    int between = (int) upgrades.switches().stream().filter(id -> isUp(id) && !reaches(id)).count();
+    return reachableCount() + between;
+  }
+
   public int reachableCount() {
     return quarantines.isHeld() ? 0 : openLines;
   }

@@ -50,6 +50,13 @@ class AgentUpgradeTest extends ThreeSwitches {
   }
 
   @Test
+  void aControllerIsNotJudgedToHaveLostTheSwitchesThatAreBetweenAgents() {
+    ALL.forEach(this::demoteAgentOf);
+
+    assertThat(bench.controllers.values()).allMatch(each -> each.progress().switches() == 3);
+  }
+
+  @Test
   void aSwitchWhoseNewAgentDiesIsDownAtOnce() {
     bench.tellAll(new Event.AgentLost(demoteAgentOf(CORE)));
 
