@@ -70,6 +70,7 @@ a commit of this repository. Read the first two entries first.
 
 - [Laying slices out as flows, so that the tables are the agent's memory](flow-layout.md)
 - [The gap in an agent upgrade](agent-upgrade-gap.md)
+- [Why agents' upgrades refused commits](agent-upgrade-refusals.md)
 - [Telling a switch from a wrong bridge, a spare and a clone](switch-identity.md)
 - [Open vSwitch's flow cache lags behind a bundle](flow-cache-lag.md)
 - [The agent mends drift by itself](mending-by-the-agent.md)

@@ -47,7 +47,7 @@ didn't: that would hide a slow network as well. A run with 5 s of unexplained si
 
 In the first run the doubt about a report's time was at most 6 to 14 ms on nine hosts, and 142 ms on the one whose clock was set.
 
-**The refusals are the system's, and are not mended.** The ten that were printed say `SWITCH_UNREACHABLE`, and fall in the agents' upgrade, in
+**The refusals are the system's, and [were looked into later](agent-upgrade-refusals.md).** The ten that were printed say `SWITCH_UNREACHABLE`, and fall in the agents' upgrade, in
 which five processes on a host took 25 s each to take over. The six handovers that we looked at left their switch without an agent for 20 to 680 ms.
 Nine of the ten were of wide tenants. Our guess is that a wide commit waits for a moment at which all its switches are reachable at once, and that none comes.
 
