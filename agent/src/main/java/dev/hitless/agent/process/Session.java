@@ -64,6 +64,7 @@ final class Session {
   private final CompletableFuture<Void> waiting = new CompletableFuture<>();
   private final CompletableFuture<End> ended = new CompletableFuture<>();
   private long lastRequestNanos;
+  private long replyCount;
   private boolean closed;
 
   Session(
@@ -118,6 +119,10 @@ final class Session {
   /** On the loop, if it comes to that. */
   void whenWaiting(Runnable then) {
     waiting.thenRun(then);
+  }
+
+  long replyCount() {
+    return replyCount;
   }
 
   CompletableFuture<End> ended() {
@@ -209,6 +214,7 @@ final class Session {
 
   private void finish(Event.Reply reply, @Nullable Throwable failure) {
     if (failure == null) {
+      replyCount++;
       handle(reply);
     } else if (!closed) {
       log.warn("{} left a request undecided: {}", assignment.id(), failure.getMessage());

@@ -89,7 +89,8 @@ final class Station {
       var mayDemote = hasServed ? CompletableFuture.completedFuture(false) : device.hasHadMaster();
       mayDemote
           .thenCompose(may -> may ? readyToSucceed(fresh) : CompletableFuture.completedFuture(null))
-          .whenCompleteAsync((_, _) -> turnstile.enter(() -> takeOver(fresh)), loop);
+          .whenCompleteAsync(
+              (_, _) -> turnstile.enter(() -> takeOver(fresh), fresh::replyCount), loop);
     }
   }
 

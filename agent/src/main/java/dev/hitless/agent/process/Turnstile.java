@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -12,14 +13,16 @@ import java.util.function.Supplier;
  * would be without an agent for as long as all of them take. Confined to the loop.
  */
 final class Turnstile {
-  /** After this the next goes ahead anyway, so that a frozen switch holds up no other. */
-  private static final long TURN_LIMIT_MS = 3_000;
+  /** A frozen switch holds up no other. A slow one does, or on a busy core all would overlap. */
+  private static final long STALL_TIMEOUT_MS = 3_000;
 
   /** The next waits this long, while the controllers survey the switch and catch up on writes. */
   private static final long SPACING_MS = 10;
 
+  private record Turn(Supplier<CompletableFuture<Void>> takeover, LongSupplier progress) {}
+
   private final EventLoop loop;
-  private final Deque<Supplier<CompletableFuture<Void>>> waiting = new ArrayDeque<>();
+  private final Deque<Turn> waiting = new ArrayDeque<>();
   private boolean busy;
 
   Turnstile(EventLoop loop) {
@@ -30,9 +33,13 @@ final class Turnstile {
     return loop;
   }
 
-  /** The turn lasts until the future that the takeover returns is done. */
-  void enter(Supplier<CompletableFuture<Void>> takeover) {
-    waiting.add(takeover);
+  /**
+   * The turn lasts until the future that the takeover returns is done.
+   *
+   * @param progress rises for as long as the takeover gets anywhere
+   */
+  void enter(Supplier<CompletableFuture<Void>> takeover, LongSupplier progress) {
+    waiting.add(new Turn(takeover, progress));
     if (!busy) {
       admitNext();
     }
@@ -41,13 +48,21 @@ final class Turnstile {
   private void admitNext() {
     busy = !waiting.isEmpty();
     if (busy) {
-      waiting
-          .remove()
-          .get()
-          .copy()
-          .orTimeout(TURN_LIMIT_MS, TimeUnit.MILLISECONDS)
-          .whenComplete(
-              (_, _) -> loop.schedule(this::admitNext, SPACING_MS, TimeUnit.MILLISECONDS));
+      Turn turn = waiting.remove();
+      CompletableFuture<Void> over = turn.takeover().get().copy();
+      over.whenComplete(
+          (_, _) -> loop.schedule(this::admitNext, SPACING_MS, TimeUnit.MILLISECONDS));
+      endIfStalled(turn, over, -1);
+    }
+  }
+
+  private void endIfStalled(Turn turn, CompletableFuture<Void> over, long seen) {
+    long progress = turn.progress().getAsLong();
+    if (progress == seen) {
+      over.complete(null);
+    } else if (!over.isDone()) {
+      loop.schedule(
+          () -> endIfStalled(turn, over, progress), STALL_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }
   }
 }
