@@ -18,7 +18,7 @@ so the causes were told apart in the simulation, and with one switch on one core
 | A cold successor takes the role before it has its streams | **It could.** It waited 2 s by the clock. With four processes starting on one busy core, handshakes ran into their limit of 15 s |
 | The predecessor's writes undo the successor's reading | It never looped, but all that was written during the reading was read again in the gap |
 | The controller waits for the predecessor | It waits for its streams to end. Ending them was code that had never run, and took about 50 ms on the successor's core |
-| The successor starves the agent that serves | Not on a switch of its own (see below). With 72 switches and four successors on one core, the median commit took 561 ms, and none was refused |
+| The successor starves the agent that serves | Not on a switch of its own (see below). With 72 switches and four successors on one core, the median commit took 561 ms while they started |
 
 ## Options
 
@@ -36,6 +36,12 @@ So a wide commit waits for each switch once. The claim grants nothing: the hello
 Four smaller changes shorten the gap. The successor waits for its streams for as long as its handshakes get anywhere, counted in turns of
 their thread. It reads again what has changed, in rounds, before it takes the role. The demoted agent says so in one report, and closes and exits a second later.
 And agents ship with the quick compiler alone, as the lab had run them.
+
+## A busy host
+
+With all that in place, 72 switches and four successors on one core still had 8 commits refused. The agents of a thread take their switches over one at a time,
+but after 3 s the next went ahead anyway, in case a switch was frozen. On a busy core all turns then overlapped, and a switch was without an agent for 1.3 s at the
+median and 9.3 s at most. Now a turn ends early only if its switch has stopped answering. The same run then refused none, with 90 ms and 1.3 s. Each is one run.
 
 ## One core
 
