@@ -96,7 +96,7 @@ public record Jvm(
     long heap = 1024 + 64 * load.capacity() / MEBIBYTE;
     return load.capacity() >= FULL_SIZE_RULES
         ? List.of()
-        : List.of("-Xmx" + heap + "m", "-XX:SoftMaxHeapSize=" + heap * 3 / 4 + "m");
+        : List.of("-Xmx" + (heap + 2048) + "m", "-XX:SoftMaxHeapSize=" + heap + "m");
   }
 
   // The optimising compiler pays only in a process that has many agents' work to do.
