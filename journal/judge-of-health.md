@@ -58,6 +58,17 @@ All three controllers, barely warmed up, were pinned to one core beside busy loo
 So with a nineteenth of a core each, one election remains. In all of these the median commit took 9 to 16 s, and 1 to 38 of 400 timed out. One leader starved alone, beside 100 loops, was replaced,
 and the slowest commit took 0.4 s. In the first attempt all loops were in one session, which Linux gives one share, so that 120 starved no more than 8.
 
+## Shards that went round in a circle
+
+`peak` at a tenth of the size, on one starved machine of eight cores at `f84f6aa`, held 36 elections and never recovered. Its logs show why.
+With one controller restarting, another had all 60 shards, and its deciding thread stood still for over a second. The third had nothing to do, so by comparison it
+was well, and was given them. Taking them over stalled it in turn, and the first, though on probation, now ranked higher. That repeated every 2 to 8 s.
+
+**Comparing controllers fails when the work is what makes them sick.** So one that is on probation now takes over only from one whose symptom persists.
+We rejected never giving shards to one on probation, which can last 160 s, since the owner may really be stuck. The price is up to 10 s more of a true hang, if nobody is fit.
+Pauses of over 3.2 s also used to be forgotten, lest one slow the next failover. So long garbage collections in turn never counted as a starved cluster. Now a pause that its
+own controller reports counts, and it still takes most of them. `HealthMonitorTest` failed on both before the change.
+
 ## A planned handover
 
 We guessed that commits which are taken over then also meet the transfer of the leadership, and tried a pause of 250 ms between the two. Over eight handovers of the leader at 100 commits a second, the

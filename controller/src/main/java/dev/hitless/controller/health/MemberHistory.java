@@ -20,7 +20,9 @@ final class MemberHistory {
 
   void hear(Heartbeat heartbeat, long nowMs) {
     if (said.getJoined() && heartbeat.getJoined()) {
-      noteGap(Math.max(nowMs - heardMs, heartbeat.getGapMs()), nowMs);
+      // A long gap that its sender didn't feel was a cut, and must not slow the next failover.
+      long gapMs = nowMs - heardMs > Judge.MAX_HEARTBEAT_GAP_MS ? 0 : nowMs - heardMs;
+      gaps.add(Math.clamp(heartbeat.getGapMs(), gapMs, Judge.MAX_HEARTBEAT_GAP_MS), nowMs);
     }
     if (!said.getJoined() || probation.hasDelay()) {
       // Otherwise a sick controller, once mended, would excuse the next to fall sick.
@@ -33,13 +35,6 @@ final class MemberHistory {
     decider.add(Math.max(said.getStalledMs(), said.getOldestEventMs()), nowMs);
     replica.add(said.getReplicaLagMs(), nowMs);
     disk.add(Math.max(said.getSyncMs(), said.getSyncWaitingMs()), nowMs);
-  }
-
-  /** A long gap was a pause or a cut, and must not slow the next failover. */
-  private void noteGap(long gapMs, long nowMs) {
-    if (gapMs <= Judge.MAX_HEARTBEAT_GAP_MS) {
-      gaps.add(gapMs, nowMs);
-    }
   }
 
   Heartbeat said() {

@@ -76,6 +76,11 @@ final class Probation {
     return present.stream().anyMatch(Symptom::isDelay);
   }
 
+  private boolean persists(Symptom symptom) {
+    Spell spell = spells.get(symptom);
+    return spell == null || spell.seenMs - spell.sinceMs >= symptom.probationMs;
+  }
+
   Assessment assess(Judge.Evidence evidence, boolean keepsUp, long nowMs) {
     Fitness toOwn = Fitness.FIT;
     Fitness toLead = Fitness.FIT;
@@ -91,10 +96,12 @@ final class Probation {
         toLead = symptom.isDelay() ? toLead.orWorse(Fitness.DOUBTFUL) : toLead;
       }
     }
+    Optional<Symptom> worst = present.stream().findFirst();
     return new Assessment(
         evidence.said(),
         evidence.silentMs(),
-        present.stream().findFirst(),
+        worst,
+        worst.filter(this::persists).isPresent(),
         past,
         toOwn,
         toLead,

@@ -39,7 +39,7 @@ public record Verdict(
 
   /** One that is cut off can't tell who is better, so it leaves that to whoever would take over. */
   public boolean mayLead(ControllerId id) {
-    return !isCutOff(id) && !hasBetterLeaderThan(of(id).toLead());
+    return !isCutOff(id) && !hasBetterLeaderThan(of(id).toLead(), of(id));
   }
 
   public boolean isCutOff(ControllerId id) {
@@ -49,11 +49,12 @@ public record Verdict(
   /** Whether it would delay a call, and another would not. */
   public boolean shouldTurnCallersAway(ControllerId id) {
     return of(id).symptom().filter(Symptom::isDelay).isPresent()
-        && hasBetterLeaderThan(Fitness.IMPAIRED);
+        && hasBetterLeaderThan(Fitness.IMPAIRED, of(id));
   }
 
-  private boolean hasBetterLeaderThan(Fitness fitness) {
-    return members.values().stream().anyMatch(other -> other.toLead().isBetterThan(fitness));
+  private boolean hasBetterLeaderThan(Fitness fitness, Assessment sick) {
+    return members.values().stream()
+        .anyMatch(other -> other.toLead().isBetterThan(fitness) && other.mayRelieve(sick));
   }
 
   /** The fittest of these to own shards. None, if all are down. */
@@ -68,12 +69,19 @@ public record Verdict(
 
   /** Which of these should have that owner's shards in its place. None, if it should keep them. */
   public List<ControllerId> successorsOf(ControllerId owner, Collection<ControllerId> among) {
-    Fitness present = among.contains(owner) ? of(owner).toOwn() : Fitness.DOWN;
+    Assessment sick = among.contains(owner) ? of(owner) : Assessment.UNKNOWN;
+    Fitness present = sick.toOwn();
     if (present.isBetterThan(Fitness.IMPAIRED)) {
       return List.of();
     }
     List<ControllerId> best = bestOwners(among);
-    return best.stream().anyMatch(id -> of(id).settled() && of(id).toOwn().isBetterThan(present))
+    return best.stream()
+            .map(this::of)
+            .anyMatch(
+                other ->
+                    other.settled()
+                        && other.toOwn().isBetterThan(present)
+                        && other.mayRelieve(sick))
         ? best
         : List.of();
   }

@@ -171,6 +171,62 @@ class HealthMonitorTest {
   }
 
   @Test
+  void aStallDoesNotSendTheShardsBackToThoseThatHaveJustStalled() {
+    for (Member each : List.of(a, b)) {
+      each.stuck = true;
+      run(1_500);
+      assertMakesWay(each, Symptom.STUCK);
+      each.stuck = false;
+      run(1_500);
+    }
+    c.stuck = true;
+    run(5_000);
+
+    for (Member judge : all) {
+      assertThat(judge.verdict.of(c.id).symptom()).contains(Symptom.STUCK);
+      assertThat(successorsOf(c, judge)).isEmpty();
+      assertThat(judge.verdict.mayLead(c.id)).isTrue();
+    }
+  }
+
+  @Test
+  void thoseOnProbationTakeOverFromOneThatStaysSickOrIsGone() {
+    for (int relapse = 0; relapse < 3; relapse++) {
+      for (Member each : List.of(a, b)) {
+        each.stuck = true;
+        run(1_500);
+        each.stuck = false;
+        run(1_500);
+      }
+    }
+    c.stuck = true;
+    run(11_500);
+    assertThat(a.verdict.bestOwners(List.of(a.id, b.id)))
+        .allMatch(id -> a.verdict.of(id).recoveringFrom().isPresent());
+    assertMakesWay(c, Symptom.STUCK);
+
+    b.paused = true;
+    a.monitor.onGone(b.id, nowMs);
+    run(STEP_MS);
+    assertThat(successorsOf(b, a)).containsExactly(a.id);
+  }
+
+  @Test
+  void afterMostHaveStoodStillForLongTheNextPauseIsBorneForLonger() {
+    for (Member each : List.of(a, b)) {
+      each.paused = true;
+      run(4_000);
+      each.paused = false;
+      run(200);
+    }
+    c.paused = true;
+    run(2_000);
+
+    assertThat(a.verdict.of(c.id).symptom()).isEmpty();
+    assertThat(a.verdict.starvedSilenceMs()).isGreaterThan(2_000);
+  }
+
+  @Test
   void eachRelapseDoublesTheProbation() {
     for (long probationMs = 10_000; probationMs <= 40_000; probationMs *= 2) {
       a.stuck = true;
