@@ -194,10 +194,12 @@ final class Backlog {
   }
 
   /**
-   * Whether its time goes on the controllers. One that is blocked is refused for what blocks it.
+   * Whether its time goes on the controllers. One that is blocked is refused for what blocks it,
+   * unless it was kept waiting first.
    */
   private boolean isDelayed(Request request) {
     return request.early
+        || request.wasKeptWaiting()
         || (request.room.isPresent()
             && request.waitingFor.isEmpty()
             && (request.queued || place.isCrowded()));

@@ -36,6 +36,9 @@ final class Request {
 
   long queuedSinceMs;
 
+  /** What it lost on its way here, and in the waits for a turn that are over. */
+  private long delayMs;
+
   /** It came while the agents were still finding this controller, which is no fault of theirs. */
   boolean early;
 
@@ -43,6 +46,8 @@ final class Request {
     this.call = call;
     this.arrivedMs = arrivedMs;
     this.drafter = drafter;
+    queuedSinceMs = arrivedMs;
+    delayMs = call.getTimeoutUsedMs();
   }
 
   Call call() {
@@ -67,6 +72,16 @@ final class Request {
    */
   long lastChanceMs(long lastWaveMs) {
     return deadlineMs() - Math.clamp(WAVES_OF_SLACK * lastWaveMs, quarterMs(), 3 * quarterMs());
+  }
+
+  void onTurn(long nowMs) {
+    delayMs += queued ? nowMs - queuedSinceMs : 0;
+    queued = false;
+  }
+
+  /** If so, whatever blocks it now has not had the time that its caller allowed. */
+  boolean wasKeptWaiting() {
+    return delayMs > quarterMs();
   }
 
   long quarterMs() {

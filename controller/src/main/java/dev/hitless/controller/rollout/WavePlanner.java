@@ -52,7 +52,7 @@ final class WavePlanner {
       } else if (backlog.isEnding(request)) {
         continue;
       }
-      request.queued = false;
+      request.onTurn(around.nowMs());
       Admission.Judgement judgement = admission.judge(request, tenant, policy, budget);
       if (judgement instanceof Admission.Pending) {
         // Whatever passed it would change the policy that it is being checked against.

@@ -139,6 +139,19 @@ class QueueTest extends ThreeSwitches {
     assertThat(bench.await(blocked).hasRefused()).isFalse();
   }
 
+  @Test
+  void aCommitThatLostMuchOfItsTimeInTheQueueIsNotRefusedForASwitchThatIsAwayForTheRest() {
+    neighbours(3_000).forEach(id -> submit(empty(id, "")));
+    bench.run(5);
+    bench.disconnect(CORE);
+    Call.Builder late =
+        call(new Change.Builder().put(CORE, rule(2)), Stage.COMMITTED).setTimeoutMs(100);
+
+    assertThat(bench.await(submit(late)).hasUndecided()).isTrue();
+    bench.run(1_000);
+    assertThat(bench.await(submit(late)).hasRefused()).isTrue();
+  }
+
   private long wavesBegun() {
     return bench.records.stream().filter(record -> record.getTenant().hasBegin()).count();
   }
