@@ -16,7 +16,7 @@ import dev.hitless.wire.ledger.Retention;
  *     blank
  * @param queuedCalls that may wait at an owner, from which all limits on calls are derived
  * @param fewEdges a tenant with no more than these flips them all before a commit is in force
- * @param window the cost of the waves that an owner has under way at a time, in writes to a switch
+ * @param window the cost of the waves that a busy owner has under way, in writes to a switch
  * @param restoreMargin by how much a restore skips past the versions, tenant numbers and revisions
  *     that it knows of, for those that only a silent switch or a client has seen
  * @param inlineSteps that checking one wave may take on the deciding thread; workers do the rest

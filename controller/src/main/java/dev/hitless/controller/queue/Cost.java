@@ -10,8 +10,8 @@ public final class Cost {
   /** Of its records, whatever it changes. */
   public static final int OF_A_WAVE = 3;
 
-  /** About twenty packed rules. */
-  private static final int BYTES_PER_UNIT = 512;
+  /** About eighty packed rules. */
+  private static final int BYTES_PER_UNIT = 2_048;
 
   private Cost() {}
 

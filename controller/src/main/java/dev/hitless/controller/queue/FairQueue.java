@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides which of an owner's tenants begins a wave next. Only a window of {@link Cost} is under
@@ -132,7 +133,7 @@ public final class FairQueue {
 
     /** Its wave has been committed or aborted, or it has nothing to begin. */
     public void leave() {
-      line.window.onWaveEnded(this, out.nowMs());
+      line.window.onWaveEnded(this, out.nowMs(), isCrowded() && !isBehind.getAsBoolean());
       stopWaiting();
       state = State.IDLE;
       hold(0);
@@ -151,11 +152,14 @@ public final class FairQueue {
   }
 
   private final Outbox out;
+  private final BooleanSupplier isBehind;
   private final int window;
   private final Line narrow;
   private final Line wide;
 
-  public FairQueue(int window, Outbox out) {
+  /** {@code isBehind} says whether events are waiting for the deciding thread. */
+  public FairQueue(int window, Outbox out, BooleanSupplier isBehind) {
+    this.isBehind = isBehind;
     this.out = out;
     this.window = window;
     narrow = new Line(window);

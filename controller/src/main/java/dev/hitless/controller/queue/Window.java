@@ -4,7 +4,11 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** How much work may be under way at once, and so how long the work that waits will take. */
+/**
+ * How much work may be under way at once, and so how long the work that waits will take. At most
+ * one window is done in the time of a wave. So it widens while waves are slow for another reason
+ * than this owner's work, such as a long round trip.
+ */
 final class Window {
   /** Several windows of small waves, so that those which one pause has delayed are a minority. */
   private static final int SAMPLES = 256;
@@ -16,16 +20,26 @@ final class Window {
 
   private static final int MIN_WAVES = 4;
 
+  /** With waves this quick, the narrowest window lets out more than an owner can do. */
+  private static final long QUICK_WAVE_MS = 25;
+
+  /** A wave that takes longer has probably waited behind others, at the ledger or at a switch. */
+  private static final long MAX_WIDENING_WAVE_MS = 500;
+
+  private static final int MAX_WIDENING = 8;
+
   private final SequencedMap<FairQueue.Place, Long> begunMs = new LinkedHashMap<>();
-  private final int size;
+  private final int minSize;
   private final long[] latestMs = new long[SAMPLES];
+  private long size;
   private long samples;
   private long medianMs;
   private long lastWaveMs;
   private long used;
 
-  Window(int size) {
-    this.size = size;
+  Window(int minSize) {
+    this.minSize = minSize;
+    size = minSize;
   }
 
   boolean hasRoom(long nowMs) {
@@ -55,10 +69,16 @@ final class Window {
     begunMs.remove(place);
   }
 
-  void onWaveEnded(FairQueue.Place place, long nowMs) {
+  /** {@code couldDoMore} if others wait for room, and the deciding thread keeps up. */
+  void onWaveEnded(FairQueue.Place place, long nowMs, boolean couldDoMore) {
     Long sinceMs = begunMs.remove(place);
     if (sinceMs != null) {
-      sample(nowMs - sinceMs);
+      long tookMs = nowMs - sinceMs;
+      sample(tookMs);
+      boolean widens =
+          couldDoMore && tookMs < MAX_WIDENING_WAVE_MS && size * QUICK_WAVE_MS < minSize * tookMs;
+      long step = Math.min(place.cost, size) / 2;
+      size = Math.clamp(size + (widens ? step : -step), minSize, (long) MAX_WIDENING * minSize);
     }
   }
 

@@ -157,6 +157,11 @@ public final class Replica {
     lateUntilMs = Math.max(lateUntilMs, out.nowMs() + Math.min(waitedMs, MAX_LAG_MS));
   }
 
+  /** Whether an event has just had to wait for the deciding thread. */
+  public boolean isBehind() {
+    return out.nowMs() < lateUntilMs;
+  }
+
   /**
    * What a time-out should allow for: an answer may have been here this long already, or be waiting
    * at another controller. Nobody's health is judged by it.

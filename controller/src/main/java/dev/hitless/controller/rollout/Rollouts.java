@@ -50,7 +50,7 @@ public final class Rollouts {
 
   public Rollouts(Surroundings around) {
     this.around = around;
-    queue = new FairQueue(around.tuning().window(), around.out());
+    queue = new FairQueue(around.tuning().window(), around.out(), around.replica()::isBehind);
     budgets = Budgets.of(around.tuning().queuedCalls());
     dryRuns = new DryRuns(around);
   }
