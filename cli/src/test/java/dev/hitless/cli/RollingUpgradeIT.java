@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Two real builds side by side, on each other's disks and tables, under commits and probes. */
 class RollingUpgradeIT {
   /** The oldest commit that a cluster can be upgraded from without stopping. */
-  private static final String EARLIER = "7339b85";
+  private static final String EARLIER = "a6f13010";
 
   private static final int BUILD_MINUTES = 20;
   private static final File ROOT = new File(System.getProperty("hitless.root"));
