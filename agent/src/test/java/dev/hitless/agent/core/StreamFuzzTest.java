@@ -62,8 +62,15 @@ class StreamFuzzTest {
     var sent = new ArrayList<Long>();
     for (Order order : orders) {
       sent.add(agent.send(1, order.toBuilder().setEpoch(rig.storedEpoch + order.getEpoch() - 1)));
-      if (random.nextInt(4) == 0) {
+      if (random.nextInt(4) == 0 || order.hasRelease()) {
         agent.settle();
+      }
+      if (order.hasRelease() && agent.seen.removeIf(Effect.EndStream.class::isInstance)) {
+        // A release that is carried out ends the stream in place of an answer.
+        sent.removeLast();
+        agent.tell(new Event.StreamOpened(1, "c1"));
+        agent.settle();
+        assertThat(agent.reports.removeLast().hasHello()).isTrue();
       }
     }
     agent.settle();
