@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Silent cuts that leave another path. Each client here knows one controller, so none hedges. */
 class PartialCutIT implements Routes {
   private static final List<String> SWITCHES = List.of("a", "b", "c");
-  private static final int TENANTS_PER_CLIENT = 6;
+  private static final int TENANTS = 18;
   private static final int TIMEOUT_MS = 30_000;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -83,7 +83,7 @@ class PartialCutIT implements Routes {
     // One follower is now two hops from switch a.
     List<ControllerSite> followers =
         controllers.stream().filter(one -> lab.metric(one, "is_leader") == 0).toList();
-    wires.values().forEach(Wire::mend);
+    wires.values().stream().filter(Wire::isCut).forEach(Wire::mend);
     awaitNoRelays();
     controllers.stream()
         .filter(one -> !one.equals(followers.getFirst()))
@@ -94,17 +94,18 @@ class PartialCutIT implements Routes {
     for (ControllerSite one : followers) {
       assertThat(lab.metric(one, "peers_relayed")).isOne();
     }
+    assertThat(lab.metric(followers.getLast(), "switches_relayed")).isOne();
     awaitOutput(
         "cluster status",
         followers.getFirst().name() + " is cut from " + followers.getLast().name());
 
     between.mend();
-    wires.values().forEach(Wire::mend);
+    wires.values().stream().filter(Wire::isCut).forEach(Wire::mend);
     awaitNoRelays();
     for (String id : SWITCHES) {
       until(
           "the writes that were held up have undone nothing",
-          () -> lab.prioritiesOn(id).equals(nCopies(3 * TENANTS_PER_CLIENT, 3)));
+          () -> lab.prioritiesOn(id).equals(nCopies(TENANTS, 3)));
     }
   }
 
@@ -120,12 +121,12 @@ class PartialCutIT implements Routes {
     }
   }
 
-  /** Through each controller, for tenants of all owners, on every switch. */
+  /** On every switch. Each commit goes through every controller, so each must reach all owners. */
   private void commitEverywhere(int priority) {
     var outcomes = new ArrayList<CompletableFuture<Outcome>>();
-    for (int tenant = 0; tenant < clients.size() * TENANTS_PER_CLIENT; tenant++) {
+    for (int tenant = 0; tenant < TENANTS; tenant++) {
       var request = becoming("tenant-" + tenant, priority, SWITCHES).setTimeoutMs(TIMEOUT_MS);
-      outcomes.add(clients.get(tenant % clients.size()).commit(request.build()));
+      clients.forEach(client -> outcomes.add(client.commit(request.build())));
     }
     assertThat(outcomes)
         .map(CompletableFuture::join)

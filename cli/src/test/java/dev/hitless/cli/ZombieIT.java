@@ -147,7 +147,7 @@ class ZombieIT implements Routes {
 
     network.controllerWire(zombie.name()).mend();
     until("its record is void", () -> lab.metric(zombie, "records_stale_total") > staleRecords);
-    fromOthers.values().forEach(Wire::mend);
+    List.of(UNREACHED, FORGETFUL).forEach(id -> wire(fromOthers, id).mend());
     assertAllIsAsCommitted(staleEpoch);
   }
 

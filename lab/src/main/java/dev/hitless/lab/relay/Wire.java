@@ -15,6 +15,10 @@ public final class Wire {
   }
 
   public synchronized void mend() {
+    if (cuts == 0) {
+      throw new IllegalStateException(
+          "a wire that is whole was mended, which would undo its next cut");
+    }
     cuts--;
     notifyAll();
   }
