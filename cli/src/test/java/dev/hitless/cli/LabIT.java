@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.client.HitlessClient;
 import dev.hitless.client.Outcome;
+import dev.hitless.lab.Waiting;
 import dev.hitless.lab.dataplane.Loops;
 import dev.hitless.lab.observe.Flows;
 import dev.hitless.lab.process.Pid;
@@ -105,7 +106,15 @@ class LabIT {
                       .getTenantsList()
                       .stream()
                       .anyMatch(tenant -> tenant.getVersion() > 1));
-      saboteur.send(FlowMod.delete(FlowFilter.ALL.table(Flows.RULES))).join();
+      // An agent that runs may put the rules back before any probe has missed them.
+      Pid agent = Pid.of(Objects.requireNonNull(lab.file().switches().getFirst().agentPid()));
+      agent.pause();
+      try {
+        saboteur.send(FlowMod.delete(FlowFilter.ALL.table(Flows.RULES))).join();
+        Waiting.pause(Duration.ofSeconds(1));
+      } finally {
+        agent.resume();
+      }
     }
 
     assertThat(run.join().exitedWith(1)).contains("FAILED");
