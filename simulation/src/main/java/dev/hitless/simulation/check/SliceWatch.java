@@ -29,6 +29,7 @@ final class SliceWatch {
   private final Map<Integer, Long> stampedUntilMicros = new HashMap<>();
   private final BitSet keptAway = new BitSet();
   private List<SliceWatch> behindClosedLinks = List.of();
+  private Set<Flow> rowsLostWhileDisowned = Set.of();
   private int newestShown;
   private int inForce;
   private int evictedThrough = -1;
@@ -56,11 +57,19 @@ final class SliceWatch {
     noteStamping(nowMicros);
     holding.change(removed, added);
     blank &= corrupted && holding.flowCount() == 0;
+    if (holding.flowCount() > 0) {
+      // The agent puts back what it remembers, also if the switch has been entered meanwhile.
+      disowned |= !holding.rows().isEmpty() && rowsLostWhileDisowned.containsAll(holding.rows());
+      rowsLostWhileDisowned = Set.of();
+    }
   }
 
   /** Its packets may be dropped until the first write, which must then bring back everything. */
   void wipe(long nowMicros, boolean remembered) {
     noteStamping(nowMicros);
+    if (!remembered || holding.flowCount() > 0) {
+      rowsLostWhileDisowned = remembered && disowned ? Set.copyOf(holding.rows()) : Set.of();
+    }
     holding.clear();
     blank = true;
     // Only the switch knew the rows of a lost history.

@@ -40,6 +40,7 @@ public final class AgentProcess {
   private SwitchConnection connection;
   private long lastStream;
   private boolean alive = true;
+  private boolean switchWasHeard;
 
   AgentProcess(Cluster cluster, SwitchNode site, SwitchId claimed, int number) {
     this.claimed = claimed;
@@ -83,9 +84,11 @@ public final class AgentProcess {
     engine.repeat(() -> Event.Checked.PERIOD_MS * MILLISECOND, () -> alive, this::check);
   }
 
+  /** Each check asks the switch something, which it answers as soon as it is awake. */
   private void check() {
     if (isRunning()) {
-      deliver(new Event.Checked(connection.isAnswering()), engine.nowMicros());
+      deliver(new Event.Checked(switchWasHeard || connection.isAnswering()), engine.nowMicros());
+      switchWasHeard = connection.isAnswering();
     }
   }
 
@@ -143,6 +146,7 @@ public final class AgentProcess {
     if (!connection.isUp()) {
       reconnect();
     }
+    switchWasHeard |= connection.isAnswering();
     for (ControllerNode controller : cluster.controllers()) {
       if (streams.keySet().stream()
           .noneMatch(

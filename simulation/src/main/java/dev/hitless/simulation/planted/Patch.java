@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -51,11 +52,20 @@ public record Patch(String name, String text, List<Replacement> replacements) {
 
   /** The rest of the line that begins with this word. */
   public String setting(String word) {
+    return find(word)
+        .orElseThrow(() -> new IllegalArgumentException(name + " needs a line of " + word));
+  }
+
+  /** The trial that every seed is to end with, for a bug that no other can show. */
+  Optional<String> finale() {
+    return find("finale");
+  }
+
+  private Optional<String> find(String word) {
     return text.lines()
         .filter(line -> line.startsWith(word + " "))
         .map(line -> line.substring(word.length() + 1))
-        .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException(name + " needs a line of " + word));
+        .findFirst();
   }
 
   /** Within how many the simulation must catch it. */

@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -86,13 +87,15 @@ public final class PlantedCommand implements Callable<Integer> {
       throws IOException, ReflectiveOperationException {
     Class<?> patched =
         new PatchedCode(patch.applyIn(root)).loadClass(simulate.getClass().getName());
+    var arguments = new ArrayList<String>();
+    arguments.add("--threads=" + threads);
+    arguments.add("--seeds=" + (measure > 0 ? measure : patch.seeds()));
+    arguments.add("--most-failures=" + Math.max(1, measure));
+    patch.finale().ifPresent(kind -> arguments.add("--finale=" + kind));
     var report = new StringWriter();
     new CommandLine(patched.getConstructor().newInstance())
         .setOut(new PrintWriter(report))
-        .execute(
-            "--threads=" + threads,
-            "--seeds=" + (measure > 0 ? measure : patch.seeds()),
-            "--most-failures=" + Math.max(1, measure));
+        .execute(arguments.toArray(String[]::new));
     List<String> catches =
         report.toString().lines().filter(line -> line.matches("Seed \\d+ broke .*")).toList();
     Optional<String> first = catches.stream().findFirst().map(line -> line.split(":", 2)[0]);

@@ -71,6 +71,10 @@ final class BackupRestore {
   }
 
   void play() {
+    if (dice.percent(25)) {
+      // The lost history leaves no room for the backup's rules beside its own.
+      finale.fillEveryTable(dice.oneOf(referee.histories()));
+    }
     maybeSilenceOne();
     commitFor(dice.spread(MILLISECOND, SECOND));
     maybeSilenceOne();

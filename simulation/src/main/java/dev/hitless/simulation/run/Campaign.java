@@ -6,6 +6,7 @@ import dev.hitless.simulation.run.Simulation.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -22,18 +23,21 @@ public final class Campaign {
   private final AtomicLong started = new AtomicLong();
   private final long firstSeed;
   private final long seeds;
+  private final Optional<Finale.Kind> finale;
   private final int mostFailures;
   private long finished;
 
-  private Campaign(long firstSeed, long seeds, int mostFailures) {
+  private Campaign(long firstSeed, long seeds, Optional<Finale.Kind> finale, int mostFailures) {
     this.firstSeed = firstSeed;
     this.seeds = seeds;
+    this.finale = finale;
     this.mostFailures = mostFailures;
   }
 
   /** Starts no more seeds once that many have failed. */
-  public static Campaign run(long firstSeed, long seeds, int threads, int mostFailures) {
-    var campaign = new Campaign(firstSeed, seeds, mostFailures);
+  static Campaign run(
+      long firstSeed, long seeds, Optional<Finale.Kind> finale, int threads, int mostFailures) {
+    var campaign = new Campaign(firstSeed, seeds, finale, mostFailures);
     List<? extends Future<?>> workers;
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       workers = Stream.generate(() -> pool.submit(campaign::work)).limit(threads).toList();
@@ -48,7 +52,7 @@ public final class Campaign {
 
   private void work() {
     for (long next; goesOn() && (next = started.getAndIncrement()) < seeds; ) {
-      add(Simulation.run(firstSeed + next, Timeline.discarded()));
+      add(Simulation.run(firstSeed + next, finale, Timeline.discarded()));
     }
   }
 

@@ -29,6 +29,7 @@ import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
+import java.util.Optional;
 
 /** One last trial of a settled cluster. */
 record Finale(
@@ -68,19 +69,17 @@ record Finale(
 
   private static final long DEAD_MICROS = 7 * SECOND;
 
-  void play() {
+  /** A seed that would have drawn the chosen kind runs as it does without the choice. */
+  void play(Optional<Kind> chosen) {
     Engine engine = cluster.engine();
-    Kind kind = engine.dice().oneOf(List.of(Kind.values()));
+    Kind kind = chosen.orElse(engine.dice().oneOf(List.of(Kind.values())));
     engine.note("scenario", () -> "finale " + kind);
     engine.coverage().add(kind, 1);
     SwitchNode site = engine.dice().oneOf(cluster.sites());
     var rollback = new LedgerRollback(cluster, referee, operators, administrator);
     administrator.stopWatching();
     switch (kind) {
-      case IDLE -> {
-        new HealthTrial(this).awaitBalance(() -> {});
-        hold(Rest.Demand.IDLE, () -> {});
-      }
+      case IDLE -> idle();
       case RESTART_CONTROLLER -> hold(Rest.Demand.QUIET_HANDOVER, this::restartController);
       case RESTART_AGENTS ->
           hold(Rest.Demand.QUIET_HANDOVER, () -> cluster.sites().forEach(SwitchNode::killAgents));
@@ -115,6 +114,12 @@ record Finale(
     }
   }
 
+  /** Shards still come back after a probation, which may list and write nothing. */
+  private void idle() {
+    hold(Rest.Demand.QUIET_HANDOVER, () -> new HealthTrial(this).awaitBalance(() -> {}));
+    hold(Rest.Demand.IDLE, () -> {});
+  }
+
   private void hold(Rest.Demand demand, Runnable disturbance) {
     cluster.engine().runFor(AFTERMATH_MICROS);
     referee.rest().demand(demand);
@@ -127,6 +132,11 @@ record Finale(
     ControllerNode node = cluster.engine().dice().oneOf(cluster.controllers());
     node.crash();
     cluster.engine().after(cluster.engine().dice().spread(1_000, SECOND), node::start);
+  }
+
+  private void restartAllControllers() {
+    cluster.controllers().forEach(ControllerNode::crash);
+    cluster.controllers().forEach(ControllerNode::start);
   }
 
   /** Tables that many writes have shaped must equal those that one rebuild makes. */
@@ -211,6 +221,13 @@ record Finale(
     impostor.die();
   }
 
+  /** With rules of one tenant, which stamps packets, so that its rules can't simply be replaced. */
+  void fillEveryTable(TenantHistory tenant) {
+    emptyEveryTenant();
+    attachEveryTenant(cluster.sites().getFirst(), List.of(tenant));
+    cluster.sites().forEach(site -> fill(site, tenant));
+  }
+
   /** No room has leaked: one rule too many is refused, and exactly what is free can be had. */
   private void fill(SwitchNode site, TenantHistory tenant) {
     int free = referee.ledger().fabric().require(site.id()).capacity();
@@ -231,12 +248,28 @@ record Finale(
       operators.submitSmall(tenant);
       cluster.engine().runFor(operators.hotGapMicros());
       if (commit % 10 == 0) {
-        cluster.controllers().forEach(ControllerNode::crash);
-        cluster.controllers().forEach(ControllerNode::start);
+        restartAllControllers();
         cluster.engine().runFor(SECOND / 5);
       }
     }
     settling.await("after commits had outrun collection");
+    outlastStalls(tenant);
+  }
+
+  /** A switch that keeps stalling stretches every grace period, which piles them up too. */
+  private void outlastStalls(TenantHistory tenant) {
+    SwitchNode transit = cluster.sites().getLast();
+    emptyEveryTenant();
+    attachEveryTenant(cluster.sites().getFirst(), List.of(tenant));
+    requireCollected(operators.submit(tenant, Operators.filling(transit.id(), 1), Stage.COLLECTED));
+    for (int commit = 0; commit < 3 * LiveSlice.MOST_ROWS; commit++) {
+      if (commit % 8 == 0) {
+        transit.frozen().lastFor(SECOND * 3 / 4);
+      }
+      operators.submit(tenant, Amendment.NOTHING, Stage.COMMITTED);
+      cluster.engine().runFor(commit < 2 * LiveSlice.MOST_ROWS ? SECOND / 100 : SECOND / 8);
+    }
+    settling.await("after " + transit + " had kept stalling");
   }
 
   /** A dead switch stops no commit that leaves it alone or moves off it, and eviction frees all. */
@@ -278,8 +311,7 @@ record Finale(
     long ahead = referee.ledger().ownership().epoch().value() + 1_000_000;
     site.takeStrayEpoch(engine.dice().oneOf(List.of(ahead, Long.MIN_VALUE + 1)));
     engine.runFor(SECOND);
-    cluster.controllers().forEach(ControllerNode::crash);
-    cluster.controllers().forEach(ControllerNode::start);
+    restartAllControllers();
     engine.runFor(AFTERMATH_MICROS);
     for (ControllerProcess process : cluster.runningControllers()) {
       for (SwitchNode other : cluster.sites()) {

@@ -12,6 +12,7 @@ import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Dice;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.fault.Starvation;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ final class HealthTrial {
     REPLICA_APPLIES_NOTHING,
     STUCK_WHENEVER_IT_OWNS,
     PAUSE,
+    CLOCK_A_DAY_AHEAD,
     EVEN_STARVATION
   }
 
@@ -70,6 +72,7 @@ final class HealthTrial {
               () -> node.slowSyncs().lastFor(SICK_MICROS, dice.oneOf(300, 1_000) * MILLISECOND));
       case REPLICA_APPLIES_NOTHING -> workAround(node, () -> node.lagging().lastFor(SICK_MICROS));
       case PAUSE -> workAround(node, () -> node.host().paused().lastFor(SICK_MICROS));
+      case CLOCK_A_DAY_AHEAD -> stepClock(cluster.withBadClock(node));
       case STUCK_WHENEVER_IT_OWNS -> relapse(node, process);
       case EVEN_STARVATION -> starve();
     }
@@ -99,6 +102,17 @@ final class HealthTrial {
               cluster.log().leader() == leader,
               () -> leader + " was deposed when " + sick + " recovered");
         });
+  }
+
+  /** It still writes records for a moment, in which nothing may expire. */
+  private void stepClock(ControllerNode wrong) {
+    wrong.setClockErrorMs(Duration.ofHours(26).toMillis());
+    finale.referee().histories().forEach(finale.operators()::submitSmall);
+    commitFor(SICK_MICROS);
+    Check.SICK_CONTROLLER_IS_WORKED_AROUND.require(
+        shardsOf(wrong, map()) == 0,
+        () -> "%s has a wrong clock, and the owners are %s".formatted(wrong, owners()));
+    wrong.setClockErrorMs(0);
   }
 
   private void relapse(ControllerNode sick, ControllerProcess process) {

@@ -10,6 +10,7 @@ import dev.hitless.simulation.check.Referee;
 import dev.hitless.simulation.check.RollbackWatch;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.ControllerProcess;
 import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Dice;
@@ -114,12 +115,22 @@ record LedgerRollback(
     } else if (!watch.witnesses().isEmpty()) {
       engine.reach(RarePath.LOST_COMMITS_ON_FEW_SWITCHES);
       watch.requireCutOff(tables());
+      Check.SETTLES.require(
+          engine.runUntil(this::areAllHeard, NOTICE_MICROS / 2),
+          () -> "the controllers are back, and an agent has not dialled them");
       watch.giveUp();
       administrator.release(watch.ledger().quarantines().current().keySet(), true);
       Check.SETTLES.require(
           engine.runUntil(() -> areTrusted(watch), 2 * NOTICE_MICROS),
           () -> watch.witnesses() + " were released, and are not reconciled");
     }
+  }
+
+  /** Until then a release that gives up commits is refused. */
+  private boolean areAllHeard() {
+    return cluster.runningControllers().stream()
+        .map(ControllerProcess::core)
+        .allMatch(core -> core.unheardSwitches().stream().allMatch(core.ledger()::distrusts));
   }
 
   private static boolean areTrusted(RollbackWatch watch) {

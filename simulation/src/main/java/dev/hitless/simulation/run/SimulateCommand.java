@@ -8,9 +8,11 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -44,6 +46,13 @@ public final class SimulateCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "From this many seeds on, a rare path that none reached fails the run.")
   private long allPathsFrom = LARGE_RUN;
+
+  @Option(
+      names = "--finale",
+      paramLabel = "KIND",
+      showDefaultValue = Visibility.NEVER,
+      description = "End every seed with this trial: ${COMPLETION-CANDIDATES}.")
+  private Optional<Finale.Kind> finale = Optional.empty();
 
   @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")
   private int threads = Runtime.getRuntime().availableProcessors();
@@ -83,7 +92,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private boolean runAll(PrintWriter out) {
     Instant start = Instant.now();
-    Campaign campaign = Campaign.run(firstSeed, seeds, threads, mostFailures);
+    Campaign campaign = Campaign.run(firstSeed, seeds, finale, threads, mostFailures);
     List<Outcome> failures = campaign.failures();
     if (counters) {
       campaign.coverage().counts().forEach((path, count) -> out.printf("%,14d  %s%n", count, path));
@@ -94,21 +103,25 @@ public final class SimulateCommand implements Callable<Integer> {
           .skip(1)
           .forEach(each -> out.println(verdict(each).lines().findFirst().orElseThrow()));
       out.printf(
-          "%d of %d seeds failed. For a whole timeline: hitless simulate --timeline --first-seed %d%n",
-          failures.size(), campaign.seedsRun(), failures.getFirst().seed());
+          "%d of %d seeds failed. For a whole timeline: hitless simulate --timeline --first-seed %d%s%n",
+          failures.size(),
+          campaign.seedsRun(),
+          failures.getFirst().seed(),
+          finale.map(kind -> " --finale " + kind).orElse(""));
       return false;
     }
     out.printf(
         "Seeds %d to %d passed every check, in %d s.%n",
         firstSeed, firstSeed + seeds - 1, Duration.between(start, Instant.now()).toSeconds());
-    List<String> missed = seeds < allPathsFrom ? List.of() : campaign.coverage().neverReached();
+    List<String> missed =
+        seeds < allPathsFrom || finale.isPresent() ? List.of() : campaign.coverage().neverReached();
     missed.forEach(path -> out.println("But no seed reached " + path + ", so it was not tested."));
     return missed.isEmpty();
   }
 
-  private static boolean tell(PrintWriter out, long seed, int lastLines) {
+  private boolean tell(PrintWriter out, long seed, int lastLines) {
     Timeline story = Timeline.kept();
-    Outcome outcome = Simulation.run(seed, story);
+    Outcome outcome = Simulation.run(seed, finale, story);
     List<String> lines = story.lines();
     lines.subList(Math.max(0, lines.size() - lastLines), lines.size()).forEach(out::println);
     out.println(verdict(outcome));

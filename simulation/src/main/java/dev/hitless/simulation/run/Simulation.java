@@ -57,11 +57,11 @@ public final class Simulation {
     administrator = new Administrator(cluster, referee, operators);
   }
 
-  public static Outcome run(long seed, Timeline timeline) {
+  static Outcome run(long seed, Optional<Finale.Kind> finale, Timeline timeline) {
     var engine = new Engine(seed, timeline);
     Violation found = null;
     try {
-      new Simulation(engine).play();
+      new Simulation(engine).play(finale);
       for (int trial = 0; trial < GATE_TRIALS; trial++) {
         var gateEngine = new Engine(seed * GATE_TRIALS + trial, timeline);
         new GateTrial(gateEngine).play();
@@ -111,7 +111,7 @@ public final class Simulation {
     return paths;
   }
 
-  private void play() {
+  private void play(Optional<Finale.Kind> finale) {
     engine.note("scenario", scenario::toString);
     cluster.start();
     administrator.putFirstFabric();
@@ -122,7 +122,7 @@ public final class Simulation {
     administrator.putWholeFabric();
     operators.lookUpEveryCommit();
     settling.await("after every switch was put back in the fabric");
-    new Finale(cluster, referee, operators, administrator, settling, backup).play();
+    new Finale(cluster, referee, operators, administrator, settling, backup).play(finale);
     cluster.controllers().forEach(ControllerNode::crash);
   }
 
