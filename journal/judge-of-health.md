@@ -25,7 +25,7 @@ These were reasoned, and only the chosen side was built.
 - **Time the log's own syncs**, and not a probe file. Reads go through the log, so an idle follower still syncs, and can't look well by idleness.
   A stuck thread can, so its probation starts at 10 s and doubles.
 - **The peer port**, and not the ledger's transport, so that heartbeats share the fate of calls. The lane has its own connection, but shares that
-  port's three network threads.
+  port's three network threads. [Relayed streams](partial-cuts.md#an-agent-that-floods-its-relayed-streams) are kept off them.
 - **Five shards at a time** costs four epochs for a return where one did, and each epoch surveys every switch. That cost was not measured at full size.
 
 ## Measured

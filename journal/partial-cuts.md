@@ -68,3 +68,17 @@ That happened in the second run, and cost 2.5 s.
 - We first gave a controller 1.25 s anew whenever its stream ended. A stream that is cut and then given up waited twice, and the
   simulation's seed 283 left a commit unanswered after 3 s. Only an end that the agent itself makes counts now, and that seed passes.
 - Relays undo a test that holds one controller's orders on the wire. `ZombieIT` now cuts the other controllers from those agents meanwhile.
+
+## An agent that floods its relayed streams
+
+A relayed stream ends at the peer port, whose three network threads also carry the heartbeats, and it was parsed on them. A second reader sent messages of
+3.75 MB, each a map of 380,000 entries, on ten streams of one agent's certificate for 15 s. The three controllers shared one JVM on four cores; one run each.
+
+| the streams | longest silence of a controller | epochs |
+|---|---|---|
+| direct | 99 ms | 0 |
+| relayed, parsed on the network's threads | 509 ms | 4 |
+| relayed, parsed on threads of their own | 113 ms | 0 |
+
+So one switch could have a controller's shards taken away. Messages are now asked for one at a time, or those that wait to be parsed would fill the memory.
+Such a flood may still delay other agents' streams on the same threads, as it may at the agent port. `RelayTest` also showed that a removed controller's open streams were still believed.

@@ -14,6 +14,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -21,6 +22,9 @@ import java.util.function.Supplier;
 public final class AgentStreams {
   /** One for a cut between the agent and the controller, and one for a cut between controllers. */
   private static final int MAX_HOPS = 2;
+
+  private static final Status NO_MEMBER =
+      Status.PERMISSION_DENIED.withDescription("only a member may relay");
 
   private final AgentPort agents;
   private final PeerPort peers;
@@ -54,22 +58,48 @@ public final class AgentStreams {
     return service(
         stream -> {
           Relay header = MembersPort.relayHeader().orElse(Relay.getDefaultInstance());
-          if (header.getViaCount() == 0
-              || !peers.isMember(
-                  new ControllerId(MembersPort.caller().name()), header.getAddedAt())) {
-            return StreamRelay.refuse(
-                stream, Status.PERMISSION_DENIED.withDescription("only a member may relay"));
-          }
-          if (!header.getController().equals(routes.get().self().value())) {
-            return passOn(stream, header.toBuilder());
-          }
-          var agent =
-              new MembersPort.Caller(
-                  header.getSwitch(),
-                  SerialNumber.parse(header.getCertificate()),
-                  header.getAddress());
-          return agents.open(stream, agent, header.getViaList());
+          var relay = new ControllerId(MembersPort.caller().name());
+          BooleanSupplier isMember = () -> peers.isMember(relay, header.getAddedAt());
+          return header.getViaCount() > 0 && isMember.getAsBoolean()
+              ? onlyWhile(isMember, takeRelayed(stream, header))
+              : StreamRelay.refuse(stream, NO_MEMBER);
         });
+  }
+
+  private StreamObserver<Reports> takeRelayed(
+      ServerCallStreamObserver<Orders> stream, Relay header) {
+    if (!header.getController().equals(routes.get().self().value())) {
+      return passOn(stream, header.toBuilder());
+    }
+    var agent =
+        new MembersPort.Caller(
+            header.getSwitch(), SerialNumber.parse(header.getCertificate()), header.getAddress());
+    return agents.open(stream, agent, header.getViaList());
+  }
+
+  /** A controller that is removed keeps its certificate, and the streams that it had opened. */
+  private static StreamObserver<Reports> onlyWhile(
+      BooleanSupplier isMember, StreamObserver<Reports> taker) {
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(Reports reports) {
+        if (isMember.getAsBoolean()) {
+          taker.onNext(reports);
+        } else {
+          onError(NO_MEMBER.asRuntimeException());
+        }
+      }
+
+      @Override
+      public void onError(Throwable failure) {
+        taker.onError(failure);
+      }
+
+      @Override
+      public void onCompleted() {
+        taker.onCompleted();
+      }
+    };
   }
 
   private StreamObserver<Reports> passOn(

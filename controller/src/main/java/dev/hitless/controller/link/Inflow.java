@@ -6,7 +6,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * What comes in on one stream. Only a window of messages may wait for the deciding thread; the
- * sender is held back beyond that. It also notices silence.
+ * sender is held back beyond that. They are asked for one at a time, so that none pile up unparsed.
+ * It also notices silence.
  */
 final class Inflow {
   private static final int WINDOW = 32;
@@ -14,36 +15,33 @@ final class Inflow {
   private final ServerCallStreamObserver<?> stream;
   private final Executor decider;
   private final AtomicInteger waiting = new AtomicInteger();
-  private final AtomicInteger handled = new AtomicInteger();
   private final AtomicInteger silentChecks = new AtomicInteger();
 
   Inflow(ServerCallStreamObserver<?> stream, Executor decider) {
     this.stream = stream;
     this.decider = decider;
     stream.disableAutoRequest();
-    stream.request(WINDOW);
+    stream.request(1);
   }
 
   /** A message that the deciding thread need not see. */
   void skip() {
     silentChecks.set(0);
-    widen();
+    stream.request(1);
   }
 
   void handOn(Runnable delivery) {
     silentChecks.set(0);
-    waiting.incrementAndGet();
+    boolean hasRoom = waiting.incrementAndGet() < WINDOW;
     decider.execute(
         () -> {
           delivery.run();
-          waiting.decrementAndGet();
-          widen();
+          if (waiting.getAndDecrement() == WINDOW) {
+            stream.request(1);
+          }
         });
-  }
-
-  private void widen() {
-    if (handled.incrementAndGet() % (WINDOW / 2) == 0) {
-      stream.request(WINDOW / 2);
+    if (hasRoom) {
+      stream.request(1);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.trust.limit.CertifiedConnection;
+import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Relay;
 import io.grpc.Attributes;
 import io.grpc.BindableService;
@@ -32,6 +33,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * A gRPC port for holders of one kind of certificate. Calls run on the network's threads, and
  * handshakes on two threads apart, so a crowd that reconnects can't delay those who are connected.
+ * An agent's relayed stream has threads apart too: parsing what an agent chooses to send would
+ * otherwise delay the controllers' heartbeats.
  */
 final class MembersPort implements AutoCloseable {
   /** Who has made a call: the name in its certificate, that certificate, and from where. */
@@ -46,6 +49,7 @@ final class MembersPort implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final ExecutorService handshakes;
+  private final ExecutorService relayed;
   private final Server server;
 
   MembersPort(
@@ -59,6 +63,9 @@ final class MembersPort implements AutoCloseable {
     handshakes =
         Executors.newFixedThreadPool(
             HANDSHAKE_THREADS, Thread.ofPlatform().name(kind + "-tls-", 1).daemon().factory());
+    relayed =
+        Executors.newFixedThreadPool(
+            threads, Thread.ofPlatform().name("relayed-", 1).daemon().factory());
     PortLimits limits = PortLimits.of(kind);
     var builder =
         NettyServerBuilder.forAddress(address)
@@ -71,7 +78,7 @@ final class MembersPort implements AutoCloseable {
             .workerEventLoopGroup(loops)
             .sslContext(credentials.forAccepting(kind))
             .executor(handshakes)
-            .callExecutor(new OnNetworkThread())
+            .callExecutor(new CallThreads(kind, relayed))
             .intercept(new NameCaller())
             // A fixed window: tuning it would add a ping and its answer to most messages.
             .flowControlWindow(WINDOW_BYTES)
@@ -108,12 +115,17 @@ final class MembersPort implements AutoCloseable {
     server.shutdownNow();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     handshakes.shutdown();
+    relayed.shutdown();
   }
 
-  private static final class OnNetworkThread implements ServerCallExecutorSupplier {
+  private record CallThreads(Identity.Kind callers, Executor relayed)
+      implements ServerCallExecutorSupplier {
     @Override
     public <Q, A> Executor getExecutor(ServerCall<Q, A> call, Metadata headers) {
-      return Runnable::run;
+      String service = call.getMethodDescriptor().getServiceName();
+      return callers == Identity.Kind.CONTROLLER && AgentStreamGrpc.SERVICE_NAME.equals(service)
+          ? relayed
+          : Runnable::run;
     }
   }
 

@@ -15,11 +15,14 @@ import io.grpc.stub.StreamObserver;
 
 /**
  * Passes an agent's stream on to another controller, in order and unread. Whatever can't be passed
- * on ends it both ways, so it keeps all that a direct stream promises. It runs on the network's
- * threads, and the deciding thread here never hears of it.
+ * on ends it both ways, so it keeps all that a direct stream promises. The deciding thread here
+ * never hears of it.
  */
 final class StreamRelay {
   private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  /** As much as may wait on a direct stream. */
+  private static final long MAX_QUEUED_REPORT_BYTES = 16 << 20;
 
   private StreamRelay() {}
 
@@ -33,7 +36,8 @@ final class StreamRelay {
         AgentStreamGrpc.newStub(onwards)
             .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(RelayHeader.write(header)))
             .connect(into(orders));
-    return into(new Outflow<>((ClientCallStreamObserver<Reports>) toController, MAX_QUEUED_BYTES));
+    return into(
+        new Outflow<>((ClientCallStreamObserver<Reports>) toController, MAX_QUEUED_REPORT_BYTES));
   }
 
   static StreamObserver<Reports> refuse(ServerCallStreamObserver<Orders> toAgent, Status why) {
