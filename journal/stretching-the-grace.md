@@ -33,7 +33,8 @@ ran alternately, three times each, on a virtual machine of 8 cores with nothing 
 | Any switch, every 0.9 s | `0f0fced` | 648, 681, 669 | 537 to 550; 1,780 to 1,792 |
 | | `ae09bac` | **0, 0, 0** | 1,333 to 1,383; 5,083 to 5,167 |
 
-The price is in the last column, and is paid only while switches stall.
+The last column's price is paid only while switches stall. The echoes are always paid for: at 500 commits a second at full size (`e374b61`, 14 machines) they were
+17,000 beside 80,000 writes in ten seconds, on each controller. They went after a quarter of the period then, and now go after half, so that more switches have been asked something anyway.
 
 ## What we got wrong
 

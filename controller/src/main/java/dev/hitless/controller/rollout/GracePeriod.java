@@ -25,6 +25,7 @@ final class GracePeriod {
   private final long beganMs;
   private final long lengthMs;
   private boolean echoesSent;
+  private long endMs;
   private boolean stretched;
 
   /** Begins now, since no edge stamps that version any more. */
@@ -33,14 +34,17 @@ final class GracePeriod {
     this.version = version;
     beganMs = around.nowMs();
     lengthMs = around.tuning().graceMs();
+    endMs = beganMs + lengthMs;
   }
 
   /** The edges have just answered a flip. The switches between them may have been asked nothing. */
   void sendEchoesWhenDue(Timer timer) {
-    if (echoesSent || !timer.reached(beganMs + lengthMs / 4)) {
+    if (echoesSent || !timer.reached(beganMs + lengthMs / 2)) {
       return;
     }
     echoesSent = true;
+    // However late this is, the echoes get the time to show as overdue.
+    endMs = Math.max(endMs, around.nowMs() + lengthMs / 2);
     Set<SwitchId> edges = Set.copyOf(version.edges());
     for (SwitchId id : version.switches()) {
       if (!edges.contains(id)
@@ -54,7 +58,7 @@ final class GracePeriod {
 
   /** Has the timer wake the rollout when it is worth asking again. */
   boolean checkOver(Timer timer) {
-    if (!timer.reached(beganMs + lengthMs)) {
+    if (!timer.reached(endMs)) {
       return false;
     }
     long nowMs = around.nowMs();
