@@ -159,10 +159,11 @@ final class Call<R> {
     lastSentNanos = nowNanos;
     changeWantedUntilNanos = nowNanos;
     waitingOn.add(link);
-    link.send(request, timing.attemptLimit(), reply -> onReply(link, number, reply));
+    boolean byId = request != payload.whole();
+    link.send(request, timing.attemptLimit(), reply -> onReply(link, number, byId, reply));
   }
 
-  private void onReply(Link link, int number, Reply<R> reply) {
+  private void onReply(Link link, int number, boolean byId, Reply<R> reply) {
     waitingOn.remove(link);
     if (!dispatcher.isOpen(this)) {
       return;
@@ -177,21 +178,26 @@ final class Call<R> {
         number,
         Optional.of(problem.getMessage()).filter(_ -> problem.getReason() == Reason.UNKNOWN),
         System.nanoTime());
-    if (problem.getReason() != Reason.UNKNOWN) {
+    if (problem.getSendChange() || (byId && wasUnreadable(problem))) {
+      changeWantedUntilNanos = System.nanoTime() + CHANGE_WANTED_NANOS;
+      advance(System.nanoTime());
+    } else if (problem.getReason() != Reason.UNKNOWN) {
       fail(leavesDoubt(problem) ? afterDoubt(problem) : problem);
     } else if (isAnswer.test(problem) || HOPELESS.contains(reply.status().getCode())) {
       fail(problem);
-    } else if (problem.getSendChange()) {
-      changeWantedUntilNanos = System.nanoTime() + CHANGE_WANTED_NANOS;
-      advance(System.nanoTime());
     } else {
       retryLater(link, problem);
     }
   }
 
+  /** An older release may lack one of its fields. A refusal that was recorded names the id. */
+  private static boolean wasUnreadable(Problem problem) {
+    return problem.getReason() == Reason.INVALID && problem.getRequestId().isEmpty();
+  }
+
   /** A denial says nothing about the other attempts at a commit, which may have been let in. */
   private boolean leavesDoubt(Problem problem) {
-    return DENIALS.contains(problem.getReason())
+    return (DENIALS.contains(problem.getReason()) || wasUnreadable(problem))
         && attempts.count() > 1
         && timing.hedgeAfter().isPresent();
   }

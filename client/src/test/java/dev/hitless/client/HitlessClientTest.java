@@ -210,6 +210,41 @@ class HitlessClientTest {
     assertThat(client.commit(CHANGE).join()).isInstanceOf(Unknown.class);
   }
 
+  /** As when the hedge goes to an older release, which knows fewer fields. */
+  @Test
+  void unreadableAttemptAfterAnUnansweredOneLeavesTheOutcomeUnknown() {
+    var first = new AtomicInteger();
+    Behaviour unreadable = failWith(Problem.newBuilder().setReason(Reason.INVALID));
+    behave(
+        (request, answer) ->
+            (first.getAndIncrement() == 0 ? HANG : unreadable).accept(request, answer));
+    assertThat(client.commit(CHANGE).join()).isInstanceOf(Unknown.class);
+  }
+
+  @Test
+  void recordedRefusalEndsACommitWhateverBecameOfEarlierAttempts() {
+    var first = new AtomicInteger();
+    Behaviour refuse = failWith(Problem.newBuilder().setReason(Reason.INVALID).setRequestId("r"));
+    behave(
+        (request, answer) ->
+            (first.getAndIncrement() == 0 ? HANG : refuse).accept(request, answer));
+    assertThat(client.commit(CHANGE).join()).isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void largeCommitIsSentWholeToAReleaseThatCannotReadARepeatById() {
+    var wholes = new AtomicInteger();
+    Behaviour unreadable = failWith(Problem.newBuilder().setReason(Reason.INVALID));
+    Behaviour dropped = failWith(Problem.newBuilder());
+    behave(
+        (request, answer) ->
+            (!request.getSameAs().isEmpty()
+                    ? unreadable
+                    : wholes.getAndIncrement() == 0 ? dropped : COMMIT)
+                .accept(request, answer));
+    assertThat(client.commit(huge()).join()).isInstanceOf(Committed.class);
+  }
+
   @Test
   void closingEndsOpenCommitsAsUnknown() {
     behave(HANG);
