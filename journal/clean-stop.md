@@ -50,4 +50,6 @@ a single witness among five, so a unit test has that case.
 - A start that dies before it has caught up has used the stop.
 - A witness forgets all stops when it sees other voters. It looks at each roll call, so it would miss a change and its exact undoing that reached it together. The member must
   also have run meanwhile without once reaching the witness, and then lost its disk.
+- A start that an operator forces without the witness is one that it doesn't see. If that member then loses its disk too, before it has
+  reached the witness, the old stop still counts. The switches' marks would hold such a cluster. This was only reasoned about.
 - A signal can't be refused, so a stop that finds no witness only warns in the log.
