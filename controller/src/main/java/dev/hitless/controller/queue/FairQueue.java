@@ -97,9 +97,14 @@ public final class FairQueue {
       return !line.isEmpty();
     }
 
+    /** Whether it has a wave under way while waves take seconds. */
+    public boolean isSlow() {
+      return state == State.BEGUN && line.window.isSlow(out.nowMs());
+    }
+
     /** How long the last wave in that window took, from its turn until it was decided. */
     public long lastWaveMs() {
-      return line.window.lastWaveMs();
+      return line.window.lastWaveMs(out.nowMs());
     }
 
     private void takeTurn(String token) {

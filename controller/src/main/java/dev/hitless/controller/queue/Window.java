@@ -56,8 +56,14 @@ final class Window {
     used += cost;
   }
 
-  long lastWaveMs() {
-    return lastWaveMs;
+  /** A wave that has been under way for seconds counts before it has ended. */
+  long lastWaveMs(long nowMs) {
+    long oldestMs = begunMs.isEmpty() ? 0 : nowMs - begunMs.firstEntry().getValue();
+    return oldestMs < MAX_WAVE_AGE_MS ? lastWaveMs : Math.max(lastWaveMs, oldestMs);
+  }
+
+  boolean isSlow(long nowMs) {
+    return lastWaveMs(nowMs) >= MAX_WAVE_AGE_MS;
   }
 
   void onWaveBegun(FairQueue.Place place, long nowMs) {

@@ -202,7 +202,7 @@ final class Backlog {
         || request.wasKeptWaiting()
         || (request.room.isPresent()
             && request.waitingFor.isEmpty()
-            && (request.queued || place.isCrowded()));
+            && (request.queued || place.isCrowded() || place.isSlow()));
   }
 
   /** Nothing is recorded, since nothing is wrong with the commit, and it may be sent again. */

@@ -11,6 +11,7 @@ import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -150,6 +151,20 @@ class QueueTest extends ThreeSwitches {
     assertThat(bench.await(submit(late)).hasUndecided()).isTrue();
     bench.run(1_000);
     assertThat(bench.await(submit(late)).hasRefused()).isTrue();
+  }
+
+  @Test
+  void aCommitThatItsOwnTenantsSlowWavesWouldMakeLateIsTurnedAwayAndNotRefused() {
+    bench.controllers.keySet().forEach(id -> bench.lag(id, 1_000));
+    var sent = new ArrayList<CallId>();
+    for (int number = 0; number < 20; number++) {
+      var change = new Change.Builder().put(EAST, rule(2 + number));
+      sent.add(submit(call(change, Stage.COMMITTED).setTimeoutMs(4_000)));
+      bench.run(500);
+    }
+
+    assertThat(sent.stream().map(bench::await)).anyMatch(Answer::hasCommitted);
+    assertThat(bench.records).noneMatch(record -> record.getTenant().getRefusalsCount() > 0);
   }
 
   private long wavesBegun() {
