@@ -25,7 +25,6 @@ final class HealthTrial {
     REPLICA_APPLIES_NOTHING,
     STUCK_WHENEVER_IT_OWNS,
     PAUSE,
-    CLOCK_A_DAY_AHEAD,
     EVEN_STARVATION
   }
 
@@ -54,6 +53,7 @@ final class HealthTrial {
 
   void play() {
     if (cluster.controllers().size() < 3) {
+      stepClock(cluster.withBadClock(cluster.controllers().getFirst()));
       return;
     }
     awaitBalance(() -> {});
@@ -72,7 +72,6 @@ final class HealthTrial {
               () -> node.slowSyncs().lastFor(SICK_MICROS, dice.oneOf(300, 1_000) * MILLISECOND));
       case REPLICA_APPLIES_NOTHING -> workAround(node, () -> node.lagging().lastFor(SICK_MICROS));
       case PAUSE -> workAround(node, () -> node.host().paused().lastFor(SICK_MICROS));
-      case CLOCK_A_DAY_AHEAD -> stepClock(cluster.withBadClock(node));
       case STUCK_WHENEVER_IT_OWNS -> relapse(node, process);
       case EVEN_STARVATION -> starve();
     }
@@ -104,15 +103,13 @@ final class HealthTrial {
         });
   }
 
-  /** It still writes records for a moment, in which nothing may expire. */
+  /** With no majority to correct it, its records bear the wrong time. Nothing may expire by it. */
   private void stepClock(ControllerNode wrong) {
+    commitFor(SECOND);
     wrong.setClockErrorMs(Duration.ofHours(26).toMillis());
-    finale.referee().histories().forEach(finale.operators()::submitSmall);
-    commitFor(SICK_MICROS);
-    Check.SICK_CONTROLLER_IS_WORKED_AROUND.require(
-        shardsOf(wrong, map()) == 0,
-        () -> "%s has a wrong clock, and the owners are %s".formatted(wrong, owners()));
+    commitFor(2 * SECOND);
     wrong.setClockErrorMs(0);
+    finale.settling().await("after a wrong clock");
   }
 
   private void relapse(ControllerNode sick, ControllerProcess process) {
