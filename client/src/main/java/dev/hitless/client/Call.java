@@ -72,7 +72,8 @@ final class Call<R> {
   void advance(long nowNanos) {
     if (nowNanos - startedNanos > timing.patience().toNanos()) {
       giveUp();
-    } else if (nowNanos - notBeforeNanos >= 0) {
+    } else if (nowNanos - notBeforeNanos >= 0
+        && !(isPaced(nowNanos) && dispatcher.retries().isSpent())) {
       Optional<Link> next = dispatcher.best(waitingOn, lastFailedAt);
       if (next.isPresent() && attempts.count() == 0) {
         send(next.get(), payload.whole(), nowNanos);
@@ -98,8 +99,16 @@ final class Call<R> {
         .ifPresent(
             request -> {
               moved |= grounds == Grounds.CONFIRMED;
+              if (isPaced(nowNanos)) {
+                dispatcher.retries().spend(payload.whole().size());
+              }
               send(next, request, nowNanos);
             });
+  }
+
+  /** A repeat by id pays for the change too, which the cluster may then ask for. */
+  private boolean isPaced(long nowNanos) {
+    return attempts.count() >= RetryBudget.FREE_ATTEMPTS && !isChangeWanted(nowNanos);
   }
 
   /** The word soon goes stale, since an earlier attempt may be about to bring the change. */
@@ -170,6 +179,7 @@ final class Call<R> {
     }
     if (reply.answer().isPresent()) {
       attempts.onEnded(number, Optional.empty(), System.nanoTime());
+      dispatcher.retries().onAnswer();
       dispatcher.finish(this, () -> result.complete(reply.answer().get()));
       return;
     }

@@ -33,6 +33,7 @@ final class Dispatcher {
   private final List<Link> links;
   private final Set<Call<?>> open = new LinkedHashSet<>();
   private final HedgeBudget budget = new HedgeBudget();
+  private final RetryBudget retries = new RetryBudget();
   private final CompletableFuture<Void> contact = new CompletableFuture<>();
   private volatile Counters counters = Counters.NONE;
   private int turn = ThreadLocalRandom.current().nextInt();
@@ -66,6 +67,7 @@ final class Dispatcher {
 
   private void tick() {
     idleTicks = open.isEmpty() ? idleTicks + 1 : 0;
+    retries.onTick();
     links.forEach(link -> link.tick(idleTicks < BUSY_FOR_TICKS));
     if (!contact.isDone() && best(List.of(), null).isPresent()) {
       completions.execute(() -> contact.complete(null));
@@ -116,6 +118,10 @@ final class Dispatcher {
 
   HedgeBudget budget() {
     return budget;
+  }
+
+  RetryBudget retries() {
+    return retries;
   }
 
   void count(Counters event) {

@@ -157,6 +157,22 @@ class HitlessClientTest {
   }
 
   @Test
+  void callsThatPileUpAreRetriedAtABoundedRateAndAllGetThroughInTheEnd() {
+    int calls = 1_000;
+    behave(failWith(Problem.newBuilder().setRetryAfterMs(20)));
+    long began = System.nanoTime();
+    var outcomes = Stream.generate(() -> client.commit(CHANGE)).limit(calls).toList();
+    int free = RetryBudget.FREE_ATTEMPTS * calls + RetryBudget.MAX_BALANCE;
+    await().atMost(LONG).until(() -> received().size() > free + calls);
+
+    int sent = received().size();
+    long ticks = Duration.ofNanos(System.nanoTime() - began).toMillis() / Dispatcher.TICK_MS + 1;
+    assertThat((long) sent).isLessThanOrEqualTo(free + ticks * RetryBudget.EARNED_PER_TICK);
+    behave(COMMIT);
+    assertThat(outcomes).allMatch(outcome -> outcome.join() instanceof Committed);
+  }
+
+  @Test
   void overloadIsRetriedNoSoonerThanAsked() {
     var refusals = new AtomicInteger(3);
     Behaviour overloaded = failWith(Problem.newBuilder().setRetryAfterMs(200));
