@@ -13,26 +13,28 @@ import io.grpc.MethodDescriptor.PrototypeMarshaller;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
  * One call of the API: its shape, from the {@code .proto} file, who may make it, and what it does.
  *
- * @param handler may block, and fails with a {@link ProblemException}
+ * @param starter reads the request and gives the rest of the work, which may block. Both fail with
+ *     a {@link ProblemException}
  * @param needsCluster false for the few calls that a controller answers even when it isn't serving
  */
 public record Endpoint<Q extends Message, A extends Message>(
     MethodDescriptor<Q, A> method,
     Permission permission,
-    BiFunction<Principal, Q, A> handler,
+    BiFunction<Principal, Q, Supplier<A>> starter,
     boolean needsCluster) {
 
   public Endpoint(
       MethodDescriptor<Q, A> method, Permission permission, BiFunction<Principal, Q, A> handler) {
-    this(method, permission, handler, true);
+    this(method, permission, (caller, request) -> () -> handler.apply(caller, request), true);
   }
 
   public Endpoint<Q, A> evenWithoutCluster() {
-    return new Endpoint<>(method, permission, handler, false);
+    return new Endpoint<>(method, permission, starter, false);
   }
 
   boolean isLongPoll() {
@@ -55,8 +57,8 @@ public record Endpoint<Q extends Message, A extends Message>(
 
   /** The request is of this endpoint's type, having been built from {@link #emptyRequest}. */
   @SuppressWarnings("unchecked")
-  A handle(Principal caller, Message request) {
-    return handler.apply(caller, (Q) request);
+  Supplier<A> start(Principal caller, Message request) {
+    return starter.apply(caller, (Q) request);
   }
 
   HttpMethod httpMethod() {

@@ -109,7 +109,7 @@ final class Entrance {
             call,
             Limits.maxBytes(endpoint),
             _ -> {
-              var pong = endpoint.handle(Principal.NOBODY, endpoint.emptyRequest());
+              var pong = endpoint.start(Principal.NOBODY, endpoint.emptyRequest()).get();
               call.answer(front.encode(pong).toHttpResponse(), 0);
             });
       } catch (ProblemException e) {

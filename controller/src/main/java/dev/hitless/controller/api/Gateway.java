@@ -1,6 +1,7 @@
 package dev.hitless.controller.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
@@ -27,6 +28,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,7 +98,10 @@ public final class Gateway {
       call.end(ProblemException.askElsewhere(closed.get()));
       return;
     }
-    Runnable serve = () -> reply(endpoint, call, front, run(endpoint, caller, call, request));
+    // The body is let go once it is parsed.
+    var unread = new AtomicReference<>(request);
+    Supplier<Message> parser = () -> requireNonNull(unread.getAndSet(null)).get();
+    Runnable serve = () -> reply(endpoint, call, front, run(endpoint, caller, call, parser));
     working.incrementAndGet();
     call.work(workOf(endpoint), () -> largeAnswers.within(caller.secretHash(), serve))
         .thenRun(working::decrementAndGet);
@@ -130,7 +135,9 @@ public final class Gateway {
       }
       authorise(endpoint, caller.principal(), request);
       authorised = true;
-      answer = handle(endpoint, caller, request);
+      Supplier<? extends Message> rest = endpoint.start(caller.principal(), request);
+      request = withoutChange(request);
+      answer = finish(endpoint, caller, request, rest);
       if (!endpoint.permission().changes()) {
         tokens.requireNotRevoked(caller);
       }
@@ -155,15 +162,23 @@ public final class Gateway {
     return answer;
   }
 
-  private Message handle(Endpoint<?, ?> endpoint, Caller caller, Message request) {
+  /** A commit may wait long, and its rules take many times more memory parsed than packed. */
+  private static Message withoutChange(Message request) {
+    return request instanceof CommitRequest commit
+        ? commit.toBuilder().clearPut().clearDelete().clearSource().build()
+        : request;
+  }
+
+  private Message finish(
+      Endpoint<?, ?> endpoint, Caller caller, Message request, Supplier<? extends Message> rest) {
     if (workOf(endpoint) != OpenCall.Work.READ || endpoint.isLongPoll() || awaitsCommit(request)) {
-      return endpoint.handle(caller.principal(), request);
+      return rest.get();
     }
     Runnable endTurn = reads.await(caller.secretHash());
     var turnOver = new CompletableFuture<Boolean>();
     turnOver.completeOnTimeout(true, MAX_READ_TURN_MS, TimeUnit.MILLISECONDS).thenRun(endTurn);
     try {
-      return endpoint.handle(caller.principal(), request);
+      return rest.get();
     } finally {
       turnOver.complete(true);
     }

@@ -26,6 +26,9 @@ import java.util.function.Function;
 public final class Desk {
   private static final Duration READ_PATIENCE = Duration.ofSeconds(5);
 
+  /** A call's time starts when the core takes it, and only from there on is its room shared out. */
+  private static final long MAX_BACKLOG_MS = 2_000;
+
   private final Decider decider;
   private final ReplicatedLog log;
   private final AtomicLong lastCall = new AtomicLong();
@@ -34,6 +37,13 @@ public final class Desk {
   public Desk(Decider decider, ReplicatedLog log) {
     this.decider = decider;
     this.log = log;
+  }
+
+  /** Throws the answer for a client whose call would only lengthen the wait for the core. */
+  public void requireKeepingUp() {
+    if (decider.oldestEventMs() > MAX_BACKLOG_MS) {
+      throw ProblemException.askLater("this controller is seconds behind with its work");
+    }
   }
 
   /** Sends an event that the core answers. */

@@ -23,6 +23,7 @@ import dev.hitless.wire.peer.PeakUse;
 import dev.hitless.wire.peer.Preview;
 import dev.hitless.wire.peer.Standing;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /** Commits, and what became of them. */
 final class Commits {
@@ -37,9 +38,14 @@ final class Commits {
     this.times = times;
   }
 
-  CommitStatus commit(Principal caller, CommitRequest request) {
+  /** What it returns waits for the outcome, and holds the change only in its packed form. */
+  Supplier<CommitStatus> start(Principal caller, CommitRequest request) {
     long began = System.nanoTime();
     Call call = CommitCalls.of(caller, request);
+    return () -> commit(call, began);
+  }
+
+  private CommitStatus commit(Call call, long began) {
     Answer answer = ask(desk, call);
     if (answer.hasPreview()) {
       return status(call)
@@ -71,6 +77,7 @@ final class Commits {
 
   static Answer ask(Desk desk, Call call) {
     try {
+      desk.requireKeepingUp();
       return desk.ask(id -> new Event.Called(id, call), LATENESS.plusMillis(call.getTimeoutMs()));
     } catch (ProblemException unknown) {
       throw about(call, unknown.problem().toBuilder());

@@ -43,7 +43,8 @@ public final class OperatorApi {
     var commits = new Commits(parts.desk(), parts.times());
     var policies = new Policies(parts.desk());
     var watches = new Watches(parts.desk(), parts.health()::isReady);
-    add(OperatorGrpc.getCommitMethod(), CHANGE_TENANT, commits::commit);
+    endpoints.add(
+        new Endpoint<>(OperatorGrpc.getCommitMethod(), CHANGE_TENANT, commits::start, true));
     add(OperatorGrpc.getGetCommitMethod(), READ_TENANT, commits::get);
     add(OperatorGrpc.getGetTenantMethod(), READ_TENANT, (_, request) -> policies.get(request));
     add(OperatorGrpc.getListTenantsMethod(), READ, policies::list);
