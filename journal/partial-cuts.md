@@ -82,3 +82,10 @@ A relayed stream ends at the peer port, whose three network threads also carry t
 
 So one switch could have a controller's shards taken away. Messages are now asked for one at a time, or those that wait to be parsed would fill the memory.
 Such a flood may still delay other agents' streams on the same threads, as it may at the agent port. `RelayTest` also showed that a removed controller's open streams were still believed.
+
+## Asking for relays where nothing was cut
+
+In an overloaded run at full size, with no cut, the three controllers counted 63,000 to 160,000 cancelled streams each, and only 300 to 2,100 that superseded another. So we take most for relays that were
+asked for and not needed. The code showed two causes. Signs of life went out in 40 parts with a fixed delay between them, so any work or pause made them late for every agent. And an agent asked again each time.
+Now a controller that has fallen behind sends all overdue signs at once, and an agent whose alarm was false is more patient for a while. With five switches and a follower paused
+14 times for 0.9 s, that follower ended 38 streams before and 4 after (one run each). It was not measured again at full size.

@@ -20,11 +20,17 @@ public final class RelayChoice {
   /** All agents dial one that returns at once, and relays would only add to its work. */
   private static final long RETURN_TIMEOUT_MS = 3_000;
 
+  /** For a controller that was lately overdue and only late. Asking would add to its work. */
+  private static final long MAX_LATE_SILENCE_MS = 3_000;
+
+  private static final long LATE_MEMORY_MS = 20_000;
+
   private static final int MAX_CONTROLLERS = 64;
 
   private static final class Times {
     long dueMs;
     long offeredMs;
+    long lateUntilMs = Long.MIN_VALUE;
   }
 
   private final Map<String, Times> controllers = new HashMap<>();
@@ -37,7 +43,13 @@ public final class RelayChoice {
   /** Its stream, direct or relayed, brought something at that time, or the agent ended it. */
   public void onHeard(String controller, long atMs) {
     Times times = of(controller);
-    times.dueMs = Math.max(times.dueMs, atMs + MAX_SILENCE_MS);
+    long silenceMs = atMs < times.lateUntilMs ? MAX_LATE_SILENCE_MS : MAX_SILENCE_MS;
+    times.dueMs = Math.max(times.dueMs, atMs + silenceMs);
+  }
+
+  /** A relay was asked for, and the controller was heard without it. */
+  public void onFalseAlarm(String controller, long nowMs) {
+    of(controller).lateUntilMs = nowMs + LATE_MEMORY_MS;
   }
 
   public boolean isOverdue(String controller, long nowMs) {

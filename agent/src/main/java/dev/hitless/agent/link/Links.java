@@ -117,6 +117,16 @@ public final class Links implements AutoCloseable {
     return relayChoice.isOverdue(controller, nowMs());
   }
 
+  /** One that is heard through another relay was no false alarm. */
+  void onNotNeeded(String controller) {
+    if (relays.stream()
+        .flatMap(relay -> relay.inUse().stream())
+        .map(Call::controller)
+        .noneMatch(controller::equals)) {
+      relayChoice.onFalseAlarm(controller, nowMs());
+    }
+  }
+
   private void noteWhoIsHeard() {
     calls()
         .forEach(

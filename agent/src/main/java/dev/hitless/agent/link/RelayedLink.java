@@ -89,6 +89,7 @@ final class RelayedLink implements Call.Listener {
           via);
       stream = owner.open(controller);
     } else {
+      owner.onNotNeeded(controller);
       close();
     }
   }

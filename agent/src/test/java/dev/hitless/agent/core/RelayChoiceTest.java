@@ -28,6 +28,17 @@ class RelayChoiceTest {
   }
 
   @Test
+  void aControllerThatWasOnlyLateMayBeLaterForAWhile() {
+    choice.onFalseAlarm("c1", 0);
+    for (long nowMs = 0; nowMs <= 20_000; nowMs += 2_000) {
+      assertThat(choice.onOffer(List.of("c1"), nowMs)).isEmpty();
+      choice.onHeard("c1", nowMs);
+    }
+
+    assertThat(choice.onOffer(List.of("c1"), 22_000)).containsExactly("c1");
+  }
+
+  @Test
   void aControllerThatReturnsIsGivenTimeToBeDialled() {
     choice.onHeard("c1", 1_000);
     for (long nowMs = 20_000; nowMs <= 23_000; nowMs += 1_000) {

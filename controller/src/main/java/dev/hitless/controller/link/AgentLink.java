@@ -55,6 +55,7 @@ public final class AgentLink implements StreamObserver<Reports> {
   private volatile int level;
   private volatile String release = "";
   private volatile Map<String, String> relays = Map.of();
+  private volatile long signSentNanos = System.nanoTime();
   private boolean claimed;
   private boolean greeted;
   private boolean ended;
@@ -212,7 +213,12 @@ public final class AgentLink implements StreamObserver<Reports> {
     }
   }
 
+  boolean hasSentNoSignSince(long nanos) {
+    return signSentNanos - nanos < 0;
+  }
+
   void sendSignOfLife() {
+    signSentNanos = System.nanoTime();
     outflow.sendUnlessBehind(port.signOfLife());
   }
 

@@ -38,6 +38,9 @@ public final class AgentPort implements AutoCloseable {
   /** The streams are checked a part at a time, so that their signs of life come in no burst. */
   public static final Duration PART_PERIOD = Duration.ofMillis(25);
 
+  /** After a pause, or if the checks fall behind, agents would soon take the silence for a cut. */
+  private static final Duration MAX_SIGN_GAP = Duration.ofMillis(1_100);
+
   private static final Logger LOG = LoggerFactory.getLogger(AgentPort.class);
   private static final long PARTS = CHECK_PERIOD.dividedBy(PART_PERIOD);
 
@@ -137,9 +140,12 @@ public final class AgentPort implements AutoCloseable {
   /** Called every {@link #PART_PERIOD}, by one thread. */
   public void checkPart() {
     long part = checkedParts++ % PARTS;
+    long overdueNanos = System.nanoTime() - MAX_SIGN_GAP.toNanos();
     for (AgentLink link : streams.values()) {
       if (link.id().value() % PARTS == part) {
         link.check();
+      } else if (link.hasSentNoSignSince(overdueNanos)) {
+        link.sendSignOfLife();
       }
     }
   }
