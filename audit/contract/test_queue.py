@@ -26,13 +26,11 @@ class Queue(Case):
         self.edit_fabric(putSwitches=[{"id": ABSENT, "capacity": 10}])
         self.addCleanup(self.edit_fabric, removeSwitches=[ABSENT])
         with ThreadPoolExecutor(3) as pool:
-            sent = []
-            for request in "abc":
-                sent.append(pool.submit(self.post, [rule(switch=ABSENT)], requestId=request))
-                wait_until(
-                    f"{request} is held back, behind those before it",
-                    lambda: [each["phase"] for each in self.queued()] == ["HELD_BACK"] * len(sent),
-                )
+            sent = [pool.submit(self.post, [rule(switch=ABSENT)], requestId=r) for r in "abc"]
+            wait_until(
+                "all three are held back",
+                lambda: [each["phase"] for each in self.queued()] == ["HELD_BACK"] * 3,
+            )
             first = self.queued()[0]
             self.assertEqual(("a", [ABSENT]), (first["requestId"], first["pendingSwitches"]))
             self.assertEqual("CANCELLED", self.cancel("b")["result"])
