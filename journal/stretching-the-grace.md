@@ -45,5 +45,8 @@ counts as late until it answers again, for up to 2.5 s.
 ## Limits
 
 - A packet that is held for over 4 s is still dropped. So is one in a switch that had no stream when the version ended, after 500 ms.
+- A stream that ends with no answer overdue looks like a dead agent's, whose switch forwards as ever. Seed 105961 **fails** so: an agent changed from a relayed
+  stream to a direct one just after its switch froze. An idle switch that has hung for 1.6 s looks the same. The evidence is there, as a new stream
+  that says no hello, but the core is not told of it. Waiting after every lost stream would hold rules for 2.5 s whenever an agent dies.
 - A full queue in a switch that answers promptly shows nothing. Nor does an edge that stalls just after it has answered the flip, until it is asked something else.
 - A slow controller or control link looks like a slow switch. That keeps rules longer, and drops nothing.
