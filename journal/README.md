@@ -55,6 +55,7 @@ a commit of this repository. Read the first two entries first.
 ## Overload and recovery
 
 - [One fair queue](fair-queue.md), which replaced [letting in what can be done promptly](admitting-by-delay.md)
+- [Overload, measured](overload-measured.md): a window that widens, paced retries, and the goals that are missed
 - [Budgets at the edge: the largest holder makes way](budgets-at-the-edge.md)
 - [What happens when the machine is starved](starved-machine.md)
 - [One judge of health](judge-of-health.md)

@@ -59,6 +59,8 @@ any pause, when the median was 1.2 s. After those the slowest took 3.5 s and the
 
 ## What is not shown
 
+[Later runs, on more cores](overload-measured.md), replace these figures.
+
 `flood` on the same four cores (scale 0.01, 3,000 commits a second for 2 s, `small` and `path` only) refused nothing. The bystanders' p99 was **7.5 s**, against 11.0 s with the throttle.
 Two commits were done in the flood's first second, so the cores were gone before the queue had anything to order. The queue shares out
 waves, and not the work of receiving requests. The goals for bystanders, for twice the capacity and for a failover at the peak need a quiet machine.
