@@ -9,7 +9,7 @@ Then 500 commits a second overloaded the cluster for good: 130,000 commits becam
 
 - **Retries are paced by answers** (`RetryBudget`). Only doubtful hedges had a budget. Every call that got a 503 came back within a second, so the load grew with the backlog.
 - **A waiting commit holds only its packed change.** It used to keep its body and its parsed rules too. The saving was not measured.
-- **A controller that is 2 s behind takes no more commits.** Nothing bounded the calls in its inbox but the API's 20,000. This has no test, and no run below is known to have reached it.
+- **A controller that is 2 s behind takes no more commits.** Nothing bounded the calls in its inbox but the API's 20,000. No run below is known to have reached it. At first it turned away lookups and cancellations too, which a second reader found. A controller that wakes from a pause also does it, until its old events are done.
 - **The window widens**, up to eight times, while the deciding thread keeps up and waves take 25 to 500 ms. Rules cost a quarter as much. Unlike
   the adaptive window that lost, it never goes below the fixed one. Only `FairQueueTest` shows what it does over a long round trip.
 

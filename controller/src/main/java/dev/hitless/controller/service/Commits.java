@@ -77,7 +77,10 @@ final class Commits {
 
   static Answer ask(Desk desk, Call call) {
     try {
-      desk.requireKeepingUp();
+      // An operator needs lookups and cancellations most when the controller is behind.
+      if (call.getKind() == Call.Kind.COMMIT || call.getKind() == Call.Kind.VALIDATE) {
+        desk.requireKeepingUp();
+      }
       return desk.ask(id -> new Event.Called(id, call), LATENESS.plusMillis(call.getTimeoutMs()));
     } catch (ProblemException unknown) {
       throw about(call, unknown.problem().toBuilder());

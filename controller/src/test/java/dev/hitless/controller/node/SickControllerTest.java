@@ -1,8 +1,10 @@
 package dev.hitless.controller.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.controller.decider.Desk;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,40 @@ class SickControllerTest {
         release.complete(true);
       }
       await().atMost(TestCluster.PATIENCE).until(cluster.node(index)::isReady);
+    }
+  }
+
+  @Test
+  void aControllerThatIsBehindTakesNoCommitAndStillTakesACancellation() throws Exception {
+    var release = new CompletableFuture<Boolean>();
+    try (var cluster = new TestCluster(folder, "c1")) {
+      Rest api = cluster.api(0);
+      api.commit("acme", "{}").ok();
+      Desk desk = cluster.node(0).parts.desk();
+      CompletableFuture<String> cancelled;
+      try {
+        CompletableFuture.runAsync(
+            () -> desk.peek(_ -> release.join()), Thread::startVirtualThread);
+        await()
+            .atMost(TestCluster.PATIENCE)
+            .until(
+                () -> {
+                  CompletableFuture.runAsync(
+                      () -> desk.peek(_ -> true), Thread::startVirtualThread);
+                  return catchThrowable(desk::requireKeepingUp) != null;
+                });
+
+        assertThat(api.sendOnce("POST", "/v1/tenants/acme/commits", "{}").text())
+            .contains("seconds behind");
+        cancelled =
+            CompletableFuture.supplyAsync(
+                () -> api.sendOnce("POST", "/v1/tenants/acme/commits/r-9/cancel", "{}").text(),
+                Thread::startVirtualThread);
+        Thread.sleep(500);
+      } finally {
+        release.complete(true);
+      }
+      assertThat(cancelled.join()).doesNotContain("seconds behind");
     }
   }
 
