@@ -40,6 +40,22 @@ One run each, with the whole lab on 14 cores that nothing else used, while the m
 | `flood` at 0.02: bystanders' p99 | 136 | **1,836** |
 | `ramp` at 0.02, offered 2.4 times its capacity of 2,051 a second | 90%; no time-out | **88%**; none. 151,000 503s for 132,500 commits, and no election |
 
+## Against the last round
+
+`lab generate peak --scale 0.1 --rate 300 --seconds 130 --seed 25101`, run with `--probe-rate 2000 --switches-per-process 24` on a machine of 32 cores that did nothing else.
+Old and new alternated, each under its own lab. Every run kept every promise and refused nothing. In the first series the controllers' upgrade outlasted the commits.
+
+| | p50 | p99 (goal 250) | slowest (goal 1,000) |
+|---|---|---|---|
+| `5f346d6` | not kept | not kept | 22,027; 1,053; 2,002 |
+| `09797ff` | 64; 87; 89 | 509; 653; 661 | 1,226; 1,374; 1,526 |
+| `5f346d6`, a second series | 95; 56; 64 | 512; 565; 426 | 22,014; 24,448; 1,054 |
+| `79ac701` | 91; 95; 100 | **644; 627; 676** | 1,822; 1,548; 1,480 |
+
+**The tail of over 20 s is gone**: the old code had it in three runs of six, and the new in none. **But the p99 is worse in all three pairs**, by a tenth to over a half,
+and the lab uses 2 to 6% more CPU. Both goals are missed. We haven't found what the loss is made of. Twice as many epochs, the grace period's echoes and agents
+without the optimising compiler are the first things to try. The slowest commits of `09797ff` were mostly wide ones, behind their tenant's earlier commits.
+
 ## What is left
 
 - In `peak` a paused leader cost about 830 ms until commits moved again, and working off the backlog 400 to 500 more. A planned handover was not measured apart from the other faults.
