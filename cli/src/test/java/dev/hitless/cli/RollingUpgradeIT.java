@@ -15,8 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Two real builds side by side, on each other's disks and tables, under commits and probes. */
 class RollingUpgradeIT {
-  /** The oldest commit that a cluster can be upgraded from without stopping. */
-  private static final String EARLIER = "a6f13010";
+  /** The release before this one, which knows only the format level before. */
+  private static final String EARLIER = "9aeba45";
 
   private static final int BUILD_MINUTES = 20;
   private static final File ROOT = new File(System.getProperty("hitless.root"));

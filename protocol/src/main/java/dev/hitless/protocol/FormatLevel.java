@@ -6,8 +6,14 @@ package dev.hitless.protocol;
  * can run side by side, and an upgrade can be undone until then.
  */
 public final class FormatLevel {
-  /** The highest level that this build understands. Those below it were never released. */
-  public static final int SUPPORTED = 4;
+  /** The level of the first release. Those below it were never released. */
+  public static final int FIRST_RELEASE = 4;
+
+  /** Adds the records and messages of the fixes that docs/install.md lists. */
+  public static final int SECOND_RELEASE = 5;
+
+  /** The highest level that this build understands. */
+  public static final int SUPPORTED = SECOND_RELEASE;
 
   private FormatLevel() {}
 }
