@@ -100,3 +100,6 @@ a commit of this repository. Read the first two entries first.
 - [A torn last entry stopped a controller from starting](torn-log.md)
 - [Judging real traffic](real-traffic.md)
 - [Fuzzing, and how long the fault tests let a commit take](fuzzing.md)
+
+## Bugs
+
