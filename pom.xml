@@ -9,6 +9,7 @@
 
   <!-- Each module depends only on those above it. -->
   <modules>
+    <module>knownbug</module>
     <module>policy</module>
     <module>network</module>
     <module>trust</module>
@@ -139,6 +140,11 @@
       <dependency>
         <groupId>dev.hitless</groupId>
         <artifactId>hitless-lab</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.hitless</groupId>
+        <artifactId>hitless-knownbug</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -54,5 +54,10 @@
       <artifactId>hitless-testdisk</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-knownbug</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

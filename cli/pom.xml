@@ -52,6 +52,11 @@
       <artifactId>junit-platform-launcher</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-knownbug</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -23,5 +23,10 @@
       <groupId>io.grpc</groupId>
       <artifactId>grpc-netty</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-knownbug</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -59,6 +59,11 @@
       <artifactId>hitless-testdisk</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-knownbug</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

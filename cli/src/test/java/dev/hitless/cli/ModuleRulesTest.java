@@ -20,6 +20,7 @@ class ModuleRulesTest {
 
   private static final Map<String, List<String>> MAY_USE =
       Map.ofEntries(
+          Map.entry("knownbug", List.of()),
           Map.entry("policy", List.of()),
           Map.entry("network", List.of("policy")),
           Map.entry("trust", List.of()),

@@ -1,0 +1,2 @@
+/** For tests: the mark of one that is expected to fail while its bug is open. */
+package dev.hitless.knownbug;
