@@ -103,3 +103,6 @@ a commit of this repository. Read the first two entries first.
 
 ## Bugs
 
+- [A backup that could not be restored was reported as made (L3)](damaged-backup.md)
+- [A partial backup was restored as an earlier state (K18)](partial-backup.md)
+- [One backup stopped a majority of the controllers (L4)](backup-fills-the-disk.md)

@@ -33,6 +33,7 @@ import dev.hitless.trust.Identity;
 import dev.hitless.trust.Revocations;
 import io.micrometer.core.instrument.FunctionCounter;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
@@ -100,6 +101,8 @@ public final class Node implements AutoCloseable {
     follower = new LogFollower(decider, tokens, credentials.revocations(), health, logger);
     newcomerPorts =
         new NewcomerPorts(credentials, settings.listening().peers(), settings.listening().agents());
+    Path backups = settings.dataDirectory().resolve("backups");
+    ReplicatedLog.dropUnfinishedBackups(backups);
     var log =
         ReplicatedLog.start(
             settings.forLog(credentials), follower, newcomerPorts, decider, onFatal::accept);
@@ -121,7 +124,7 @@ public final class Node implements AutoCloseable {
             credentials,
             health,
             times,
-            settings.dataDirectory().resolve("backups"));
+            backups);
     health.startingUp(this::waitingFor);
     gateway = new Gateway(health::whyNotServing, tokens, this::catchUp, audit, scrapes.meters());
     addGauges(scrapes, parts, credentials, audit);

@@ -4,6 +4,7 @@ import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.AgentLink;
+import dev.hitless.ledger.log.BackupRefused;
 import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
@@ -71,11 +72,13 @@ public final class Restoration {
     Path directory = parts.backups().resolve(BACKUP_NAME.format(Instant.now())).toAbsolutePath();
     try {
       PrivateFiles.createFolder(parts.backups());
-      PrivateFiles.createFolder(directory);
+      Desk.await(parts.log().backUp(directory), BACKUP_PATIENCE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (BackupRefused e) {
+      throw new ProblemException(
+          Problem.Reason.QUOTA, "on " + parts.self() + ", " + e.getMessage());
     }
-    Desk.await(parts.log().backUp(directory), BACKUP_PATIENCE);
     return Backup.newBuilder()
         .setController(parts.self().value())
         .setDirectory(directory.toString())

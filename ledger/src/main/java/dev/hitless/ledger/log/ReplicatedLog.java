@@ -66,6 +66,11 @@ public final class ReplicatedLog implements AutoCloseable {
     Backups.seed(backup, directory.toAbsolutePath(), amend);
   }
 
+  /** Frees the room of the backups in that folder that an earlier process didn't finish. */
+  public static void dropUnfinishedBackups(Path backups) throws IOException {
+    Backups.dropUnfinished(backups);
+  }
+
   /**
    * Proposes a record of up to 64 MiB, which the caller must not change afterwards. While this
    * process lives, its records are applied in order and once, whatever happens to leaders. The
@@ -148,11 +153,14 @@ public final class ReplicatedLog implements AutoCloseable {
     return inBackground(() -> parts.membership.remove(name));
   }
 
-  /** Copies the state to an empty folder. It includes all that was committed before this call. */
+  /**
+   * Copies the state to an empty folder. It includes all that was committed before this call. Fails
+   * with {@link BackupRefused} if it doesn't fit, or can't be written.
+   */
   public CompletableFuture<Void> backUp(Path emptyDirectory) {
     var current = new CompletableFuture<Void>();
     read(() -> current.complete(null));
-    return current.thenCompose(_ -> parts.snapshotter.backUp(emptyDirectory));
+    return current.thenCompose(_ -> parts.snapshotter.backUp(emptyDirectory.toAbsolutePath()));
   }
 
   /** Lets a cold start go ahead with a bare majority of the voters: see {@link #OVERRIDE_RISK}. */

@@ -137,6 +137,12 @@ final class Shelf implements StateMachineStorage {
     return store;
   }
 
+  /** Empty unless that folder is named as a snapshot is. */
+  static Optional<Long> indexNamedBy(Path folder) {
+    Matcher name = SNAPSHOT_NAME.matcher(folder.toFile().getName());
+    return name.matches() ? Optional.of(Long.parseLong(name.group(1))) : Optional.empty();
+  }
+
   long latestIndex() {
     Snapshot snapshot = latest;
     return snapshot == null ? -1 : snapshot.info().getIndex();

@@ -99,22 +99,19 @@ final class Snapshotter {
     lentUntilNanos = System.nanoTime() + LOAN.toNanos();
   }
 
-  /** A backup that fails is the caller's problem, and doesn't stop the member. */
+  /** A backup that fails stops the member only if the store itself is damaged. */
   CompletableFuture<Void> backUp(Path target) {
     var done = new CompletableFuture<Void>();
     run(
         () -> {
           try {
-            if (live == null || !Folders.list(target).isEmpty()) {
-              throw new IOException(live == null ? "nothing is loaded" : target + " is not empty");
+            if (live == null) {
+              throw new IOException("nothing is loaded");
             }
-            Path checkpoint = shelf.freshDraft();
-            live.checkpoint(checkpoint);
-            Folders.copyStore(checkpoint, target);
-            Folders.delete(checkpoint);
+            Backups.take(live, shelf.freshDraft(), target, tuning);
             done.complete(null);
           } catch (IOException e) {
-            done.completeExceptionally(e);
+            done.completeExceptionally(new BackupRefused(e));
           } finally {
             done.completeExceptionally(new IOException("the store has failed"));
           }

@@ -1,6 +1,7 @@
 package dev.hitless.ledger.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -12,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +125,49 @@ class BadDiskTest {
       assertThat(holder.awaitFailure()).contains(MESSAGE, "checksum");
       assertThat(newcomer.failure).isNotDone();
     }
+  }
+
+  @Test
+  void aDamagedStoreIsNotReportedAsBackedUp() throws Exception {
+    try (var cluster = new Cluster(root, "a")) {
+      Node holder = cluster.startAll().node("a");
+      IntStream.range(0, 50).forEach(each -> holder.log.append(Notebook.record("r" + each, 9_000)));
+      holder.commit("last");
+      holder.log.backUp(root.resolve("first")).join();
+      scribbleOn(largest(cluster.disk("a"), "live-.*\\.sst"));
+
+      assertThatThrownBy(() -> holder.log.backUp(root.resolve("backups/second")).join());
+
+      assertThat(holder.awaitFailure()).contains(MESSAGE);
+      assertThat(Folders.list(root.resolve("backups"))).isEmpty();
+    }
+  }
+
+  @Test
+  void aBackupThatWouldLeaveNoRoomForTheNextSnapshotIsRefused() throws Exception {
+    try (var cluster = new Cluster(root, "a")) {
+      cluster.tuning =
+          new LogTuning(LogTuning.DEFAULT.electionTimeout(), 1L << 60, 1 << 20, 1 << 20);
+      Node holder = cluster.startAll().node("a");
+      holder.commit("before");
+
+      assertThatThrownBy(() -> holder.log.backUp(root.resolve("backups/first")).join())
+          .hasMessageContainingAll("no backup was made", "MiB are free");
+
+      holder.commit("after");
+      assertThat(holder.failure).isNotDone();
+      assertThat(Folders.list(root.resolve("backups"))).isEmpty();
+    }
+  }
+
+  @Test
+  void onlyUnfinishedBackupsAreDropped() throws Exception {
+    Path whole = Files.createDirectories(root.resolve("first"));
+    Files.createFile(Files.createDirectories(root.resolve("second.unfinished")).resolve("1.sst"));
+
+    ReplicatedLog.dropUnfinishedBackups(root);
+
+    assertThat(Folders.list(root)).containsExactly(whole);
   }
 
   @Test

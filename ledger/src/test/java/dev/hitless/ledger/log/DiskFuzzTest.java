@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -104,9 +105,8 @@ class DiskFuzzTest {
   @MethodSource("someHarms")
   @FuzzTest
   void aBackupIsRefusedOrHasEveryRecord(byte[] harms) throws IOException {
-    // One harm only: without its last file and the end of its manifest, it is an earlier backup.
     Path backup = copyOfBackup();
-    assertRefusedOrWhole(backup, harm(backup, Arrays.copyOf(harms, HARM_BYTES)));
+    assertRefusedOrWhole(backup, harm(backup, harms));
   }
 
   @Test
@@ -120,6 +120,41 @@ class DiskFuzzTest {
     }
   }
 
+  @Test
+  void aBackupWithoutItsNewestFilesAndTheEndOfItsManifestIsNoEarlierBackup() throws IOException {
+    Path backup = copyOfBackup();
+    withEachLossOfTheNewest(backup, done -> assertRefusedOrWhole(backup, done));
+  }
+
+  @Test
+  void norIsASnapshot() throws IOException {
+    cluster.rollBackDisk("c");
+    Path snapshot = Folders.list(cluster.disk("c").resolve("snapshots")).getLast();
+    Path restored = root.resolve("restored");
+    Folders.delete(restored);
+    var whole = new Notebook();
+    ReplicatedLog.seed(snapshot, restored, whole::restore);
+    withEachLossOfTheNewest(snapshot, done -> assertRefusedOrHas(whole.checksum(), snapshot, done));
+  }
+
+  private interface Check {
+    void after(String done) throws IOException;
+  }
+
+  /** Deletes table files from the newest on, and cuts the manifest at the end of each record. */
+  private static void withEachLossOfTheNewest(Path store, Check check) throws IOException {
+    Path manifest = store.resolve(Files.readString(store.resolve("CURRENT")).strip());
+    var whole = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(ByteOrder.LITTLE_ENDIAN);
+    for (Path table : filesLike(".*\\.sst", store).reversed().stream().limit(2).toList()) {
+      Files.delete(table);
+      // A record begins with a checksum of four bytes, a length of two and a type of one.
+      for (int end = 0; end + 7 < whole.limit(); end += 7 + whole.getChar(end + 4)) {
+        Files.write(manifest, Arrays.copyOf(whole.array(), end));
+        check.after("without " + table.getFileName() + ", and the manifest cut at " + end);
+      }
+    }
+  }
+
   private Path copyOfBackup() throws IOException {
     Path copy = root.resolve("damaged");
     Folders.delete(copy);
@@ -128,12 +163,16 @@ class DiskFuzzTest {
   }
 
   private void assertRefusedOrWhole(Path backup, String done) throws IOException {
+    assertRefusedOrHas(checksumOfBackup, backup, done);
+  }
+
+  private void assertRefusedOrHas(long checksum, Path backup, String done) throws IOException {
     Path restored = root.resolve("restored");
     Folders.delete(restored);
     var notebook = new Notebook();
     try {
       ReplicatedLog.seed(backup, restored, notebook::restore);
-      assertThat(notebook.checksum()).as(done).isEqualTo(checksumOfBackup);
+      assertThat(notebook.checksum()).as(done).isEqualTo(checksum);
     } catch (IOException refusal) {
       assertThat(refusal).as(done).hasMessageContaining(backup.toString());
       assertThat(Folders.list(restored)).as("what would stop the next try").isEmpty();
