@@ -18,6 +18,9 @@ public final class Audience {
   /** A change that more traffic than this can meet isn't worth the search. */
   private static final int MOST_ARRIVALS = 64;
 
+  /** It runs on a deciding thread, for each live version, and every owner must give up alike. */
+  private static final int MAX_ENTRIES_READ = 100_000;
+
   /** Packets that arrive at a switch. */
   private record Arrival(SwitchId at, int inPort, Prefix ipSrc, Prefix ipDst) {}
 
@@ -25,6 +28,7 @@ public final class Audience {
   private final Fabric fabric;
   private final Set<Arrival> found = new HashSet<>();
   private final Deque<Arrival> untraced = new ArrayDeque<>();
+  private long entriesRead;
 
   private Audience(Policy before, Fabric fabric) {
     this.before = before;
@@ -42,7 +46,9 @@ public final class Audience {
     for (int i = 0; i < changed.size() && search.isNarrow(); i++) {
       SwitchId id = changed.get(i);
       Edit edit = Edit.between(before.sliceOn(id), after.sliceOn(id));
-      edit.delete().with(edit.put()).forEach(entry -> search.startFrom(id, entry));
+      if (search.mayRead(edit.delete().size() + edit.put().size())) {
+        edit.delete().with(edit.put()).forEach(entry -> search.startFrom(id, entry));
+      }
     }
     while (search.isNarrow() && !search.untraced.isEmpty()) {
       search.traceBack(search.untraced.remove());
@@ -53,7 +59,12 @@ public final class Audience {
   }
 
   private boolean isNarrow() {
-    return found.size() <= MOST_ARRIVALS;
+    return found.size() <= MOST_ARRIVALS && entriesRead <= MAX_ENTRIES_READ;
+  }
+
+  private boolean mayRead(int entries) {
+    entriesRead += entries;
+    return isNarrow();
   }
 
   /** Any packet at a switch may enter or leave by one of its attachments. */
@@ -76,7 +87,7 @@ public final class Audience {
 
   private void traceBack(Arrival arrival, Port from) {
     Slice slice = before.sliceOn(from.switchId());
-    if (!slice.sendsTo(port -> port == from.number())) {
+    if (!mayRead(slice.size()) || !slice.sendsTo(port -> port == from.number())) {
       return;
     }
     for (Rule rule : slice.rules()) {

@@ -55,6 +55,24 @@ class AudienceTest {
   }
 
   @Test
+  void aSmallChangeBesideLargeSlicesIsGivenUpOn() {
+    var large = new Change.Builder();
+    for (int host = 0; host < 20_000; host++) {
+      large.put(
+          WEST, rule(Match.ANY, ALL, "11.0.%d.%d".formatted(host / 256, host % 256), output(UP)));
+    }
+    Policy base = after(before, large);
+    var one = new Change.Builder().put(HUB, rule(Match.ANY, ALL, "12.0.0.0", Action.DROP));
+    var sixty = new Change.Builder();
+    for (int host = 0; host < 60; host++) {
+      sixty.put(HUB, rule(Match.ANY, ALL, "12.0.0." + host, Action.DROP));
+    }
+
+    assertThat(Audience.of(base, after(base, one), fabric)).isPresent();
+    assertThat(Audience.of(base, after(base, sixty), fabric)).isEmpty();
+  }
+
+  @Test
   void onlyTrafficWithTheRulesAddressesMeetsIt() {
     assertThat(audienceOf(SOUTH, rule(Match.ANY, "10.2.0.7", ALL, Action.DROP)))
         .contains(Set.of(SOUTH, HUB, EAST));
