@@ -39,6 +39,9 @@ final class Rollout {
   /** A wave that has waited this long is stuck rather than busy. */
   private static final long STUCK_MS = 100;
 
+  /** However slow the ledger was: after a stall, that says nothing of how busy the machines are. */
+  private static final long MAX_STUCK_MS = 2_000;
+
   /** A wave that waits for a dead switch makes way for other commits after this long. */
   private static final long YIELD_MS = 1_000;
 
@@ -212,7 +215,8 @@ final class Rollout {
    * slow to begin it, the machines are busy, and it is longer before it counts as stuck.
    */
   private void shareWindow(Wave wave, boolean committing) {
-    long stuckMs = phaseBeganMs + Math.max(STUCK_MS, 4 * (phaseBeganMs - lastBeginMs));
+    long stuckMs =
+        phaseBeganMs + Math.clamp(4 * (phaseBeganMs - lastBeginMs), STUCK_MS, MAX_STUCK_MS);
     if (committing) {
       place.limitTo(Long.MAX_VALUE);
     } else if (timer.reached(stuckMs)) {

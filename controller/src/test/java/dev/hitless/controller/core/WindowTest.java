@@ -41,13 +41,17 @@ class WindowTest {
   }
 
   private CallId submit(int tenant, List<SwitchId> switches) {
+    return submit(tenant, switches, 10_000);
+  }
+
+  private CallId submit(int tenant, List<SwitchId> switches, int timeoutMs) {
     var change = new Change.Builder();
     var rule = new Rule(++requests, Match.ALL, Action.DROP);
     switches.forEach(id -> change.put(id, rule));
     return bench.call(
         map.owners().getFirst(),
         Bench.commitOf(tenants.get(tenant), "r" + requests, change.build(false), Stage.IN_FORCE)
-            .setTimeoutMs(10_000));
+            .setTimeoutMs(timeoutMs));
   }
 
   @Test
@@ -70,6 +74,21 @@ class WindowTest {
 
     assertThat(bench.isAnswered(other)).isTrue();
     assertThat(bench.total(Counters.Name.WAVES_QUEUED)).isOne();
+  }
+
+  @Test
+  void wavesThatAStallOfTheLedgerDelayedHoldUpNobodyForLong() {
+    SwitchId dying = SWITCHES.getFirst();
+    bench.agent(dying).connected = false;
+    for (int tenant = 0; tenant < 4; tenant++) {
+      submit(tenant, List.of(dying), 600_000);
+    }
+    bench.runUntil(() -> bench.total(Counters.Name.COMMITS_BEGUN) == 4);
+    bench.standStill(20_000);
+    bench.run(3_000);
+
+    assertThat(bench.ledger().tenantOrUnborn(tenants.getFirst()).open()).isPresent();
+    assertThat(bench.await(submit(4, SWITCHES.subList(1, 2))).hasCommitted()).isTrue();
   }
 
   @Test
