@@ -106,3 +106,9 @@ a commit of this repository. Read the first two entries first.
 - [A backup that could not be restored was reported as made (L3)](damaged-backup.md)
 - [A partial backup was restored as an earlier state (K18)](partial-backup.md)
 - [One backup stopped a majority of the controllers (L4)](backup-fills-the-disk.md)
+- [One tenant's dry runs killed the controllers (A4)](dry-runs-fill-the-heap.md)
+- [Small commits that waited for a dead switch killed their owner (A5)](waiting-drafts-fill-the-heap.md)
+- [A commit of 60 rules stalled each owner in turn (C2)](audience-without-a-budget.md)
+- [After a stall of the ledger, an owner took no commit for four times as long (C3)](stall-shuts-the-window.md)
+- [Commits that waited for a dead switch shut out those that didn't need it (C6)](echo-counts-as-blocked.md)
+- [`SWITCH_UNREACHABLE` named switches that were well (U5)](healthy-switches-blamed.md)

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Slice implements Iterable<Entry> {
   public static final Slice EMPTY = new Slice(new long[0]);
-  private static final int ENTRY_BYTES = WORDS * Long.BYTES;
+  public static final int ENTRY_BYTES = WORDS * Long.BYTES;
 
   private final long[] words;
   private final int attachmentCount;

@@ -46,11 +46,15 @@ public final class Gateway {
   /** A read that takes longer waits for a silent switch or controller, and lets others pass. */
   private static final long MAX_READ_TURN_MS = 1000;
 
+  /** A dry run of a few bytes can bring back a difference that is as large as its tenant. */
+  private static final int MAX_DRY_RUNS_AT_WORK_PER_TOKEN = 4;
+
   /** Who is calling, with which token, and from which address. */
   record Caller(Principal principal, String secretHash, String address) {}
 
   private final AtomicInteger working = new AtomicInteger();
   private final Turns reads = new Turns(MAX_READS_AT_WORK_PER_TOKEN);
+  private final Turns dryRuns = new Turns(MAX_DRY_RUNS_AT_WORK_PER_TOKEN);
   private final LargeAnswers largeAnswers = new LargeAnswers();
   private final Supplier<Optional<String>> whyNotServing;
   private final TokenCheck tokens;
@@ -171,7 +175,16 @@ public final class Gateway {
 
   private Message finish(
       Endpoint<?, ?> endpoint, Caller caller, Message request, Supplier<? extends Message> rest) {
-    if (workOf(endpoint) != OpenCall.Work.READ || endpoint.isLongPoll() || awaitsCommit(request)) {
+    if (request instanceof CommitRequest commit && commit.getValidateOnly()) {
+      Runnable endTurn = dryRuns.await(caller.secretHash());
+      try {
+        return rest.get();
+      } finally {
+        endTurn.run();
+      }
+    } else if (workOf(endpoint) != OpenCall.Work.READ
+        || endpoint.isLongPoll()
+        || awaitsCommit(request)) {
       return rest.get();
     }
     Runnable endTurn = reads.await(caller.secretHash());

@@ -18,6 +18,9 @@ public final class Shares {
   /** A call counts once for each of these that it holds. */
   private static final int CALL_BYTES = 16 << 10;
 
+  /** And once for each of these of its draft, which is not on its way through the network too. */
+  private static final int DRAFT_BYTES = 64 << 10;
+
   /** Everybody, one token, or one tenant of a token. */
   private static final class Holder {
     final @Nullable Holder parent;
@@ -64,6 +67,7 @@ public final class Shares {
     private final int calls;
     private final Runnable onEvicted;
     private @Nullable Shares shares;
+    private long draftCalls;
     private long size;
     private boolean evicted;
 
@@ -81,12 +85,19 @@ public final class Shares {
     }
 
     public void moveTo(Shares other) {
-      if (shares != other && !evicted) {
+      long needed = Math.min(calls + draftCalls, other.maxPerTenant);
+      if ((shares != other || size != needed) && !evicted) {
         release();
         shares = other;
-        size = Math.min(calls, other.maxPerTenant);
+        size = needed;
         other.add(this);
       }
+    }
+
+    /** What has been worked out for the call, and is kept while it waits, counts too. */
+    public void moveTo(Shares other, long draftBytes) {
+      draftCalls = draftBytes / DRAFT_BYTES;
+      moveTo(other);
     }
 
     public void release() {

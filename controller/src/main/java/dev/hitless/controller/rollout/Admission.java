@@ -33,6 +33,9 @@ final class Admission {
   /** It is too large to be judged at once. */
   record Pending() implements Judgement {}
 
+  /** It could begin, but those switches have only just been asked whether they still answer. */
+  record Unheard(List<SwitchId> switches) implements Judgement {}
+
   /** It can't begin now; the obstacle says whether it ever can. */
   record Stop(Obstacle obstacle, List<SwitchId> unreachable) implements Judgement {
     Stop(Obstacle obstacle) {

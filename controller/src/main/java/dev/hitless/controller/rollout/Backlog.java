@@ -13,6 +13,7 @@ import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Binding;
 import dev.hitless.wire.ledger.Outcome;
@@ -179,18 +180,29 @@ final class Backlog {
       } else if (isDelayed(request) && timer.reached(request.lastChanceMs(place.lastWaveMs()))) {
         turnAway(request);
       } else if (timer.reached(request.deadlineMs())) {
-        refuse(
-            record,
-            tenant,
-            request.id(),
-            request.waitingFor.orElseGet(
-                () ->
-                    Obstacle.lasting(
-                            Refusal.Reason.TIMED_OUT,
-                            "the change did not get its turn before its deadline. Try again with a longer timeoutMs")
-                        .refusal()));
+        refuse(record, tenant, request.id(), whyLate(request));
       }
     }
+  }
+
+  /** A switch that it once waited for may be back, and is then not to blame. */
+  private Refusal whyLate(Request request) {
+    if (request.waitingForSwitches.isEmpty()) {
+      return request.waitingFor.orElseGet(
+          () -> timedOut("the change did not get its turn before its deadline"));
+    }
+    List<SwitchId> silent = request.waitingForSwitches.stream().filter(planner::isSilent).toList();
+    return silent.isEmpty()
+        ? timedOut(
+            "the deadline passed while the change waited to hear from "
+                + Admission.named(request.waitingForSwitches)
+                + ", or for its turn after that")
+        : Admission.unreachableObstacle(silent, around.switches().quarantines()).refusal();
+  }
+
+  private static Refusal timedOut(String why) {
+    return Obstacle.lasting(Refusal.Reason.TIMED_OUT, why + ". Try again with a longer timeoutMs")
+        .refusal();
   }
 
   /**
@@ -295,9 +307,8 @@ final class Backlog {
       keepWaiting(place.expectedTurnMs());
     } else {
       for (Request request : planner.fill(requests.values(), tenant, record)) {
-        if (request.waitingFor.isPresent()) {
-          request.room.ifPresent(room -> room.moveTo(budgets.blocked()));
-        }
+        Shares budget = request.waitingFor.isPresent() ? budgets.blocked() : budgets.ready();
+        request.room.ifPresent(room -> room.moveTo(budget, request.drafter().bytesHeld()));
       }
       if (record.hasBegin()) {
         place.begin(Cost.of(record.getBegin().getStepsList(), edges));
@@ -317,7 +328,7 @@ final class Backlog {
       if (request.waitingFor.isPresent()
           && timer.reached(request.queuedSinceMs + request.quarterMs())) {
         // What blocked it may be long gone, and it must not be refused for that.
-        request.waitingFor = Optional.empty();
+        request.onUnblocked();
       }
       if (request.waitingFor.isEmpty()
           && (timer.reached(request.lastChanceMs(place.lastWaveMs()))

@@ -8,6 +8,7 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
@@ -26,6 +27,7 @@ import java.util.Optional;
 sealed interface Draft {
   int STEPS_PER_SWITCH = 100;
   int BYTES_PER_STEP = 4;
+  int BYTES_PER_SWITCH = 12;
 
   /**
    * What a draft was worked out against.
@@ -89,6 +91,15 @@ sealed interface Draft {
       } catch (InvalidPolicyException invalid) {
         return new Invalid(basis, invalid.reason());
       }
+    }
+
+    /** About what it holds that the committed policy doesn't: a copy of each slice it touches. */
+    long bytes() {
+      long entries = asked.entryCount() + 2L * difference.entryCount();
+      for (SwitchId id : difference.edits().keySet()) {
+        entries += result.sliceOn(id).size();
+      }
+      return entries * Slice.ENTRY_BYTES + (long) result.switches().size() * BYTES_PER_SWITCH;
     }
 
     Edits on(Basis alike) {

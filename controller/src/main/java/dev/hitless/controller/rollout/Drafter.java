@@ -69,6 +69,10 @@ final class Drafter {
     return working;
   }
 
+  long bytesHeld() {
+    return draft instanceof Draft.Edits edits ? edits.bytes() : 0;
+  }
+
   /** It may no longer hold. */
   Optional<Draft> latest() {
     return Optional.ofNullable(draft);

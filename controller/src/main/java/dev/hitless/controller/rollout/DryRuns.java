@@ -2,6 +2,7 @@ package dev.hitless.controller.rollout;
 
 import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.queue.Shares;
 import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Ledger;
@@ -14,20 +15,25 @@ import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeakUse;
 import dev.hitless.wire.peer.Preview;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 
 /**
  * Checks and describes changes that are not to be made. They have no place in a queue of commits,
- * so all go to the workers, however small. What a change would wait for is no refusal.
+ * so all go to the workers, however small. What a change would wait for is no refusal. A draft can
+ * be as large as its tenant, so only a few of a token's dry runs have one at a time.
  */
 final class DryRuns {
+  private static final int MAX_BEGUN_PER_TOKEN = 4;
   private static final Answer TOO_LATE =
       Answers.undecided("this change was not checked by its deadline. Give it a longer timeoutMs");
 
   private final Surroundings around;
   private final Admission admission;
   private final Map<Caller, Run> runs = new LinkedHashMap<>();
+  private final Map<String, SequencedSet<Run>> byToken = new LinkedHashMap<>();
 
   DryRuns(Surroundings around) {
     this.around = around;
@@ -44,7 +50,7 @@ final class DryRuns {
       around.out().count(Counters.Name.DRY_RUNS);
       var run = new Run(caller, call);
       runs.put(caller, run);
-      run.advance();
+      byToken.computeIfAbsent(Shares.tokenOf(call), _ -> new LinkedHashSet<>()).add(run);
     }
   }
 
@@ -52,9 +58,19 @@ final class DryRuns {
     runs.values().stream().filter(Run::isLate).toList().forEach(run -> run.answer(TOO_LATE));
   }
 
+  /** Begins those whose turn has come. One that is answered at once makes way at the next call. */
+  void beginNext() {
+    byToken.values().stream()
+        .flatMap(line -> line.stream().limit(MAX_BEGUN_PER_TOKEN))
+        .filter(run -> !run.begun)
+        .toList()
+        .forEach(Run::advance);
+  }
+
   /** Whoever took them sends them again. */
   void dropAll() {
     runs.clear();
+    byToken.clear();
   }
 
   private final class Run {
@@ -62,6 +78,7 @@ final class DryRuns {
     private final Call call;
     private final long deadlineMs;
     private final Drafter drafter;
+    private boolean begun;
 
     /** The answer if the rules are valid, as of the moment when their examination began. */
     private Optional<Answer> preview = Optional.empty();
@@ -78,6 +95,7 @@ final class DryRuns {
     }
 
     void advance() {
+      begun = true;
       if (preview.isPresent()) {
         answer(
             drafter.latest().orElseThrow() instanceof Draft.Invalid invalid
@@ -114,6 +132,8 @@ final class DryRuns {
 
     void answer(Answer answer) {
       runs.remove(caller);
+      byToken.computeIfPresent(
+          Shares.tokenOf(call), (_, line) -> line.remove(this) && line.isEmpty() ? null : line);
       around.post().answer(caller, answer);
     }
   }

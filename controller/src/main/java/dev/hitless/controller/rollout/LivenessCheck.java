@@ -7,10 +7,8 @@ import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Asks switches whether they still answer, for one tenant. A silence takes seconds to notice, and a
@@ -18,12 +16,17 @@ import java.util.Set;
  * only on switches that have answered an echo since its commits arrived.
  */
 final class LivenessCheck {
+  /** Until then a commit that waits for the answer doesn't count as blocked. */
+  private static final long OVERDUE_MS = 1_000;
+
   private final Surroundings around;
+  private final Timer timer;
   private final Runnable onNews;
   private final Map<SwitchId, Long> answeredEchoSentMs = new HashMap<>();
-  private final Set<SwitchId> awaited = new HashSet<>();
+  private final Map<SwitchId, Long> awaitedSinceMs = new HashMap<>();
 
-  LivenessCheck(Surroundings around, Runnable onNews) {
+  LivenessCheck(Surroundings around, Timer timer, Runnable onNews) {
+    this.timer = timer;
     this.around = around;
     this.onNews = onNews;
   }
@@ -41,10 +44,17 @@ final class LivenessCheck {
             .filter(id -> answeredEchoSentMs.getOrDefault(id, Long.MIN_VALUE) < request.arrivedMs())
             .toList();
     ask(unheard);
-    return unheard.isEmpty()
-        ? judgement
-        : new Admission.Stop(
-            Admission.unreachableObstacle(unheard, around.switches().quarantines()), unheard);
+    List<SwitchId> overdue = unheard.stream().filter(this::isOverdue).toList();
+    if (!overdue.isEmpty()) {
+      return new Admission.Stop(
+          Admission.unreachableObstacle(overdue, around.switches().quarantines()), overdue);
+    }
+    return unheard.isEmpty() ? judgement : new Admission.Unheard(unheard);
+  }
+
+  boolean isOverdue(SwitchId id) {
+    Long sentMs = awaitedSinceMs.get(id);
+    return sentMs != null && timer.reached(sentMs + OVERDUE_MS);
   }
 
   private void ask(List<SwitchId> switches) {
@@ -52,14 +62,14 @@ final class LivenessCheck {
     for (SwitchId id : switches) {
       if (!around.switches().reaches(id)) {
         around.switches().upgrades().whenOver(id, onNews);
-      } else if (awaited.add(id)) {
+      } else if (awaitedSinceMs.putIfAbsent(id, sentMs) == null) {
         around
             .switches()
             .send(
                 id,
                 Order.newBuilder().setEcho(Echo.getDefaultInstance()),
                 answer -> {
-                  awaited.remove(id);
+                  awaitedSinceMs.remove(id);
                   if (answer.filter(Report::hasEchoed).isPresent()) {
                     answeredEchoSentMs.put(id, sentMs);
                   }

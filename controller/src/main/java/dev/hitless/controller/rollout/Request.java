@@ -79,6 +79,11 @@ final class Request {
     queued = false;
   }
 
+  void onUnblocked() {
+    waitingFor = Optional.empty();
+    waitingForSwitches = List.of();
+  }
+
   /** If so, whatever blocks it now has not had the time that its caller allowed. */
   boolean wasKeptWaiting() {
     return delayMs > quarterMs();

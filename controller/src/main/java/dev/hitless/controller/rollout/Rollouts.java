@@ -169,6 +169,7 @@ public final class Rollouts {
     while (!parked.isEmpty() && parked.getFirst().untilMs() < nowMs) {
       parked.removeFirst();
     }
+    dryRuns.beginNext();
     do {
       while (!stirred.isEmpty()) {
         advance(stirred.removeFirst());

@@ -7,6 +7,7 @@ import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Budget;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
@@ -36,7 +37,7 @@ final class WavePlanner {
     this.timer = timer;
     this.backlog = backlog;
     admission = new Admission(around);
-    liveness = new LivenessCheck(around, onNews);
+    liveness = new LivenessCheck(around, timer, onNews);
   }
 
   /** Returns the requests that have to wait. */
@@ -60,7 +61,13 @@ final class WavePlanner {
       }
       switch (liveness.review(judgement, request, tenant)) {
         case Admission.Pending _ -> {}
+        case Admission.Unheard(List<SwitchId> switches) -> {
+          request.onUnblocked();
+          request.waitingForSwitches = switches;
+          waiting.add(request);
+        }
         case Admission.Go go when mayOvertake(request, go, waiting) -> {
+          request.onUnblocked();
           int skipped = go.edits().result().version().value() - policy.version().value() - 1;
           Step step = stepOf(request, go.edits()).setSkipped(skipped).build();
           begin.addSteps(step);
@@ -85,6 +92,13 @@ final class WavePlanner {
     return waiting;
   }
 
+  /** Whether a change that needs that switch would have to wait for it now. */
+  boolean isSilent(SwitchId id) {
+    return !around.switches().isUp(id)
+        || around.ledger().unready().contains(id)
+        || liveness.isOverdue(id);
+  }
+
   private void hold(
       Request request,
       Admission.Stop stop,
@@ -106,6 +120,7 @@ final class WavePlanner {
     } else if (request.call().getMalformed().isEmpty()
         && waiting.stream().anyMatch(request::interferesWith)) {
       // What is missing may be just what an earlier request is waiting to bring.
+      request.onUnblocked();
       request.waitingFor = Optional.of(obstacle.refusal());
       waiting.add(request);
     } else if (!request.call().getMalformed().isEmpty() || backlog.isFresh(request)) {

@@ -1,6 +1,7 @@
 package dev.hitless.controller.service;
 
 import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.event.Event;
@@ -29,6 +30,9 @@ import java.util.function.Supplier;
 final class Commits {
   /** The core answers by about two seconds after a call's deadline. This is the backstop. */
   private static final Duration LATENESS = Duration.ofSeconds(10);
+
+  /** About a thousand rules. */
+  private static final int LARGE_PREVIEW_BYTES = 24_000;
 
   private final Desk desk;
   private final CommitTimes times;
@@ -118,6 +122,9 @@ final class Commits {
   }
 
   private static Plan plan(Preview preview) {
+    if (preview.getSerializedSize() > LARGE_PREVIEW_BYTES) {
+      LargeAnswers.awaitTurn();
+    }
     var plan =
         Plan.newBuilder()
             .setDifference(

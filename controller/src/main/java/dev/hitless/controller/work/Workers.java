@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 public final class Workers {
   public static final int THREADS = 4;
   private static final int MAX_THREADS_PER_TOKEN = THREADS / 2;
+  private static final long SWEEP_EVERY_MS = 100;
 
   /**
    * A function of immutable values, and what to do with its result on the deciding thread.
@@ -45,6 +46,7 @@ public final class Workers {
       new LinkedHashMap<>();
   private final Map<Long, Job<?>> running = new HashMap<>();
   private long lastId;
+  private long nextSweepMs;
 
   public Workers(Outbox out) {
     this.out = out;
@@ -70,6 +72,10 @@ public final class Workers {
   }
 
   public void flush() {
+    if (out.nowMs() >= nextSweepMs) {
+      nextSweepMs = out.nowMs() + SWEEP_EVERY_MS;
+      waiting.values().removeIf(this::dropUnwanted);
+    }
     while (!waiting.isEmpty() && running.size() < THREADS) {
       Job<?> job = next().orElse(null);
       if (job == null) {
@@ -84,6 +90,17 @@ public final class Workers {
         out.count(Counters.Name.JOBS_DROPPED);
       }
     }
+  }
+
+  /** A job holds its call's change, which no budget counts once the call is over. */
+  private boolean dropUnwanted(Map<TenantId, Deque<Job<?>>> tenants) {
+    for (Deque<Job<?>> jobs : tenants.values()) {
+      int before = jobs.size();
+      jobs.removeIf(job -> !job.isWanted().getAsBoolean());
+      out.count(Counters.Name.JOBS_DROPPED, before - jobs.size());
+    }
+    tenants.values().removeIf(Deque::isEmpty);
+    return tenants.isEmpty();
   }
 
   /** Only those with a job running are passed over, so it looks at a few. */

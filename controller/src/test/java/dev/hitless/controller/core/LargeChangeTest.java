@@ -12,6 +12,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
@@ -21,6 +22,7 @@ import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 /** What is too long for the deciding thread goes to workers, which these tests hold up. */
@@ -156,6 +158,37 @@ class LargeChangeTest {
     finishOneJob();
     assertThat(bench.heldJobs).isEmpty();
     assertThat(bench.total(Counters.Name.JOBS_DROPPED)).isEqualTo(2);
+  }
+
+  @Test
+  void onlyAFewOfATokensDryRunsHaveADraftAtATime() {
+    var runs = new ArrayList<CallId>();
+    for (int each = 0; each < 100; each++) {
+      runs.add(submit(call(ACME, drops(LEAF, 10)).setKind(Call.Kind.VALIDATE)));
+    }
+    bench.runUntil(() -> runs.stream().anyMatch(bench::isAnswered));
+
+    assertThat(bench.total(Counters.Name.JOBS_RUN)).isLessThan(10);
+    assertThat(runs.stream().map(bench::await)).allMatch(Answer::hasPreview);
+  }
+
+  @Test
+  void theDraftsOfSmallCommitsThatWaitCountTowardsTheirTenantsShare() {
+    assertThat(bench.await(submit(call(ACME, drops(LEAF, LARGE)))).hasCommitted()).isTrue();
+    bench.disconnect(OTHER);
+    var waiting = new ArrayList<CallId>();
+    for (int each = 0; each < 100; each++) {
+      Change.Builder change = drops(OTHER, 1).put(LEAF, new Rule(9 + each, Match.ALL, Action.DROP));
+      waiting.add(submit(call(ACME, change).setTimeoutMs(600_000)));
+    }
+    bench.run(2_000);
+
+    long held = waiting.stream().filter(id -> !bench.isAnswered(id)).count();
+    assertThat(held * LARGE * Slice.ENTRY_BYTES).isBetween(32L << 20, 64L << 20);
+    assertThat(waiting.stream().filter(bench::isAnswered).map(bench::await))
+        .allMatch(answer -> answer.getUndecided().getRetryAfterMs() > 0);
+    bench.connect(OTHER);
+    assertThat(bench.await(waiting.getFirst()).hasCommitted()).isTrue();
   }
 
   @Test

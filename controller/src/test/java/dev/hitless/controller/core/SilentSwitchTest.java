@@ -54,6 +54,48 @@ class SilentSwitchTest extends ThreeSwitches {
     assertThat(acme().stamp()).isEqualTo(Stamp.firstOf(new Version(5)));
   }
 
+  private void failACommitOn(SwitchId silent) {
+    bench.agent(silent).connected = false;
+    Call.Builder doomed = call(new Change.Builder().put(silent, rule(2)), Stage.COMMITTED);
+    assertThat(bench.await(submit(doomed.setTimeoutMs(100))).hasRefused()).isTrue();
+  }
+
+  @Test
+  void commitsThatWaitForADeadSwitchShutOutNoneThatWaitsOnlyForAnEcho() {
+    failACommitOn(CORE);
+    bench.disconnect(CORE);
+    for (int blocked = 0; blocked < 1_000; blocked++) {
+      submit(call(new Change.Builder().put(CORE, rule(2)), Stage.COMMITTED));
+    }
+    bench.run(20);
+
+    assertThat(commit(new Change.Builder().put(WEST, rule(2)), Stage.COMMITTED).hasCommitted())
+        .isTrue();
+  }
+
+  @Test
+  void aSwitchThatHasOnlyJustBeenAskedIsNotCalledUnreachable() {
+    failACommitOn(CORE);
+    Call.Builder hasty = call(new Change.Builder().put(WEST, rule(2)), Stage.COMMITTED);
+
+    assertThat(bench.await(submit(hasty.setTimeoutMs(1))).getRefused().getReason())
+        .isEqualTo(Refusal.Reason.TIMED_OUT);
+  }
+
+  @Test
+  void aSwitchThatCameBackIsNotBlamedForACommitThatRanOutOfTimeBehindAnother() {
+    bench.disconnect(CORE);
+    CallId late =
+        submit(call(new Change.Builder().put(CORE, rule(2)), Stage.COMMITTED).setTimeoutMs(500));
+    bench.run(20);
+    bench.agent(EAST).connected = false;
+    submit(call(new Change.Builder().put(EAST, rule(2)), Stage.COMMITTED));
+    bench.run(20);
+    bench.connect(CORE);
+
+    assertThat(bench.await(late).getRefused().getReason()).isEqualTo(Refusal.Reason.TIMED_OUT);
+  }
+
   @Test
   void noSwitchIsBlamedForALedgerWithoutAMajority() {
     bench.disconnect(CORE);

@@ -3,6 +3,7 @@ package dev.hitless.controller.work;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.Outbox;
@@ -72,6 +73,16 @@ class WorkersTest {
     finishOldest();
     assertThat(running).isEmpty();
     assertThat(finished).isEmpty();
+  }
+
+  @Test
+  void whatIsNoLongerWantedIsLetGoBeforeItsTurn() {
+    submit("token", "a");
+    submit("token", "a");
+    wanted = false;
+    out.advanceTo(1_000);
+    flush();
+    assertThat(out.counters().get(Counters.Name.JOBS_DROPPED)).isOne();
   }
 
   @Test

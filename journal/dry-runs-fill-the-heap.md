@@ -1,0 +1,12 @@
+# One tenant's dry runs killed the controllers (A4)
+
+**How it showed.** 1,500 dry runs of 60 bytes, each asking to empty a tenant of 100,000 rules, ended two controllers with `OutOfMemoryError`.
+
+**The cause.** A call was charged for its own bytes, but its draft and its answer are as large as the tenant. All were drafted before any was examined.
+
+**The fix.** An owner begins four of a token's dry runs at a time (`DryRuns`). The controller that takes them has four at work (`Gateway`), and
+builds a large plan only in a turn of `LargeAnswers`. Without that second bound the differences would pile up there instead.
+
+**The test.** `LargeChangeTest.onlyAFewOfATokensDryRunsHaveADraftAtATime`.
+
+**The cost.** A token's fifth dry run waits for one of its first four, also if it is another tenant's.
