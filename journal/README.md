@@ -112,3 +112,4 @@ a commit of this repository. Read the first two entries first.
 - [After a stall of the ledger, an owner took no commit for four times as long (C3)](stall-shuts-the-window.md)
 - [Commits that waited for a dead switch shut out those that didn't need it (C6)](echo-counts-as-blocked.md)
 - [`SWITCH_UNREACHABLE` named switches that were well (U5)](healthy-switches-blamed.md)
+- [A witness vouched for a stop that was out of date (K1, K21)](outdated-stop.md)

@@ -1,5 +1,7 @@
 # A clean stop leaves its proof with a witness
 
+This was [taken out again](outdated-stop.md), because it could lose a commit. `9aeba45` has the code.
+
 ## The problem
 
 With one machine of three gone, a clean restart of another stopped all commits until a person forced the start: none in 30 s in the

@@ -42,7 +42,7 @@ passed four further seeds of 30 rounds, two overlapping faults each, on a machin
 
 ## Limits
 
-With three voters a restart needs both others, unless it follows a [clean stop](clean-stop.md). Ratis elects a lone voter without asking anybody, so a disk from when the cluster had
+With three voters a restart needs both others. [Clean stops](clean-stop.md) were an exception for a while. Ratis elects a lone voter without asking anybody, so a disk from when the cluster had
 one is caught only by comparing it with the `--member` list. With five voters, a vote cast just before a crash is covered only by time: unless every
 voter answers, the gate waits for twice the longest election time-out. Ratis counts votes for one, but starts that clock after
 it has handed out the requests, and doesn't look at it again between taking a reply and counting it. A paused candidate could

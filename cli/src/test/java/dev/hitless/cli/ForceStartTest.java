@@ -3,20 +3,29 @@ package dev.hitless.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.controller.link.ControllerAddresses;
 import dev.hitless.controller.node.Node;
 import dev.hitless.controller.node.NodeSettings;
 import dev.hitless.controller.rehearsal.PrivateCluster;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two real controllers in this JVM, whose third never comes. */
+/** Real controllers in this JVM, one of which is away. */
 class ForceStartTest {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
@@ -53,13 +62,139 @@ class ForceStartTest {
     }
   }
 
+  /** The first hears of the second's stop, and nothing of the forced start that follows it. */
+  @Test
+  void nobodyVouchesForAStopThatAForcedStartHasOutdated(@TempDir Path folder) throws Exception {
+    List<NodeSettings> founders = PrivateCluster.in(folder, List.of("c1", "c2", "c3"));
+    try (var first = start(founders.get(0))) {
+      try (var second = start(founders.get(1))) {
+        try (var third = start(founders.get(2))) {
+          await()
+              .atMost(PATIENCE)
+              .until(() -> first.isReady() && second.isReady() && third.isReady());
+        }
+        await().atMost(PATIENCE).until(() -> readsLedger(founders.get(0)));
+        second.leave();
+      }
+      List<NodeSettings> apart = onOtherPorts(founders);
+      try (var _ = start(apart.get(1));
+          var _ = start(apart.get(2))) {
+        await().atMost(PATIENCE).until(() -> forceStart(apart.get(1), true).code() == 0);
+        await().atMost(PATIENCE).until(() -> isHeldByForce(apart.get(1)));
+      }
+      Files.move(founders.get(1).dataDirectory(), folder.resolve("lost"));
+
+      try (var second = start(founders.get(1))) {
+        await()
+            .atMost(PATIENCE)
+            .until(
+                () ->
+                    second.isReady()
+                        || forceStart(founders.get(1), false).out().contains("waiting for c3:"));
+        assertThat(second.isReady()).as("it serves without what only c3 holds").isFalse();
+        try (var _ = start(founders.get(2))) {
+          await().atMost(PATIENCE).until(() -> isHeldByForce(founders.get(1)));
+        }
+      }
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void aControllerThatOutlivesAForcedStartIsHeldBeforeItAnswersAnything(@TempDir Path folder)
+      throws Exception {
+    List<NodeSettings> founders = PrivateCluster.in(folder, List.of("c1", "c2", "c3"));
+    try (var survivor = start(founders.get(0))) {
+      try (var _ = start(founders.get(1));
+          var _ = start(founders.get(2))) {
+        await().atMost(PATIENCE).until(survivor::isReady);
+      }
+
+      // It votes and never joins, like one that takes long to load its ledger.
+      try (var _ = new Node(founders.get(1), failures::add)) {
+        await().atMost(PATIENCE).until(() -> forceStart(founders.get(1), true).code() == 0);
+        await().atMost(PATIENCE).until(() -> readsLedger(founders.get(0)));
+
+        assertThat(cluster(founders.get(0), "status").succeeded()).contains("started by force");
+      }
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  private Node start(NodeSettings settings) throws Exception {
+    var node = new Node(settings, failures::add);
+    node.joinWhenCaughtUp();
+    return node;
+  }
+
+  /** The same disks and certificates, out of reach of those that run with the founders' ports. */
+  private static List<NodeSettings> onOtherPorts(List<NodeSettings> founders) throws IOException {
+    String host = founders.getFirst().listening().api().getHostString();
+    var taken = new HashSet<Integer>();
+    for (NodeSettings each : founders) {
+      NodeSettings.Listening at = each.listening();
+      Stream.of(at.api(), at.agents(), at.peers(), at.ledger())
+          .forEach(one -> taken.add(one.getPort()));
+    }
+    var listening = new ArrayList<NodeSettings.Listening>();
+    var members = new ArrayList<ControllerAddresses>();
+    for (NodeSettings each : founders) {
+      InetSocketAddress peers = freePort(host, taken);
+      InetSocketAddress ledger = freePort(host, taken);
+      listening.add(
+          new NodeSettings.Listening(
+              each.listening().api(), each.listening().agents(), peers, ledger));
+      members.add(
+          new ControllerAddresses(
+              each.name().value(),
+              host + ":" + ledger.getPort(),
+              host + ":" + peers.getPort(),
+              Optional.empty()));
+    }
+    return founders.stream()
+        .map(
+            each ->
+                new NodeSettings(
+                    each.name(),
+                    each.dataDirectory(),
+                    each.certificates(),
+                    listening.get(founders.indexOf(each)),
+                    members,
+                    false,
+                    each.electionTimeout(),
+                    each.tuning()))
+        .toList();
+  }
+
+  private static InetSocketAddress freePort(String host, Set<Integer> taken) throws IOException {
+    while (true) {
+      try (var socket = new ServerSocket(0, 1, InetAddress.getByName(host))) {
+        if (taken.add(socket.getLocalPort())) {
+          return new InetSocketAddress(host, socket.getLocalPort());
+        }
+      }
+    }
+  }
+
+  private static boolean readsLedger(NodeSettings controller) {
+    return run(controller, "tenant", "list").code() == 0;
+  }
+
+  private static boolean isHeldByForce(NodeSettings controller) {
+    return cluster(controller, "status").out().contains("started by force");
+  }
+
   private static Finished forceStart(NodeSettings controller, boolean acceptRisk) {
     return cluster(controller, "force-start", "--accept-risk=" + acceptRisk);
   }
 
   private static Finished cluster(NodeSettings controller, String... words) {
+    return run(controller, "cluster", words);
+  }
+
+  private static Finished run(NodeSettings controller, String command, String... words) {
     InetSocketAddress api = controller.listening().api();
-    var arguments = new ArrayList<>(List.of("cluster"));
+    var arguments = new ArrayList<>(List.of(command));
     arguments.addAll(List.of(words));
     arguments.add("--controller=" + api.getHostString() + ":" + api.getPort());
     arguments.add("--ca=" + controller.certificates().resolve("ca.pem"));

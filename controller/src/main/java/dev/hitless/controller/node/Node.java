@@ -272,24 +272,8 @@ public final class Node implements AutoCloseable {
     gateway.drain(DRAIN_PATIENCE);
     parts.desk().abandonAll();
     gateway.drain(Duration.ofMillis(500));
-    if (!closed && parts.log().status().voters().size() > 1) {
-      withdraw();
-    }
     close();
     logger.info("stopped");
-  }
-
-  private void withdraw() throws InterruptedException {
-    parts
-        .log()
-        .withdraw()
-        .ifPresentOrElse(
-            witnesses ->
-                logger.info("the next start needs only {}, if they keep running", witnesses),
-            () ->
-                logger.warn(
-                    "no other controller could witness this stop. The next start needs a running"
-                        + " majority of the others, or all of them, or: hitless cluster force-start"));
   }
 
   /** Stops at once. To the others it is a crash. */

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -16,8 +15,7 @@ import java.util.function.Predicate;
  * <p>A member can't tell an old or empty disk from a good one, so every start is gated. Having
  * forgotten a term, it could follow a deposed leader; having forgotten entries, it could elect a
  * leader that lacks them. The gate learns both from the others, by roll calls, which the caller
- * repeats until the gate is open, or from its own {@link CleanStop}. This is safe while a majority
- * of the disks is intact.
+ * repeats until the gate is open. This is safe while a majority of the disks is intact.
  *
  * @param termFloor no lower than any term in which this member followed or voted before it started
  * @param bestLog in a cold start, the best log among the voters
@@ -74,10 +72,7 @@ public record StartGate(
           bestLog,
           "the leader's log" + (votes ? "" : ", which is sent only to those added as members"));
     }
-    Optional<CleanStop> stop = CleanStop.provenBy(others, voters).filter(_ -> !allPresent);
-    if (allPresent || stop.isPresent()) {
-      // Together with its witnesses, the member as it stopped knows of all that is committed.
-      stop.ifPresent(last -> answers.add(answer(last.term(), false, last.log(), voters)));
+    if (allPresent) {
       Answer best =
           answers.stream()
               .filter(answer -> voters.all().contains(answer.member()))
@@ -93,9 +88,7 @@ public record StartGate(
         termFloor,
         bestLog,
         overridden,
-        absent
-            + ": without a running majority of the other voters, all must be present,"
-            + " unless this one stopped cleanly and its witnesses have run ever since");
+        absent + ": without a running majority of the other voters, all must be present");
   }
 
   /** An entry that this member proposed after it started is committed, and in its own log. */

@@ -1,6 +1,5 @@
 package dev.hitless.ledger.log;
 
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.hitless.ledger.log.transport.Call;
@@ -13,7 +12,6 @@ import dev.hitless.wire.replication.RoleChange;
 import dev.hitless.wire.replication.RoleChangeResult;
 import dev.hitless.wire.replication.RollCallAnswer;
 import dev.hitless.wire.replication.RollCallRequest;
-import dev.hitless.wire.replication.StopNotice;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -50,8 +48,6 @@ final class Calls {
       new Call<>("Propose", own(Parcel::parseFrom), own(Empty::parseFrom));
   static final Call<RollCallRequest, RollCallAnswer> ROLL_CALL =
       new Call<>("RollCall", own(RollCallRequest::parseFrom), own(RollCallAnswer::parseFrom));
-  static final Call<StopNotice, BoolValue> STOP =
-      new Call<>("Stop", own(StopNotice::parseFrom), own(BoolValue::parseFrom));
   static final Call<RoleChange, RoleChangeResult> CHANGE_ROLE =
       new Call<>("ChangeRole", own(RoleChange::parseFrom), own(RoleChangeResult::parseFrom));
   static final Call<AddressCheck, AddressCheckAnswer> CHECK_ADDRESSES =

@@ -53,13 +53,6 @@ final class Doorkeeper {
     transport.serve(Calls.TAKE_OVER, request -> completedFuture(takeOver(request)));
   }
 
-  /** Once this has returned, the member takes no entry, casts no vote and asks for none. */
-  void shut() {
-    synchronized (writing) {
-      standing.withdraw();
-    }
-  }
-
   AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     StartGate gate = gateFor(request.getServerRequest());
     if (!gate.mayFollow(request.getLeaderTerm())) {
@@ -168,7 +161,7 @@ final class Doorkeeper {
   }
 
   private void requireTakingPart() throws IOException {
-    if (standing.gate().phase() == Phase.SHUT || standing.hasWithdrawn() || alarm.isStopped()) {
+    if (standing.gate().phase() == Phase.SHUT || alarm.isStopped()) {
       throw new IOException(raft.name() + " takes no Raft traffic at the moment");
     }
   }

@@ -65,10 +65,6 @@ final class LocalRaft {
     return division.getInfo().isLeader();
   }
 
-  boolean follows() {
-    return division.getInfo().isFollower();
-  }
-
   Optional<String> leader() {
     return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
   }

@@ -8,8 +8,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -171,17 +169,6 @@ public final class ReplicatedLog implements AutoCloseable {
   /** Whether this member took part in a cold start whose gate somebody had overridden. */
   public boolean wasStartedByForce() {
     return parts.standing.wasStartedByForce();
-  }
-
-  /**
-   * Stops taking part for good, and tells witnesses how far this member had got. While they run,
-   * its next start needs no other voter. Blocks, and is for a member that has handed over the
-   * leadership.
-   *
-   * @return the witnesses, or nothing if the next start will be like one after a crash
-   */
-  public Optional<Set<String>> withdraw() throws InterruptedException {
-    return parts.withdraw();
   }
 
   /** No call reaches the state after this returns. Not to be called on the deciding thread. */

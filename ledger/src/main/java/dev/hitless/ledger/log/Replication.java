@@ -1,16 +1,11 @@
 package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.log.transport.Transport;
-import dev.hitless.wire.replication.RollCallAnswer;
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -26,9 +21,6 @@ import org.slf4j.LoggerFactory;
 /** One member's parts, wired together, started and stopped in order. */
 final class Replication {
   private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
-
-  /** The first call to a member that has just restarted may fail while the connection is made. */
-  private static final Duration WITNESS_SEARCH = Duration.ofSeconds(1);
 
   final Alarm alarm;
   final Packer packer;
@@ -46,7 +38,6 @@ final class Replication {
   private final LogSettings settings;
 
   private final Shelf shelf;
-  private final CleanStops cleanStops;
   private final Doorkeeper doorkeeper;
   private final Applier applier;
   private final Transport transport;
@@ -87,8 +78,7 @@ final class Replication {
                 .build());
     var label = new FolderLabel(settings.directory(), alarm);
     labelFolder = () -> label.writeIfMissing(state.cluster());
-    cleanStops = new CleanStops(transport);
-    rollCall = new RollCall(raft, standing, transport, label, cleanStops);
+    rollCall = new RollCall(raft, standing, transport, label);
     doorkeeper = new Doorkeeper(raft, folder, standing, alarm);
     syncTimer = new SyncTimer(raft);
     handover = new Handover(raft, rollCall, standing, settings.tuning());
@@ -174,24 +164,6 @@ final class Replication {
             .daemon()
             .name(settings.name() + "-log-" + job)
             .start(() -> alarm.guard("running its " + job, body::run)));
-  }
-
-  Optional<Set<String>> withdraw() throws InterruptedException {
-    doorkeeper.shut();
-    var others = new HashSet<>(Roster.names(raft.voters()));
-    others.addAll(Roster.names(raft.outgoingVoters()));
-    others.remove(settings.name());
-    long endNanos = System.nanoTime() + WITNESS_SEARCH.toNanos();
-    Optional<Set<String>> witnesses = Optional.empty();
-    while (witnesses.isEmpty() && System.nanoTime() - endNanos < 0 && !alarm.isStopped()) {
-      Map<String, RollCallAnswer> answers = rollCall.askAll(others).join();
-      // Only a follower can promise nothing more: a candidate's votes may be on their way.
-      if (raft.follows()) {
-        witnesses = cleanStops.leave(RollCall.forGate(rollCall.own()), answers);
-      }
-      Thread.sleep(witnesses.isEmpty() ? settings.tuning().heartbeat() : Duration.ZERO);
-    }
-    return witnesses;
   }
 
   void stop() {

@@ -35,14 +35,12 @@ final class RollCall {
   private final RollCallRequest request;
   private final Set<String> ofOtherClusters = ConcurrentHashMap.newKeySet();
 
-  RollCall(
-      LocalRaft raft, Standing standing, Transport transport, FolderLabel label, CleanStops stops) {
+  RollCall(LocalRaft raft, Standing standing, Transport transport, FolderLabel label) {
     this.label = label;
     this.raft = raft;
     this.standing = standing;
     this.transport = transport;
-    transport.serve(
-        Calls.ROLL_CALL, asked -> CompletableFuture.completedFuture(stops.addTo(own(), asked)));
+    transport.serve(Calls.ROLL_CALL, _ -> CompletableFuture.completedFuture(own()));
     request =
         RollCallRequest.newBuilder()
             .setName(raft.name())
@@ -87,10 +85,7 @@ final class RollCall {
         wire.getLeads(),
         new LogPosition(wire.getLastTerm(), wire.getLastIndex()),
         new Voters(names(wire.getVotersList()), names(wire.getOutgoingVotersList())),
-        wire.getOverridden(),
-        Optional.of(wire.getAskersStop())
-            .filter(_ -> wire.hasAskersStop())
-            .map(CleanStops::fromWire));
+        wire.getOverridden());
   }
 
   /**

@@ -20,7 +20,6 @@ final class Standing {
   private volatile StartGate gate;
   private volatile boolean restored;
   private volatile boolean serving;
-  private volatile boolean withdrawn;
   private volatile long asideUntilNanos = System.nanoTime();
   private volatile long heardNanos = System.nanoTime();
   private volatile long toleratedNanos;
@@ -101,14 +100,6 @@ final class Standing {
     return gate.phase() == Phase.OPEN && System.nanoTime() - heardNanos > 2 * heartbeat.toNanos();
   }
 
-  void withdraw() {
-    withdrawn = true;
-  }
-
-  boolean hasWithdrawn() {
-    return withdrawn;
-  }
-
   /** Keeps a member that is about to stop from becoming the leader. */
   void standAside(Duration time) {
     asideUntilNanos = System.nanoTime() + time.toNanos();
@@ -121,7 +112,7 @@ final class Standing {
 
   /** While the state loads, entries pile up unapplied, and a leader would soon take no more. */
   boolean mayStand() {
-    return restored && !withdrawn && System.nanoTime() - asideUntilNanos >= 0;
+    return restored && System.nanoTime() - asideUntilNanos >= 0;
   }
 
   /** A parcel of this process is committed, and in this member's own log or snapshot. */

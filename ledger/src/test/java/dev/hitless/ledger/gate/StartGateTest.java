@@ -3,7 +3,6 @@ package dev.hitless.ledger.gate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -127,40 +126,6 @@ class StartGateTest {
     assertThat(afterRollCall(THREE, told).mayBack(8, OLD)).isFalse();
     assertThat(alone.onRollCall(alone.answer(2, false, OLD, THREE), List.of(), true).phase())
         .isEqualTo(Phase.SHUT);
-  }
-
-  @Test
-  void aCleanStopAmongFiveNeedsBothItsWitnesses() {
-    var others = List.of(follower("b", FIVE), follower("c", FIVE), leader("d", FIVE));
-    Optional<CleanStop> stop = CleanStop.of(follower("a", FIVE), others);
-    Answer b = others.get(0).with(stop);
-
-    assertThat(stop.map(CleanStop::witnesses)).contains(Set.of("d", "b"));
-    assertThat(afterRollCall(FIVE, b, others.get(2)).phase()).isEqualTo(Phase.SHUT);
-    assertThat(afterRollCall(FIVE, b, others.get(2).with(stop)).mayBack(8, BEST)).isTrue();
-    assertThat(CleanStop.of(follower("a", FIVE), List.of(b))).isEmpty();
-  }
-
-  @Test
-  void aWitnessTakesNoStopThatALaterStartHasOvertaken() {
-    var witness = new StopWitness(0);
-    var stop = new CleanStop(7, BEST, THREE, Set.of("b"));
-    long ticket = witness.onRollCall("a", 1, THREE).ticket();
-    witness.onRollCall("a", 2, THREE);
-
-    assertThat(witness.onStop("a", ticket, stop)).isFalse();
-    assertThat(witness.onRollCall("a", 3, THREE).previousStop()).isEmpty();
-  }
-
-  @Test
-  void aWitnessForgetsAStopWhenTheVotersChange() {
-    var witness = new StopWitness(0);
-    long ticket = witness.onRollCall("a", 1, THREE).ticket();
-    assertThat(witness.onStop("a", ticket, new CleanStop(7, BEST, THREE, Set.of("b")))).isTrue();
-
-    witness.onRollCall("d", 1, FIVE);
-
-    assertThat(witness.onRollCall("a", 2, THREE).previousStop()).isEmpty();
   }
 
   @Test

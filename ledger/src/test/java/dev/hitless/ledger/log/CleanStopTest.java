@@ -8,13 +8,12 @@ import dev.hitless.ledger.gate.Phase;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Restarts of one member of three while another is gone. */
+/** Restarts of one member of three while another is gone. A clean stop earns it no trust. */
 class CleanStopTest {
   private Cluster cluster;
   private String leader;
@@ -35,33 +34,33 @@ class CleanStopTest {
     cluster.close();
   }
 
-  private void stopCleanly(String name, String witness) throws InterruptedException {
+  private void stopCleanly(String name) {
     cluster.node(name).log.handOverLeadership().join();
-    assertThat(cluster.node(name).log.withdraw()).contains(Set.of(witness));
     cluster.stop(name);
   }
 
   @Test
-  void theTwoThatAreLeftRestartInTurnEvenOnAnEmptyDisk() throws Exception {
+  void oneOfTheTwoThatAreLeftWaitsForTheThirdOrForAnOperator() throws Exception {
     cluster.crash(third);
     cluster.node(leader).commit("first");
+    stopCleanly(second);
+    cluster.emptyDisk(second);
 
-    stopCleanly(second, leader);
-    cluster.start(second).commit("second");
-    stopCleanly(leader, second);
-    cluster.emptyDisk(leader);
+    Node restarted = cluster.start(second);
+    staysTrue("it waits", () -> restarted.phase() == Phase.SHUT);
+    restarted.log.overrideGate();
 
-    assertThat(cluster.start(leader).read()).containsExactly("first", "second");
-    assertThat(cluster.node(leader).log.wasStartedByForce()).isFalse();
+    assertThat(restarted.read()).containsExactly("first");
+    assertThat(restarted.log.wasStartedByForce()).isTrue();
   }
 
   @Test
-  void aStopServesOneStartOnly() throws Exception {
-    stopCleanly(second, leader);
+  void aCopyOfACleanlyStoppedDiskIsNotTrusted() throws Exception {
+    stopCleanly(second);
     cluster.copyDisk(second);
     cluster.start(second).awaitCaughtUp();
     cluster.isolate(leader);
-    cluster.node(third).commit("without the witness");
+    cluster.node(third).commit("without the first leader");
     cluster.crash(third);
     cluster.crash(second);
     cluster.rollBackDisk(second);
@@ -70,13 +69,13 @@ class CleanStopTest {
     Node restarted = cluster.start(second);
     staysTrue("it waits", () -> restarted.phase() == Phase.SHUT);
 
-    assertThat(cluster.startAll().node(leader).read()).containsExactly("without the witness");
+    assertThat(cluster.startAll().node(leader).read()).containsExactly("without the first leader");
   }
 
   @Test
-  void aLostDiskWaitsForWhatItsWitnessNeverHad() throws Exception {
+  void aLostDiskWaitsForWhatTheOtherNeverHad() throws Exception {
     cluster.isolate(leader);
-    cluster.node(third).commit("without the witness");
+    cluster.node(third).commit("without the first leader");
     cluster.node(second).log.handOverLeadership().join();
     cluster.node(second).holdElectionTimer();
     cluster.crash(third);
@@ -85,14 +84,14 @@ class CleanStopTest {
     eventually(
         "they talk", () -> cluster.node(second).log.parts.rollCall.ask(leader).join().isPresent());
     eventually("it steps down", () -> !cluster.node(leader).log.parts.raft.leads());
-    stopCleanly(second, leader);
+    stopCleanly(second);
     cluster.emptyDisk(second);
     cluster.node(leader).log.parts.standing.standAside(Duration.ZERO);
 
     Node restarted = cluster.start(second);
-    eventually("its stop is shown", () -> restarted.phase() == Phase.COLD_START);
+    staysTrue("it waits", () -> restarted.phase() == Phase.SHUT);
     staysTrue("nobody leads", () -> restarted.log.status().leader().isEmpty());
 
-    assertThat(cluster.startAll().node(leader).read()).containsExactly("without the witness");
+    assertThat(cluster.startAll().node(leader).read()).containsExactly("without the first leader");
   }
 }

@@ -21,12 +21,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Members crash or stop, are cut off, and come back with old or empty disks, never a majority of
- * them at once. No committed entry may be lost, and in the end every gate must open.
+ * Members crash, are cut off, and come back with old or empty disks, never a majority of them at
+ * once. No committed entry may be lost, and in the end every gate must open.
  */
 public final class GateTrial {
   private static final long STORM_MICROS = 10 * SECOND;
-  private static final int CLEAN_STOP_ROUNDS = 3;
+  private static final int SIDE_CHANGES = 3;
 
   private final Map<String, Voter> running = new TreeMap<>();
   private final Map<String, RaftDisk> backups = new HashMap<>();
@@ -40,7 +40,6 @@ public final class GateTrial {
   private List<RaftDisk.Entry> committed = List.of();
   private int lastId;
   private boolean stormy = true;
-  private boolean stopsCleanly;
 
   public GateTrial(Engine engine) {
     this.engine = engine;
@@ -60,15 +59,12 @@ public final class GateTrial {
     settle();
   }
 
-  /**
-   * A storm seldom leaves a member open, and so able to stop cleanly, beside one that is behind.
-   */
-  public void playCleanStops() {
-    engine.note("scenario", () -> "clean stops, with " + names);
-    stopsCleanly = true;
+  /** A storm seldom leaves a member open beside one that is behind. */
+  public void playChangesOfSides() {
+    engine.note("scenario", () -> "changes of sides, with " + names);
     names.forEach(name -> start(name, RaftDisk.EMPTY));
     engine.repeat(() -> 200 * MILLISECOND, () -> stormy, this::write);
-    for (int round = 0; round < CLEAN_STOP_ROUNDS; round++) {
+    for (int round = 0; round < SIDE_CHANGES; round++) {
       String name = dice.oneOf(names);
       engine.runUntil(this::allAreOpen, STORM_MICROS);
       if (dice.percent(50)) {
@@ -150,9 +146,6 @@ public final class GateTrial {
     Voter dead = running.remove(name);
     if (dead == null) {
       return;
-    }
-    if (stopsCleanly && dice.percent(70)) {
-      dead.leaveCleanStop();
     }
     boolean mayForget = forgetful.contains(name) || 2 * (forgetful.size() + 1) < names.size();
     boolean forgets = mayForget && dice.percent(70);
@@ -238,11 +231,6 @@ public final class GateTrial {
           late ? dice.spread(10 * MILLISECOND, 2 * SECOND) : dice.between(100, 3_000),
           () -> Optional.ofNullable(running.get(to)).ifPresent(delivery));
     }
-  }
-
-  /** Once open, a member calls the roll only to find witnesses for its stop. */
-  boolean callsRoll(Voter voter) {
-    return isRunning(voter) && (stopsCleanly || !voter.isOpen());
   }
 
   boolean isRunning(Voter voter) {

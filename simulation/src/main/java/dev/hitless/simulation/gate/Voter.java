@@ -3,11 +3,9 @@ package dev.hitless.simulation.gate;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 
 import dev.hitless.ledger.gate.Answer;
-import dev.hitless.ledger.gate.CleanStop;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.gate.StartGate;
-import dev.hitless.ledger.gate.StopWitness;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.RarePath;
 import java.util.ArrayList;
@@ -25,16 +23,12 @@ final class Voter {
 
   private record Reply(long term, boolean agreed) {}
 
-  private record Heard(Answer answer, long ticket) {}
-
   private final Map<String, Integer> acknowledged = new HashMap<>();
-  private final StopWitness witness;
   private final GateTrial trial;
   private final Engine engine;
   private final String name;
   private final int start;
   private final long startedMicros;
-  private List<Heard> lastHeard = List.of();
   private RaftDisk disk;
   private StartGate gate;
   private boolean leads;
@@ -48,7 +42,6 @@ final class Voter {
     this.disk = disk;
     startedMicros = engine.nowMicros();
     gate = StartGate.shut(name);
-    witness = new StopWitness((long) start << Integer.SIZE);
   }
 
   String name() {
@@ -85,48 +78,19 @@ final class Voter {
   }
 
   private void callRoll() {
-    var heard = new ArrayList<Heard>();
+    var heard = new ArrayList<Answer>();
     for (String peer : trial.peersOf(this)) {
-      trial.ask(this, peer, other -> Optional.of(other.answerTo(this)), heard::add);
+      trial.ask(this, peer, other -> Optional.of(other.answer()), heard::add);
     }
     boolean electionsOver = engine.nowMicros() - startedMicros >= LONGEST_ELECTION_MICROS;
     engine.after(
         engine.dice().spread(10 * MILLISECOND, ROLL_CALL_MICROS),
         () -> {
-          if (trial.callsRoll(this)) {
-            lastHeard = List.copyOf(heard);
-            List<Answer> answers = lastHeard.stream().map(Heard::answer).toList();
-            StartGate next = gate.onRollCall(answer(), answers, electionsOver);
-            if (next.phase() == Phase.COLD_START
-                && gate.phase() == Phase.SHUT
-                && answers.size() < trial.peersOf(this).size()) {
-              engine.reach(RarePath.GATE_TRUSTED_A_CLEAN_STOP);
-            }
-            become(next);
+          if (trial.isRunning(this) && !isOpen()) {
+            become(gate.onRollCall(answer(), List.copyOf(heard), electionsOver));
             callRoll();
           }
         });
-  }
-
-  private Heard answerTo(Voter asker) {
-    StopWitness.Reply reply = witness.onRollCall(asker.name, asker.start, trial.voters());
-    return new Heard(answer().with(reply.previousStop()), reply.ticket());
-  }
-
-  /**
-   * Called as it stops. The notices may be lost, or arrive after its next start has been at work.
-   */
-  void leaveCleanStop() {
-    Optional<CleanStop> stop =
-        CleanStop.of(answer(), lastHeard.stream().map(Heard::answer).toList());
-    for (Heard heard : lastHeard) {
-      String peer = heard.answer().member();
-      stop.filter(last -> last.witnesses().contains(peer))
-          .ifPresent(
-              last ->
-                  trial.tell(
-                      this, peer, other -> other.witness.onStop(name, heard.ticket(), last)));
-    }
   }
 
   private Answer answer() {

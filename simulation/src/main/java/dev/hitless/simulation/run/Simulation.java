@@ -67,9 +67,9 @@ public final class Simulation {
         new GateTrial(gateEngine).play();
         engine.coverage().addAll(gateEngine.coverage());
       }
-      var stopsEngine = new Engine(seed, timeline);
-      new GateTrial(stopsEngine).playCleanStops();
-      engine.coverage().addAll(stopsEngine.coverage());
+      var sidesEngine = new Engine(seed, timeline);
+      new GateTrial(sidesEngine).playChangesOfSides();
+      engine.coverage().addAll(sidesEngine.coverage());
       if (seed % QUEUE_TRIAL_EVERY == 0) {
         var queueEngine = new Engine(seed, timeline);
         new QueueTrial(queueEngine).play();
