@@ -113,3 +113,5 @@ a commit of this repository. Read the first two entries first.
 - [Commits that waited for a dead switch shut out those that didn't need it (C6)](echo-counts-as-blocked.md)
 - [`SWITCH_UNREACHABLE` named switches that were well (U5)](healthy-switches-blamed.md)
 - [A witness vouched for a stop that was out of date (K1, K21)](outdated-stop.md)
+- [A voter kept another history, because a term was used twice (L8)](terms-used-twice.md)
+- [A controller that outlived a forced start gave out versions twice (K3)](outliving-a-forced-start.md)

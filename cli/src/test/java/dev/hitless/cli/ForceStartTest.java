@@ -177,7 +177,7 @@ class ForceStartTest {
   }
 
   private static boolean readsLedger(NodeSettings controller) {
-    return run(controller, "tenant", "list").code() == 0;
+    return run(controller, "get").code() == 0;
   }
 
   private static boolean isHeldByForce(NodeSettings controller) {

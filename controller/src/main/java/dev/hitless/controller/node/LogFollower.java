@@ -12,7 +12,10 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.ClusterId;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.trust.Revocations;
+import dev.hitless.wire.ledger.ForcedStart;
+import dev.hitless.wire.ledger.LedgerRecord;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +59,16 @@ final class LogFollower implements ReplicatedState {
     cluster = decider.core().ledger().clusterId();
     if (decider.core().ledger().adminRevision() != adminRevision) {
       followSettings();
+    }
+  }
+
+  /** Below the level at which every replica holds itself, one that lived on proposes the hold. */
+  @Override
+  public void startedByForce(long wallMs) {
+    var record = LedgerRecord.newBuilder().setForcedStart(ForcedStart.getDefaultInstance());
+    apply(record.setTimeMs(wallMs).build().toByteArray());
+    if (isCaughtUp && decider.core().ledger().ownership().level() < FormatLevel.SECOND_RELEASE) {
+      decider.deliver(new Event.StartedByForce());
     }
   }
 

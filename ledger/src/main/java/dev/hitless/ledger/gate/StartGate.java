@@ -101,6 +101,11 @@ public record StartGate(
     return new StartGate(self, phase, termFloor, bestLog, phase != Phase.OPEN, waitingFor);
   }
 
+  /** From now on it follows no leader of an earlier term, and backs only later ones. */
+  public StartGate skippingTo(long term) {
+    return new StartGate(self, phase, Math.max(termFloor, term), bestLog, overridden, waitingFor);
+  }
+
   public boolean mayFollow(long leaderTerm) {
     return phase != Phase.SHUT && leaderTerm >= termFloor;
   }

@@ -1,6 +1,7 @@
 package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.gate.LogPosition;
+import dev.hitless.ledger.gate.Terms;
 import dev.hitless.ledger.store.RocksStore;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.ledger.store.StoreFailure;
@@ -102,8 +103,10 @@ final class Backups {
     try (var store = openCopy(backup, copy)) {
       amend.accept(store);
       var unpacker = new Unpacker(store);
-      // The new cluster counts its terms from 1 again, and a log's terms must never fall.
-      var position = new LogPosition(1, Math.max(1, unpacker.position().index()));
+      // Alike for all founders, and a term that no election has, so no lost log continues this one.
+      long term = Terms.firstOfNextEra(unpacker.position().term());
+      var position = new LogPosition(term, Math.max(1, unpacker.position().index()));
+      RatisSettings.presetTerm(directory, Terms.skippedTo(System.currentTimeMillis(), term));
       unpacker.setPosition(position);
       store.endBatch();
       Path checkpoint = shelf.freshDraft();

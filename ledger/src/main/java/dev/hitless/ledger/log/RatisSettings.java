@@ -1,5 +1,7 @@
 package dev.hitless.ledger.log;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -45,17 +47,28 @@ final class RatisSettings {
 
   /** Where Ratis keeps the segments, the term and the vote. */
   static Path logFolder(LogSettings settings) {
-    return storage(settings).resolve(GROUP.getUuid().toString()).resolve("current");
+    return logFolder(settings.directory());
   }
 
-  private static Path storage(LogSettings settings) {
-    return settings.directory().resolve("log");
+  private static Path logFolder(Path directory) {
+    return storage(directory).resolve(GROUP.getUuid().toString()).resolve("current");
+  }
+
+  private static Path storage(Path directory) {
+    return directory.resolve("log");
+  }
+
+  /** Has Ratis begin in that term, in a data folder that has no log yet. */
+  static void presetTerm(Path directory, long term) throws IOException {
+    Path folder = Files.createDirectories(logFolder(directory));
+    Folders.sync(Files.writeString(folder.resolve("raft-meta"), "term=" + term + "\nvotedFor=\n"));
+    Folders.syncWithParents(folder);
   }
 
   static RaftProperties properties(LogSettings settings) {
     var properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new RatisPlugin());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(storage(settings).toFile()));
+    RaftServerConfigKeys.setStorageDir(properties, List.of(storage(settings.directory()).toFile()));
     setTimeouts(properties, settings.tuning());
     setLog(properties, settings.tuning());
     // Roster has the stricter rule: it counts only voters that are well.

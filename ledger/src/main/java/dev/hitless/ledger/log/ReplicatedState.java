@@ -19,6 +19,12 @@ public interface ReplicatedState {
   void apply(byte[] record);
 
   /**
+   * Comes before the first record that follows a forced start, at the same place in the log for
+   * every member, and again whenever that part of the log is replayed.
+   */
+  default void startedByForce(long wallMs) {}
+
+  /**
    * Comes once, when the state holds all that was committed before this process started. Until then
    * it may be arbitrarily old, and nobody should be answered from it.
    */

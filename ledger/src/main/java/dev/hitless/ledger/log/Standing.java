@@ -1,10 +1,13 @@
 package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.gate.Answer;
+import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.gate.StartGate;
+import dev.hitless.ledger.gate.Terms;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -56,12 +59,29 @@ final class Standing {
     }
   }
 
-  /** Every member of a forced start knows of it, so that no one member need live to tell. */
+  /** A start in which all disks may be old skips {@link Terms}, and a forced one begins an era. */
   synchronized void onRollCall(Answer own, List<Answer> others, boolean electionsOver) {
-    updateGate(before -> before.onRollCall(own, others, electionsOver));
-    startedByForce |=
-        gate.phase() == Phase.COLD_START
-            && (gate.overridden() || others.stream().anyMatch(Answer::overridden));
+    // Nobody can have another history of a lone voter, which may be elected already.
+    boolean alone = own.voters().all().equals(Set.of(own.member()));
+    updateGate(
+        before -> skippingTerms(before.onRollCall(own, others, electionsOver), others, alone));
+  }
+
+  private StartGate skippingTerms(StartGate next, List<Answer> others, boolean alone) {
+    if (next.phase() != Phase.COLD_START || startedByForce || alone) {
+      return next;
+    }
+    long nowMs = System.currentTimeMillis();
+    if (next.overridden() || others.stream().anyMatch(Answer::overridden)) {
+      startedByForce = true;
+      return next.skippingTo(Terms.skippedTo(nowMs, Terms.firstOfNextEra(next.bestLog().term())));
+    }
+    // One that is further has skipped already, or has run all along, and its term is in the floor.
+    boolean isFirst =
+        gate.phase() == Phase.SHUT && others.stream().allMatch(each -> each.phase() == Phase.SHUT);
+    return isFirst && !next.bestLog().equals(LogPosition.EMPTY)
+        ? next.skippingTo(Terms.skippedTo(nowMs, next.termFloor()))
+        : next;
   }
 
   synchronized boolean wasStartedByForce() {

@@ -1,6 +1,7 @@
 package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.gate.LogPosition;
+import dev.hitless.ledger.gate.Terms;
 import dev.hitless.ledger.store.RocksStore;
 import dev.hitless.wire.replication.OriginProgress;
 import dev.hitless.wire.replication.Parcel;
@@ -67,6 +68,9 @@ final class StateDriver {
         () -> {
           RocksStore live = Objects.requireNonNull(store);
           var unpacker = new Unpacker(live);
+          if (position.term() >= Terms.firstOfNextEra(unpacker.position().term())) {
+            state.startedByForce(Terms.wallMsOf(position.term()));
+          }
           unpacker.unpack(parcel, state::apply);
           unpacker.setPosition(position);
           live.endBatch();

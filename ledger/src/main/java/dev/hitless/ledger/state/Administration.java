@@ -14,6 +14,7 @@ import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.FabricPatch;
+import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.Refusal;
@@ -175,6 +176,12 @@ final class Administration {
     skippedToNumber = new TenantNumber(accept.getTenantNumber());
     fabricRevision = accept.getRevision();
     surveyRevision = accept.getRevision();
+  }
+
+  void holdAfterForcedStart(long timeMs) {
+    revision++;
+    quarantines.hold(Hold.Cause.FORCED_START, timeMs);
+    save();
   }
 
   void finishRestore() {

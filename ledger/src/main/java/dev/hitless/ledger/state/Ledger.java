@@ -84,6 +84,7 @@ public final class Ledger {
       case RESTORE -> restore(record);
       case TICK -> tick(record);
       case BINDINGS -> bindings().apply(record.getBindings(), fabric(), fabricRevision());
+      case FORCED_START -> holdAfterForcedStart(record);
       case KIND_NOT_SET -> new Applied.Stale();
     };
   }
@@ -108,6 +109,14 @@ public final class Ledger {
     tenants.found(ownership);
     store.put(Keys.OWNERSHIP, ownership.stored().toByteArray());
     return new Applied.Reassigned();
+  }
+
+  private Applied holdAfterForcedStart(LedgerRecord record) {
+    if (ownership.level() < FormatLevel.SECOND_RELEASE) {
+      return new Applied.Stale();
+    }
+    administration.holdAfterForcedStart(record.getTimeMs());
+    return new Applied.Administered(Optional.empty());
   }
 
   private Applied tick(LedgerRecord record) {

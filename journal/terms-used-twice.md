@@ -1,0 +1,17 @@
+# A voter kept another history, because a term was used twice (L8)
+
+**How it showed.** Two voters were forced up from old disks, and elected a leader in a term that the lost history had used too. The third
+returned, and served the lost commits while the others served the new ones.
+
+**Cause.** Raft takes two entries of one term and index to be the same. A cold start from three old disks, and a restore, reused terms too.
+
+**Fix.** All three skip (`Terms`). A fixed distance would bring two starts from the same disks to the same term, so the term skips to the
+wall clock's milliseconds. A forced start and a restore also count an *era* in the high bits, which passes the lost terms whatever the clock says.
+The member that returns is then an ordinary one with a conflicting log: it is put right, or stops if it knows that the entries were committed.
+
+**Test.** `LostHistoryTest`, whose three cases failed before the fix, on a term that was used again. The review's own test is its forced case.
+
+**Cost.** A cold start takes one or two more election time-outs. `term` in the API is the low 32 bits. No format changes.
+
+**Limits.** Two starts from the same disks get the same terms if a clock was set back to within a few milliseconds of the first. A cold start
+whose clock is behind the stored term skips nothing. A lone voter elects itself without the gate, and so skips only in a restore.

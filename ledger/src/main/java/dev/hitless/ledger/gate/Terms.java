@@ -1,0 +1,31 @@
+package dev.hitless.ledger.gate;
+
+/**
+ * Keeps a history that may replace a lost one out of that one's terms, since Raft takes two entries
+ * of one term and index to be the same. No disk knows how far the lost one got, so a term skips to
+ * the wall clock's milliseconds, which elections never keep up with. A wrong clock does no other
+ * harm, because terms only rise.
+ *
+ * <p>The bits above those count the <i>era</i>. A forced start begins a new one, so the log itself
+ * shows where it took place. So does a restore.
+ */
+public final class Terms {
+  private static final int CLOCK_BITS = 48;
+  private static final long CLOCK_MASK = (1L << CLOCK_BITS) - 1;
+
+  private Terms() {}
+
+  /** The term, or a later one of its era if the clock has passed it. */
+  public static long skippedTo(long wallMs, long term) {
+    return Math.max(term, (term & ~CLOCK_MASK) + Math.clamp(wallMs, 0, CLOCK_MASK / 2));
+  }
+
+  public static long firstOfNextEra(long term) {
+    return (term | CLOCK_MASK) + 1;
+  }
+
+  /** About when the start took place that skipped to this term. */
+  public static long wallMsOf(long term) {
+    return term & CLOCK_MASK;
+  }
+}

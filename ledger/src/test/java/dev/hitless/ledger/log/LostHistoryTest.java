@@ -1,0 +1,109 @@
+package dev.hitless.ledger.log;
+
+import static dev.hitless.ledger.log.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A history that replaces a lost one shares no term with it, so that Raft tells the two apart. */
+class LostHistoryTest {
+  private static final List<String> ALL = List.of("a", "b", "c");
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterThatMissedAStartFromOldDisksDoesNotKeepAnotherHistory(boolean forced)
+      throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      cluster.node("a").commit("early");
+      cluster.nodes().forEach(Node::read);
+      ALL.forEach(cluster::crash);
+      for (String name : ALL) {
+        cluster.copyDisk(name);
+      }
+      long lostTerm = commit(cluster.startAll(), "lost");
+      ALL.forEach(cluster::crash);
+      Path lost = root.resolve("lost");
+      Cluster.copyTree(cluster.disk("c"), lost);
+      for (String name : ALL) {
+        cluster.rollBackDisk(name);
+      }
+
+      cluster.start("a");
+      cluster.start("b");
+      if (forced) {
+        cluster.node("a").log.overrideGate();
+      } else {
+        cluster.start("c");
+      }
+      assertThat(commit(cluster, "new")).isGreaterThan(lostTerm);
+      if (!forced) {
+        cluster.crash("c");
+      }
+
+      requireStoppedOrPutRight(cluster, lost);
+    }
+  }
+
+  @Test
+  void eachRestoreOfOneBackupHasTermsOfItsOwn() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Path backup = root.resolve("backup");
+      cluster.node("a").commit("early");
+      cluster.node("a").log.backUp(backup).join();
+      long lostTerm = commit(cluster, "lost");
+      restore(cluster, backup);
+      long firstTerm = commit(cluster, "lost too");
+      assertThat(firstTerm).isGreaterThan(lostTerm);
+      cluster.crash("c");
+      Path lost = root.resolve("lost");
+      Cluster.copyTree(cluster.disk("c"), lost);
+
+      restore(cluster, backup);
+      assertThat(commit(cluster, "new")).isGreaterThan(firstTerm);
+      cluster.crash("c");
+
+      requireStoppedOrPutRight(cluster, lost);
+    }
+  }
+
+  private static void restore(Cluster cluster, Path backup) throws Exception {
+    cluster.nodes().forEach(node -> cluster.crash(node.name));
+    for (String name : ALL) {
+      cluster.emptyDisk(name);
+      ReplicatedLog.seed(backup, cluster.disk(name), _ -> {});
+    }
+    cluster.startAll();
+  }
+
+  /** Returns the term of the last entry, once all have the record. */
+  private static long commit(Cluster cluster, String label) {
+    cluster.node("a").commit(label);
+    cluster.nodes().forEach(Node::read);
+    return cluster.node("a").log.parts.raft.lastPosition().term();
+  }
+
+  private static void requireStoppedOrPutRight(Cluster cluster, Path lostDisk)
+      throws IOException, LogFailure {
+    cluster.emptyDisk("c");
+    Cluster.copyTree(lostDisk, cluster.disk("c"));
+    // The new log grows past the end of the lost one.
+    for (int entry = 0; entry < 20; entry++) {
+      cluster.node("a").read();
+    }
+    Node returned = cluster.start("c");
+    eventually("c serves or stops", () -> returned.notebook.caughtUp || returned.failure.isDone());
+    if (returned.failure.isDone()) {
+      assertThat(returned.awaitFailure()).contains("holds commits that the cluster has lost");
+    } else {
+      assertThat(returned.read()).containsExactly("early", "new");
+    }
+  }
+}
