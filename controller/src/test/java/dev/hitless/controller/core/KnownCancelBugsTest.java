@@ -1,0 +1,89 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Tuning;
+import dev.hitless.knownbug.KnownBug;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs in which a commit that waits can't be cancelled. */
+class KnownCancelBugsTest {
+  private static final TenantId ACME = new TenantId("acme");
+
+  @Test
+  void aCommitCanBeCancelledWhileTheClusterIsHeld() {
+    var bench = new Bench(Bench.oneSwitch());
+    submitOneThatWaits(bench);
+    var hold = AdminRecord.newBuilder().setHold(Hold.Cause.OPERATOR);
+    assertThat(bench.await(bench.administer(hold)).hasDone()).isTrue();
+
+    Answer answer = cancel(bench, "waiting");
+
+    KnownBug.shows("K27", "the cluster is held", () -> assertCancelled(answer));
+  }
+
+  @Test
+  void aCommitCanBeCancelledThoughItsTenantsRefusalsHaveNoRoom() {
+    Tuning usual = Tuning.DEFAULT;
+    var tuning =
+        new Tuning(
+            usual.shardCount(),
+            usual.silenceMs(),
+            usual.graceMs(),
+            usual.repairEntriesPerSecond(),
+            usual.refillEntriesPerSecond(),
+            usual.queuedCalls(),
+            usual.fewEdges(),
+            usual.window(),
+            usual.retention().toBuilder().setRefusalBytes(5_000).build(),
+            usual.restoreMargin(),
+            usual.inlineSteps());
+    var bench = new Bench(Bench.oneSwitch(), tuning);
+    submitOneThatWaits(bench);
+    for (int number = 0; number < 10; number++) {
+      Call.Builder malformed =
+          Bench.commitOf(ACME, "bad" + number, Change.NOTHING, Stage.COMMITTED)
+              .setMalformed("?".repeat(100_000));
+      bench.await(bench.call(bench.controllers.firstKey(), malformed));
+    }
+
+    Answer answer = cancel(bench, "waiting");
+
+    KnownBug.shows("K27", "--max-refusal-bytes", () -> assertCancelled(answer));
+  }
+
+  private static void submitOneThatWaits(Bench bench) {
+    ControllerId first = bench.controllers.firstKey();
+    bench.await(bench.call(first, Bench.commitOf(ACME, "first", Change.NOTHING, Stage.COMMITTED)));
+    bench.disconnect(Bench.LEAF);
+    Change change = new Change.Builder().put(Bench.LEAF, ThreeSwitches.rule(1)).build(false);
+    CallId waiting =
+        bench.call(
+            first, Bench.commitOf(ACME, "waiting", change, Stage.COMMITTED).setTimeoutMs(600_000));
+    bench.run(100);
+    assertThat(bench.isAnswered(waiting)).isFalse();
+  }
+
+  private static Answer cancel(Bench bench, String requestId) {
+    var cancel = Call.newBuilder().setKind(Call.Kind.CANCEL).setTenant(ACME.value());
+    return bench.await(
+        bench.call(
+            bench.controllers.firstKey(), cancel.setRequestId(requestId).setTimeoutMs(5_000)));
+  }
+
+  private static void assertCancelled(Answer answer) {
+    assertThat(answer.getRefused().getReason())
+        .as("%s", answer)
+        .isEqualTo(Refusal.Reason.CANCELLED);
+  }
+}

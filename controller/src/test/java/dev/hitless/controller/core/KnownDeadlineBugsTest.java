@@ -1,0 +1,84 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.knownbug.KnownBug;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.api.CommitPhase;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs in what happens by a deadline: a commit's, or that of its confirmation. */
+class KnownDeadlineBugsTest extends ThreeSwitches {
+  @Test
+  void aRollbackIsNotDefeatedByATenantThatTookItsRoomForAMoment() {
+    commit(new Change.Builder().put(CORE, rule(2)), Stage.COLLECTED);
+    Call.Builder unconfirmed = call(new Change.Builder().delete(CORE, rule(2)), Stage.COLLECTED);
+    assertThat(bench.await(submit(unconfirmed.setConfirmWithinMs(3_000))).hasCommitted()).isTrue();
+    var greedy = new Change.Builder();
+    IntStream.rangeClosed(1, 99).forEach(priority -> greedy.put(CORE, rule(priority)));
+
+    // Refusing this would be right too.
+    bench.await(submit(call(greedy, Stage.IN_FORCE).setTenant("bolt")));
+    bench.run(4_000);
+    Change nothing = new Change.Builder().build(true);
+    bench.await(submit(Bench.commitOf(new TenantId("bolt"), "leave", nothing, Stage.COLLECTED)));
+    bench.run(30_000);
+
+    KnownBug.shows(
+        "U3",
+        "could not be rolled back",
+        () ->
+            assertThat(acme().committed().sliceOn(CORE).rules())
+                .as("with the alarms %s", bench.alarms)
+                .contains(rule(2)));
+  }
+
+  @Test
+  void theTimeOnTheWayToTheOwnerCountsAgainstTheTimeout() {
+    Call.Builder commit = change().setTimeoutMs(2_000);
+    submit(commit);
+    bench.run(1);
+    assertThat(acme().open()).isEmpty();
+
+    bench.standStill(8_000);
+    bench.run(5_000);
+
+    KnownBug.shows("U2", "but was: 2", () -> assertThat(acme().version().value()).isEqualTo(1));
+  }
+
+  @Test
+  void theWaitForTheDecidingThreadCountsAgainstTheTimeout() {
+    ControllerId taker =
+        bench.controllers.keySet().stream().filter(id -> !id.equals(owner())).toList().getLast();
+    bench.lag(taker, 300);
+
+    bench.call(taker, change().setTimeoutMs(100));
+    bench.run(5_000);
+
+    KnownBug.shows("K24", "but was: 2", () -> assertThat(acme().version().value()).isEqualTo(1));
+  }
+
+  @Test
+  void aCommitRecordThatIsHeldUpPastTheTimeoutHasNoEffect() {
+    Controller owner = Objects.requireNonNull(bench.controllers.get(owner()));
+    submit(change().setTimeoutMs(3_000));
+    bench.runUntil(
+        () -> owner.queued(ACME).stream().anyMatch(q -> q.getPhase() == CommitPhase.COMMITTING));
+    assertThat(acme().version().value()).isEqualTo(1);
+
+    bench.standStill(30_000);
+    bench.run(5_000);
+
+    KnownBug.shows("C7", "but was: 2", () -> assertThat(acme().version().value()).isEqualTo(1));
+  }
+
+  private Call.Builder change() {
+    return call(new Change.Builder().put(CORE, rule(2)), Stage.COMMITTED);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.Event;
+import dev.hitless.knownbug.KnownBug;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.agent.Drifted;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs in what is said of a version's stage. */
+class KnownInForceBugsTest extends ThreeSwitches {
+  @Test
+  void inForceIsNotTakenBackWhenTheOwnerAndAnEdgesAgentDie() {
+    Call.Builder request = answerAndLoseOwnerAndEdge();
+
+    Answer again = bench.await(submit(request));
+
+    KnownBug.shows(
+        "K13",
+        "but was: COMMITTED",
+        () -> assertThat(again.getCommitted().getStage()).isEqualTo(Stage.IN_FORCE));
+  }
+
+  @Test
+  void aTenantCanBeReadWhenItsOwnerAndAnEdgesAgentHaveDied() {
+    Call.Builder request = answerAndLoseOwnerAndEdge();
+    var read = Call.newBuilder().setKind(Call.Kind.STATUS).setTenant(request.getTenant());
+
+    Answer status = bench.await(submit(read.setTimeoutMs(5_000)));
+
+    KnownBug.shows(
+        "K13",
+        "undecided",
+        () -> assertThat(status.getCommitted().getInForceVersion()).as("%s", status).isEqualTo(2));
+  }
+
+  @Test
+  void nothingIsInForceWhileASwitchIsKnownToLackTheTenantsRules() {
+    FakeAgent core = bench.agent(CORE);
+    core.slices.clear();
+    core.declinesSurveys = true;
+    var drifted = Report.newBuilder().setDrifted(Drifted.getDefaultInstance()).build();
+    bench.tellAll(new Event.AgentSaid(bench.streamsOf(CORE).getLast(), drifted));
+    bench.run(100);
+
+    Answer answer = commit(new Change.Builder().put(WEST, rule(2)), Stage.IN_FORCE);
+
+    assertThat(core.slices).isEmpty();
+    KnownBug.shows(
+        "K9",
+        "but was: IN_FORCE",
+        () -> assertThat(answer.getCommitted().getStage()).isEqualTo(Stage.COMMITTED));
+  }
+
+  @Test
+  void aRevocationIsNotInForceWhileTheLinkToItsRemovedSwitchIsOpen() {
+    var rest = new Fabric.Builder().add(CORE, 100, false).add(EAST, 100, false).build();
+    administer(
+        putting(
+            new Fabric.Builder()
+                .add(WEST, 100, false)
+                .add(CORE, 100, false)
+                .add(EAST, 100, false)
+                .link(new Port(WEST, 49), new Port(CORE, 49), false)
+                .build()));
+    bench.runUntil(() -> bench.agent(CORE).openLinks.contains(49));
+    List.of(WEST, CORE).forEach(bench::disconnect);
+    Call.Builder revocation = call(new Change.Builder().delete(WEST, HOST), Stage.COMMITTED);
+    assertThat(bench.await(submit(revocation)).hasCommitted()).isTrue();
+    assertThat(administer(AdminRecord.newBuilder().setEvict(WEST.value())).hasDone()).isTrue();
+    bench.run(2_000);
+
+    // Refusing the removal would be right too.
+    administer(putting(rest));
+    bench.run(6_000);
+    Answer again = bench.await(submit(revocation));
+
+    assertThat(bench.agent(WEST).slices).isNotEmpty();
+    assertThat(bench.agent(CORE).openLinks).contains(49);
+    KnownBug.shows(
+        "K9",
+        "but was: COLLECTED",
+        () -> assertThat(again.getCommitted().getStage()).isEqualTo(Stage.COMMITTED));
+  }
+
+  private Call.Builder answerAndLoseOwnerAndEdge() {
+    Call.Builder request = call(new Change.Builder().put(WEST, rule(2)), Stage.IN_FORCE);
+    assertThat(bench.await(submit(request)).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
+    ControllerId first = owner();
+    bench.kill(first);
+    bench.disconnect(EAST);
+    bench.runUntil(() -> !owner().equals(first));
+    return request;
+  }
+
+  private Answer administer(AdminRecord.Builder change) {
+    return bench.await(bench.administer(change));
+  }
+
+  private static AdminRecord.Builder putting(Fabric fabric) {
+    return AdminRecord.newBuilder()
+        .setPutFabric(PutFabric.newBuilder().setFabric(FabricSpecs.write(fabric)));
+  }
+}

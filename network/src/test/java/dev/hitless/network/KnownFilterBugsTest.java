@@ -1,0 +1,94 @@
+package dev.hitless.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.knownbug.KnownBug;
+import dev.hitless.network.source.NetworkException;
+import dev.hitless.network.trace.Journey;
+import dev.hitless.network.trace.Packet;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Policy;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs by which a packet gets past a network file that seems to deny it. */
+class KnownFilterBugsTest {
+  private static final int WEB = 0x0a000105;
+  private static final int GUEST = 0x0a000109;
+  private static final int DB = 0x0a000207;
+  private static final int OUTSIDER = 0xcb007109;
+
+  private static final String NETWORK =
+      """
+      tenant: shop
+      endpoints:
+        web:      {switch: leaf-1, port: 1, vlan: 10, address: 10.0.1.5}
+        db:       {switch: leaf-2, port: 1, vlan: 10, address: 10.0.2.7}
+        internet: {switch: leaf-3, port: 1, vlan: 10, address: 0.0.0.0/0}
+      rules:
+      - allow: {from: web, to: db, protocol: tcp, ports: 5432}
+      - allow: {from: web, to: internet, protocol: tcp, ports: 443, replies: true}
+      - deny:  {from: any, to: web, protocol: tcp, ports: 22}
+      """;
+
+  @Test
+  void aReplyDoesNotOutrankADeny() {
+    Policy policy = Clos.compile(NETWORK, Clos.WHOLE);
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 1024, WEB, 22))).isFalse();
+
+    KnownBug.shows(
+        "K8",
+        "reaches web's port 22",
+        () ->
+            assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 22)))
+                .as("the internet's port 443 reaches web's port 22")
+                .isFalse());
+  }
+
+  @Test
+  void anEndpointDoesNotGetTheRightsOfAnotherOnItsPort() {
+    String shared =
+        NETWORK.replace(
+            "endpoints:\n",
+            "endpoints:\n  guest: {switch: leaf-1, port: 1, vlan: 11, address: 10.0.1.9}\n");
+    assertThat(isAcceptedAndLetsGuestIn(shared, tcp(GUEST, 1024, DB, 5432))).isFalse();
+
+    KnownBug.shows(
+        "K8",
+        "under web's address",
+        () ->
+            assertThat(isAcceptedAndLetsGuestIn(shared, tcp(WEB, 1024, DB, 5432)))
+                .as("guest reaches db under web's address")
+                .isFalse());
+  }
+
+  @Test
+  void anOuterEndpointCannotSendUnderAnInnerOnesAddress() {
+    Policy policy = Clos.compile(NETWORK, Clos.WHOLE);
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 40_000))).isTrue();
+
+    KnownBug.shows(
+        "K8",
+        "under db's address",
+        () ->
+            assertThat(arrives(policy, "leaf-3", 10, tcp(DB, 443, WEB, 40_000)))
+                .as("the internet reaches web under db's address")
+                .isFalse());
+  }
+
+  private static boolean isAcceptedAndLetsGuestIn(String yaml, Packet packet) {
+    try {
+      return arrives(Clos.compile(yaml, Clos.WHOLE), "leaf-1", 11, packet);
+    } catch (NetworkException _) {
+      return false;
+    }
+  }
+
+  private static boolean arrives(Policy policy, String leaf, int vlan, Packet packet) {
+    return Journey.of(Clos.WHOLE, policy, Clos.port(leaf, 1), vlan, packet).ending()
+        == Journey.Ending.DELIVERED;
+  }
+
+  private static Packet tcp(int source, int sourcePort, int destination, int port) {
+    return new Packet(source, destination, Match.TCP, sourcePort, port, 0, Packet.Part.WHOLE);
+  }
+}
