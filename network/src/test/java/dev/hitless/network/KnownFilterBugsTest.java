@@ -45,6 +45,20 @@ class KnownFilterBugsTest {
   }
 
   @Test
+  void repliesOpenNoServiceOfTheClient() {
+    Policy policy = Clos.compile(NETWORK, Clos.WHOLE);
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 1024, WEB, 25))).isFalse();
+
+    KnownBug.shows(
+        "K8",
+        "reaches web's port 25",
+        () ->
+            assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 25)))
+                .as("the internet's port 443 reaches web's port 25")
+                .isFalse());
+  }
+
+  @Test
   void anEndpointDoesNotGetTheRightsOfAnotherOnItsPort() {
     String shared =
         NETWORK.replace(

@@ -2,6 +2,7 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.controller.event.CallId;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Change;
@@ -76,6 +77,19 @@ class KnownDeadlineBugsTest extends ThreeSwitches {
     bench.run(5_000);
 
     KnownBug.shows("C7", "but was: 2", () -> assertThat(acme().version().value()).isEqualTo(1));
+  }
+
+  @Test
+  void aCommitIsAnsweredByItsTimeoutThoughItsOwnerIsSilent() {
+    bench.lag(owner(), 60_000);
+
+    CallId call = submit(change().setTimeoutMs(100));
+    bench.run(500);
+
+    KnownBug.shows(
+        "U8",
+        "answered in five times its timeout",
+        () -> assertThat(bench.isAnswered(call)).as("answered in five times its timeout").isTrue());
   }
 
   private Call.Builder change() {
