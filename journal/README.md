@@ -115,3 +115,4 @@ a commit of this repository. Read the first two entries first.
 - [A witness vouched for a stop that was out of date (K1, K21)](outdated-stop.md)
 - [A voter kept another history, because a term was used twice (L8)](terms-used-twice.md)
 - [A controller that outlived a forced start gave out versions twice (K3)](outliving-a-forced-start.md)
+- [An agent misjudged whether it had a successor (S5, S6)](who-has-the-switch.md)

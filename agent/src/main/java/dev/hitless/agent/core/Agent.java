@@ -33,36 +33,26 @@ public final class Agent {
   private boolean rereadWentLast;
 
   public Agent(SwitchId id) {
-    this(id, 0, null, null);
+    this(id, Tenure.NONE, null, null);
   }
 
   private Agent(
-      SwitchId id,
-      long formerGeneration,
-      @Nullable Memory memory,
-      Identification.@Nullable Served served) {
+      SwitchId id, Tenure tenure, @Nullable Memory memory, Identification.@Nullable Served served) {
     this.id = id;
     identification = new Identification(id, outbox, streams, served);
     upkeep = new Upkeep(outbox, tables, streams, suspicion, identification);
     this.takeover =
-        new Takeover(
-            outbox,
-            tables,
-            suspicion,
-            identification,
-            formerGeneration,
-            memory,
-            this::beginServing);
+        new Takeover(outbox, tables, suspicion, identification, tenure, memory, this::beginServing);
   }
 
   /**
-   * The agent for the next connection. It yields to any that has been started since this one, and
-   * otherwise puts back what this one remembers.
+   * The agent for the next connection. It yields to any that has been started since this one and
+   * has not died. It puts back what this one remembers, unless another may have written since.
    */
   public Agent afterReconnect() {
     Optional<Memory> memory =
-        fence == null ? takeover.memory() : upkeep.memory(takeover.generation());
-    return new Agent(id, takeover.generation(), memory.orElse(null), identification.served());
+        fence == null ? takeover.memory() : upkeep.memory(takeover.tenure().stored());
+    return new Agent(id, takeover.tenure(), memory.orElse(null), identification.served());
   }
 
   /**

@@ -47,10 +47,25 @@ public sealed interface Event {
 
   record FlowsRead(FlowDump dump) implements Reply {}
 
-  record RoleKnown(RoleState state) implements Reply {}
+  /** The state's generation is the last master's, which was an agent or somebody else. */
+  record RoleKnown(RoleState state, boolean ofAnAgent) implements Reply {
+    /** For a switch that only agents take. */
+    public RoleKnown(RoleState state) {
+      this(state, state.generation() != RoleState.NO_GENERATION);
+    }
+  }
 
   /** What the agents of this switch have stored; each is 0 on an empty disk. */
-  record DiskRead(Epoch epoch, long generation, ClusterId cluster) implements Reply {}
+  record DiskRead(Epoch epoch, long generation, ClusterId cluster, Successor successor)
+      implements Reply {
+    public DiskRead(Epoch epoch, long generation, ClusterId cluster) {
+      this(epoch, generation, cluster, Successor.NONE);
+    }
+
+    public DiskRead with(Successor other) {
+      return new DiskRead(epoch, generation, cluster, other);
+    }
+  }
 
   /** It will survive a loss of power. */
   record Stored() implements Reply {}

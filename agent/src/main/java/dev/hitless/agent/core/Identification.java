@@ -108,6 +108,15 @@ final class Identification {
     return found.map(entry -> entry.cluster().equals(cluster)).orElse(true);
   }
 
+  /** Another agent has served meanwhile, and the controllers may know the switch by its entry. */
+  void keepFoundInstance() {
+    if (isFamiliar()) {
+      found
+          .filter(entry -> entry.cluster().equals(identity().cluster()))
+          .ifPresent(entry -> served = new Served(datapath, entry));
+    }
+  }
+
   /** Tells the controllers that the switch is not down when its present agent's streams end. */
   void announce() {
     if (found.isPresent()) {

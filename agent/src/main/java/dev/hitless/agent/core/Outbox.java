@@ -53,7 +53,7 @@ final class Outbox {
         new Effect.RequestRole(role, generation),
         Event.Reply.class,
         reply -> {
-          if (reply instanceof Event.RoleKnown(RoleState state) && state.role() == Role.MASTER) {
+          if (reply instanceof Event.RoleKnown(RoleState state, _) && state.role() == Role.MASTER) {
             then.run();
           } else {
             stopAsReplaced();

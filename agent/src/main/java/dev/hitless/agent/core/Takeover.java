@@ -1,6 +1,7 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.pipeline.Fixtures;
+import dev.hitless.agent.pipeline.IdentityEntry;
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.agent.tables.Part;
@@ -10,6 +11,7 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.wire.FlowDump;
+import dev.hitless.policy.SwitchIdentity;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -31,7 +33,7 @@ final class Takeover {
   private final Tables tables;
   private final Suspicion suspicion;
   private final Identification identification;
-  private final long formerGeneration;
+  private final Tenure former;
   private final Consumer<Effect.Serving> done;
   private final Deque<Part> unread = new ArrayDeque<>();
   private final Set<Part> withStrays = new HashSet<>();
@@ -40,29 +42,29 @@ final class Takeover {
   private int strays;
   private int rulesRead;
   private boolean signed;
-  private long generation;
+  private Tenure tenure;
 
   Takeover(
       Outbox outbox,
       Tables tables,
       Suspicion suspicion,
       Identification identification,
-      long formerGeneration,
+      Tenure former,
       @Nullable Memory memory,
       Consumer<Effect.Serving> done) {
     this.outbox = outbox;
     this.tables = tables;
     this.suspicion = suspicion;
-    this.formerGeneration = formerGeneration;
+    this.former = former;
     this.memory = memory;
     this.identification = identification;
     this.done = done;
-    this.generation = formerGeneration;
+    this.tenure = former;
   }
 
-  /** The last generation that this agent has tried to store. */
-  long generation() {
-    return generation;
+  /** What it has found counts only once it has judged that, and has gone on to claim the switch. */
+  Tenure tenure() {
+    return tenure.equals(former) ? former : tenure.knowing(tables.newestMark());
   }
 
   /** What this agent remembers from its last connection, unless that has turned out to be void. */
@@ -153,34 +155,63 @@ final class Takeover {
     outbox.ask(
         new Effect.RequestRole(Role.NO_CHANGE, 0),
         Event.RoleKnown.class,
-        role ->
-            outbox.ask(
-                new Effect.ReadDisk(),
-                Event.DiskRead.class,
-                disk -> claim(disk, role.state().generation())));
+        role -> outbox.ask(new Effect.ReadDisk(), Event.DiskRead.class, disk -> claim(disk, role)));
   }
 
-  private void claim(Event.DiskRead disk, long seenBySwitch) {
-    long stored = disk.generation();
-    if (formerGeneration > 0 && stored > formerGeneration) {
+  private void claim(Event.DiskRead disk, Event.RoleKnown role) {
+    if (isReplaced(disk.successor(), role)) {
       // A successor came while this agent was cut off from the switch, and no demotion reached it.
       outbox.stopAsReplaced();
-    } else if (formerGeneration == 0 && strays > 0 && !signed && tables.isEmpty()) {
+    } else if (former.stored() == 0 && strays > 0 && !signed && tables.isEmpty()) {
       outbox.stop(
           new Effect.Unfit(
               ("tables 0 to %d hold %d entries that no agent wrote. An agent needs those tables for"
                       + " itself and wipes none: delete the entries, or move them to later tables")
                   .formatted(Layout.TABLE_COUNT - 1, strays)));
     } else if (identification.permits(disk.cluster(), this::chooseGeneration)) {
+      if (disk.successor() != Successor.NONE || hasNewerMark()) {
+        memory = null;
+        identification.keepFoundInstance();
+      }
       memory = identification.isFamiliar() ? memory : null;
       identification.announce();
-      store(Math.max(stored, seenBySwitch) + 1);
+      store(Math.max(disk.generation(), role.state().generation()) + 1);
     }
+  }
+
+  /** A successor with another disk shows only on the switch, and must be taken to be running. */
+  private boolean isReplaced(Successor successor, Event.RoleKnown role) {
+    return switch (successor) {
+      case RUNNING -> true;
+      case GONE -> false;
+      case NONE, UNKNOWN ->
+          former.served() > 0
+              && identification.isFamiliar()
+              && role.ofAnAgent()
+              && (!former.mayHaveUsed(role.state().generation())
+                  || hasNewerMark()
+                  || hasAnotherInstance());
+    };
+  }
+
+  private boolean hasNewerMark() {
+    return Tables.isNewer(tables.mark(), former.mark());
+  }
+
+  private boolean hasAnotherInstance() {
+    long found = foundInstance();
+    return found != 0
+        && found != former.instance()
+        && found != identification.claim().getInstance();
+  }
+
+  private long foundInstance() {
+    return IdentityEntry.among(fixtures).map(SwitchIdentity::instance).orElse(0L);
   }
 
   /** No two agents use one generation, so a gap between this one's shows that another has come. */
   private void store(long next) {
-    generation = next;
+    tenure = tenure.storing(next, foundInstance());
     outbox.ask(
         new Effect.StoreGeneration(next),
         Event.Reply.class,
@@ -189,13 +220,31 @@ final class Takeover {
             store(next + 1);
           } else {
             memory = memory != null && memory.generation() + 1 == next ? memory.under(next) : null;
-            readChangedTenants(this::becomeMaster);
+            unlessSucceeded(() -> readChangedTenants(this::becomeMaster));
+          }
+        });
+  }
+
+  /** An agent that comes back must not outbid a successor that came just after it had looked. */
+  private void unlessSucceeded(Runnable then) {
+    if (former.stored() == 0) {
+      then.run();
+      return;
+    }
+    outbox.ask(
+        new Effect.ReadDisk(),
+        Event.DiskRead.class,
+        disk -> {
+          if (disk.successor() == Successor.RUNNING) {
+            outbox.stopAsReplaced();
+          } else {
+            then.run();
           }
         });
   }
 
   private void becomeMaster() {
-    outbox.askRole(Role.MASTER, generation, () -> identification.write(this::readAsMaster));
+    outbox.askRole(Role.MASTER, tenure.stored(), () -> identification.write(this::readAsMaster));
   }
 
   private void readAsMaster() {
@@ -206,7 +255,8 @@ final class Takeover {
             readSuspected(
                 () -> {
                   withStrays.forEach(suspicion::add);
-                  done.accept(new Effect.Serving(generation, disk.epoch(), rulesRead));
+                  tenure = tenure.serving();
+                  done.accept(new Effect.Serving(tenure.served(), disk.epoch(), rulesRead));
                 }));
   }
 }

@@ -119,7 +119,7 @@ public final class Device implements AutoCloseable {
   }
 
   /** Completes if another agent takes the switch. If a stranger does, the connection closes. */
-  public CompletableFuture<RoleState> demoted() {
+  public CompletableFuture<Event.RoleKnown> demoted() {
     return mastership
         .lost()
         .whenComplete(
@@ -158,12 +158,12 @@ public final class Device implements AutoCloseable {
    * bundle and its purge.
    */
   public CompletableFuture<Event.Reply> requestRole(Role role, long generation) {
-    CompletableFuture<RoleState> state = mastership.request(role, generation);
+    CompletableFuture<Event.RoleKnown> state = mastership.request(role, generation);
     return orRefused(
         (role == Role.MASTER
                 ? state.thenCompose(_ -> setFragmentMode()).thenCompose(_ -> vendor.settle())
                 : state)
-            .thenApply(_ -> new Event.RoleKnown(state.join())));
+            .thenApply(_ -> state.join()));
   }
 
   private CompletableFuture<Void> setFragmentMode() {

@@ -1,5 +1,6 @@
 package dev.hitless.agent.device;
 
+import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
@@ -27,7 +28,7 @@ final class Mastership {
   }
 
   /** Fails with an {@link IOException} if a stranger has the role. */
-  CompletableFuture<RoleState> request(Role role, long generation) {
+  CompletableFuture<Event.RoleKnown> request(Role role, long generation) {
     if (role == Role.NO_CHANGE) {
       return client
           .requestRole(role, 0)
@@ -41,23 +42,26 @@ final class Mastership {
   }
 
   /** Completes when another agent has taken the role, and fails if a stranger has. */
-  CompletableFuture<RoleState> lost() {
+  CompletableFuture<Event.RoleKnown> lost() {
     return client.demoted().thenCompose(this::yieldTo);
   }
 
-  private CompletableFuture<RoleState> outbid(Throwable failure) {
-    CompletableFuture<RoleState> failed = CompletableFuture.failedFuture(failure);
+  private CompletableFuture<Event.RoleKnown> outbid(Throwable failure) {
+    CompletableFuture<Event.RoleKnown> failed = CompletableFuture.failedFuture(failure);
     return failure.getCause() instanceof OpenFlowException
         ? client.requestRole(Role.NO_CHANGE, 0).thenCompose(this::yieldTo).thenCompose(_ -> failed)
         : failed;
   }
 
   /** No two agents use one generation, so whoever repeats this one's is a stranger too. */
-  private CompletableFuture<RoleState> yieldTo(RoleState state) {
-    return state.generation() == signed(state.generation() >>> SIGNATURE_BITS)
-            && state.generation() != claimed
+  private CompletableFuture<Event.RoleKnown> yieldTo(RoleState state) {
+    return isSigned(state) && state.generation() != claimed
         ? decoded(state)
         : CompletableFuture.failedFuture(new IOException(USURPED));
+  }
+
+  private static boolean isSigned(RoleState state) {
+    return state.generation() == signed(state.generation() >>> SIGNATURE_BITS);
   }
 
   private static long signed(long generation) {
@@ -65,10 +69,12 @@ final class Mastership {
     return high | HashCommon.murmurHash3(~high) >>> (Long.SIZE - SIGNATURE_BITS);
   }
 
-  private static CompletableFuture<RoleState> decoded(RoleState state) {
+  private static CompletableFuture<Event.RoleKnown> decoded(RoleState state) {
     return CompletableFuture.completedFuture(
         state.generation() == RoleState.NO_GENERATION
-            ? state
-            : new RoleState(state.role(), state.generation() >>> SIGNATURE_BITS));
+            ? new Event.RoleKnown(state)
+            : new Event.RoleKnown(
+                new RoleState(state.role(), state.generation() >>> SIGNATURE_BITS),
+                isSigned(state)));
   }
 }

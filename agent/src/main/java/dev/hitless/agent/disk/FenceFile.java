@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.Successor;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import java.io.IOException;
@@ -14,8 +15,11 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
@@ -27,8 +31,11 @@ import org.slf4j.LoggerFactory;
  * last served. Every call blocks until the disk has confirmed.
  *
  * <p>An old and a new agent use the file at the same time, and either may be paused at any point.
- * So there is no lock, and nothing is overwritten: each value is appended as a line, and the
- * highest counts. A year of weekly upgrades adds a few kilobytes.
+ * So neither waits for the other, and nothing is overwritten: each value is appended as a line, and
+ * the highest counts. A year of weekly upgrades adds a few kilobytes.
+ *
+ * <p>An instance is one agent's. It puts its name after each generation, as {@code generation 5 to
+ * NAME}. The release before reads such a line as any other, and writes no name.
  */
 public final class FenceFile {
   private static final Logger log = LoggerFactory.getLogger(FenceFile.class);
@@ -36,10 +43,24 @@ public final class FenceFile {
       Pattern.compile(
           "((epoch|generation|cluster|released) (\\d{1,20})(?: to (\\d{1,20}))?) (\\w+)");
 
+  private final Path folder;
   private final Path file;
+  private final Presence presence;
+  private volatile boolean hasClaimed;
 
   public FenceFile(Path folder) {
-    file = folder.toAbsolutePath().resolve("fence");
+    this.folder = folder.toAbsolutePath();
+    file = this.folder.resolve("fence");
+    presence = new Presence(this.folder);
+  }
+
+  public FenceFile forAnotherAgent() {
+    return new FenceFile(folder);
+  }
+
+  /** From now on, the others take this agent for dead. Doesn't block. */
+  public void leave() {
+    presence.end();
   }
 
   public Event.Stored storeEpoch(Epoch epoch) throws IOException {
@@ -58,8 +79,10 @@ public final class FenceFile {
    * the file's name durable, since a generation is always stored first.
    */
   public Event.Reply storeGeneration(long generation) throws IOException {
-    Path folder = Files.createDirectories(Objects.requireNonNull(file.getParent()));
-    append("generation " + generation);
+    Files.createDirectories(folder);
+    presence.show();
+    append("generation " + generation + " to " + presence.name());
+    hasClaimed = true;
     // Any folder above that this user can write to may have been made just now.
     for (Path each = folder.toRealPath();
         each != null && Files.isWritable(each) && Files.isReadable(each);
@@ -83,6 +106,8 @@ public final class FenceFile {
    * it, which controllers allow for by reading the ledger after each hello.
    */
   public Event.DiskRead read() throws IOException {
+    boolean expectsOwnLine = hasClaimed;
+    var claimants = new ArrayList<Long>();
     long epoch = 0;
     long generation = 0;
     var cluster = ClusterId.NONE;
@@ -100,11 +125,32 @@ public final class FenceFile {
                 : epoch;
       } else if (parts.group(2).equals("cluster")) {
         cluster = new ClusterId(numberOf(parts.group(3)));
-      } else {
-        generation = Math.max(generation, numberOf(parts.group(3)));
+      } else if (numberOf(parts.group(3)) > generation) {
+        generation = numberOf(parts.group(3));
+        claimants.add(parts.group(4) == null ? ~claimants.size() : numberOf(parts.group(4)));
       }
     }
-    return new Event.DiskRead(new Epoch(epoch), generation, cluster);
+    Set<Long> running = runningAmong(claimants);
+    return new Event.DiskRead(
+        new Epoch(epoch),
+        generation,
+        cluster,
+        expectsOwnLine
+            ? Successor.of(presence.name(), claimants, running::contains)
+            : Successor.NONE);
+  }
+
+  /** A negative number stands for an agent with no name, which may run until it is outbid. */
+  private Set<Long> runningAmong(List<Long> claimants) throws IOException {
+    var running = new HashSet<Long>();
+    for (long other : new HashSet<>(claimants)) {
+      if (other < 0
+          ? other == claimants.getLast()
+          : other != presence.name() && presence.isRunning(other)) {
+        running.add(other);
+      }
+    }
+    return running;
   }
 
   private static long numberOf(String digits) {

@@ -12,6 +12,10 @@ record Assignment(SwitchAddress address, Controllers controllers, SslContext tls
     return address.id();
   }
 
+  Assignment forAnotherAgent() {
+    return new Assignment(address, controllers, tls, fence.forAnotherAgent());
+  }
+
   Assignment with(Controllers others) {
     return new Assignment(address, others, tls, fence);
   }

@@ -45,7 +45,7 @@ final class Station {
   private volatile State state = State.STARTING;
 
   Station(Assignment assignment, Facilities facilities, Turnstile turnstile, Runnable onFinished) {
-    this.assignment = assignment;
+    this.assignment = assignment.forAnotherAgent();
     this.facilities = facilities;
     this.loop = turnstile.loop();
     this.turnstile = turnstile;
@@ -72,6 +72,7 @@ final class Station {
       session.close();
       session = null;
     }
+    assignment.fence().leave();
   }
 
   private void connected(Device device, @Nullable Throwable failure) {
@@ -157,6 +158,7 @@ final class Station {
   private void finish(State last) {
     if (state.isRunning()) {
       state = last;
+      assignment.fence().leave();
       // Frees the tables while the process's other agents go on.
       agent = new Agent(assignment.id());
       onFinished.run();

@@ -39,6 +39,7 @@ public final class Tables {
   private final SortedMap<Integer, Integer> placesByPort = new TreeMap<>();
   private Usage usage = Usage.NONE;
   private Mark mark = Mark.getDefaultInstance();
+  private Mark newestMark = mark;
 
   /** The key of the sums, which are kept from when they are first asked for. */
   private @Nullable DigestKey summedUnder;
@@ -60,15 +61,25 @@ public final class Tables {
 
   public void setMark(Mark next) {
     mark = next;
+    newestMark = isNewer(next, newestMark) ? next : newestMark;
+  }
+
+  /** Of all that they have had. A release may have put an older one in its place. */
+  public Mark newestMark() {
+    return newestMark;
   }
 
   /** Owners lag differently, so a write may name an older record than the last did. */
   public void raiseMark(Mark offered) {
-    if (offered.getEpoch() == mark.getEpoch()
-        ? offered.getPosition() > mark.getPosition()
-        : offered.getEpoch() > mark.getEpoch()) {
-      mark = offered;
+    if (isNewer(offered, mark)) {
+      setMark(offered);
     }
+  }
+
+  public static boolean isNewer(Mark one, Mark other) {
+    return one.getEpoch() == other.getEpoch()
+        ? one.getPosition() > other.getPosition()
+        : one.getEpoch() > other.getEpoch();
   }
 
   public boolean isEmpty() {

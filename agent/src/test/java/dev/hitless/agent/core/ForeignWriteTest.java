@@ -165,7 +165,7 @@ class ForeignWriteTest {
     Set<Flow> newer = rig.flows();
     rig.reboot();
     rig.writeAsAStranger(right.stream().map(FlowMod::add).toList());
-    Rig.Running again = rig.new Running(agent.agent.afterReconnect());
+    Rig.Running again = agent.reconnected();
     while (again.reports.stream().noneMatch(Report::hasHello)) {
       again.step();
     }
@@ -175,9 +175,11 @@ class ForeignWriteTest {
 
   @Test
   void anAgentForgetsWhatItHadWrittenIfAnotherHasServedSince() {
-    Rig.Running again = rig.new Running(agent.agent.afterReconnect());
+    Rig.Running again = agent.reconnected();
     again.runUntil(Effect.StoreGeneration.class::isInstance);
-    rig.serving().ask(write(1, 7, settled(2, forwarding(3, 9))));
+    Rig.Running other = rig.serving();
+    other.ask(write(1, 7, settled(2, forwarding(3, 9))));
+    other.die();
     Set<Flow> newer = rig.flows();
     again.settle();
 

@@ -40,6 +40,7 @@ final class Rig {
   final FlowTables tables = new FlowTables(CAPACITY);
   final List<Running> monitoring = new ArrayList<>();
   private final Set<Long> claimed = new HashSet<>();
+  private final List<Life> claimants = new ArrayList<>();
   DatapathId datapath = new DatapathId(1);
 
   LongSupplier drawing = new AtomicLong()::incrementAndGet;
@@ -88,6 +89,25 @@ final class Rig {
     monitoring.clear();
   }
 
+  /** Returns what puts the disk back as it was. */
+  Runnable emptyDisk() {
+    var generations = Set.copyOf(claimed);
+    var lives = List.copyOf(claimants);
+    var was = new Event.DiskRead(new Epoch(storedEpoch), storedGeneration, storedCluster);
+    setDisk(Set.of(), List.of(), new Event.DiskRead(Epoch.NONE, 0, ClusterId.NONE));
+    return () -> setDisk(generations, lives, was);
+  }
+
+  private void setDisk(Set<Long> generations, List<Life> lives, Event.DiskRead disk) {
+    claimed.clear();
+    claimed.addAll(generations);
+    claimants.clear();
+    claimants.addAll(lives);
+    storedEpoch = disk.epoch().value();
+    storedGeneration = disk.generation();
+    storedCluster = disk.cluster();
+  }
+
   List<Flow> flowsIn(int table) {
     return tables.flows(FlowFilter.ALL.table(table));
   }
@@ -96,7 +116,14 @@ final class Rig {
     return Set.copyOf(tables.flows(FlowFilter.ALL));
   }
 
+  /** One agent, across its connections. */
+  private static final class Life {
+    boolean hasClaimed;
+    boolean ended;
+  }
+
   final class Running {
+    private final Life life;
     final Agent agent;
     final List<Effect> seen = new ArrayList<>();
     final List<Report> reports = new ArrayList<>();
@@ -104,10 +131,23 @@ final class Rig {
     private long ids;
 
     Running(Agent agent) {
+      this(agent, new Life());
+    }
+
+    private Running(Agent agent, Life life) {
+      this.life = life;
       this.agent = agent;
       roles.connect(this);
       take(agent.start(datapath, drawing.getAsLong()));
       tell(new Event.StreamOpened(1, "c1"));
+    }
+
+    Running reconnected() {
+      return new Running(agent.afterReconnect(), life);
+    }
+
+    void die() {
+      life.ended = true;
     }
 
     void tell(Event event) {
@@ -222,12 +262,22 @@ final class Rig {
         }
         case Effect.SetLimits _ -> new Event.LimitsSet(tables.limit(Layout.RULES));
         case Effect.ReadDisk _ ->
-            new Event.DiskRead(new Epoch(storedEpoch), storedGeneration, storedCluster);
+            new Event.DiskRead(
+                new Epoch(storedEpoch),
+                storedGeneration,
+                storedCluster,
+                life.hasClaimed
+                    ? Successor.of(life, claimants, each -> !each.ended)
+                    : Successor.NONE);
         case Effect.StoreCluster(ClusterId cluster) -> {
           storedCluster = cluster;
           yield new Event.Stored();
         }
         case Effect.StoreGeneration(long generation) -> {
+          life.hasClaimed = true;
+          if (generation > storedGeneration) {
+            claimants.add(life);
+          }
           storedGeneration = Math.max(storedGeneration, generation);
           yield claimed.add(generation) ? new Event.Stored() : new Event.Taken();
         }

@@ -175,9 +175,9 @@ class TakeoverTest {
     Rig.Running old = rig.serving();
     Rig.Running fresh = rig.serving();
     rig.reboot();
-    Rig.Running oldAgain = rig.new Running(old.agent.afterReconnect());
+    Rig.Running oldAgain = old.reconnected();
     oldAgain.settle();
-    Rig.Running freshAgain = rig.new Running(fresh.agent.afterReconnect());
+    Rig.Running freshAgain = fresh.reconnected();
     freshAgain.settle();
 
     assertThat(oldAgain.seen.getLast()).isEqualTo(new Effect.Replaced());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.Successor;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -39,6 +41,52 @@ class FenceFileTest {
     old.storeEpoch(new Epoch(8));
 
     assertThat(fresh.read()).isEqualTo(new Event.DiskRead(new Epoch(9), 2, ClusterId.NONE));
+  }
+
+  @Test
+  void aSuccessorCountsOnlyWhileItRuns() throws IOException {
+    var old = new FenceFile(folder);
+    var fresh = new FenceFile(folder);
+    old.storeGeneration(1);
+    assertThat(fresh.read().successor()).isEqualTo(Successor.NONE);
+    fresh.storeGeneration(2);
+    assertThat(old.read().successor()).isEqualTo(Successor.RUNNING);
+    assertThat(fresh.read().successor()).isEqualTo(Successor.NONE);
+
+    fresh.leave();
+    assertThat(old.read().successor()).isEqualTo(Successor.GONE);
+    old.storeGeneration(3);
+    assertThat(old.read().successor()).isEqualTo(Successor.NONE);
+    assertThat(folder.toFile().list()).as("the fence, and one agent's lock").hasSize(2);
+  }
+
+  @Test
+  void anAgentKnowsItsOwnGenerationFromTheSameNumberOnAnEmptiedDisk() throws IOException {
+    var old = new FenceFile(folder);
+    old.storeGeneration(1);
+    Files.delete(folder.resolve("fence"));
+    assertThat(old.read().successor()).isEqualTo(Successor.UNKNOWN);
+    var fresh = new FenceFile(folder);
+    fresh.storeGeneration(1);
+
+    assertThat(old.read().successor()).isEqualTo(Successor.RUNNING);
+    fresh.leave();
+  }
+
+  @Test
+  void theReleaseBeforeReadsEachLineAndIsTakenToRunUntilItIsOutbid() throws IOException {
+    var fence = new FenceFile(folder);
+    Path file = folder.resolve("fence");
+    fence.storeGeneration(1);
+    assertThat(Files.readString(file)).matches("\ngeneration 1( to \\d{1,20})? \\w+");
+    var crc = new CRC32();
+    crc.update("generation 2".getBytes(StandardCharsets.US_ASCII));
+    Files.writeString(
+        file, "\ngeneration 2 %x".formatted(crc.getValue()), StandardOpenOption.APPEND);
+    assertThat(fence.read().successor()).isEqualTo(Successor.RUNNING);
+
+    fence.storeGeneration(3);
+    assertThat(fence.read().successor()).isEqualTo(Successor.NONE);
   }
 
   @Test

@@ -41,6 +41,7 @@ public final class AgentProcess {
   private long lastStream;
   private boolean alive = true;
   private boolean switchWasHeard;
+  private boolean hasClaimed;
 
   AgentProcess(Cluster cluster, SwitchNode site, SwitchId claimed, int number) {
     this.claimed = claimed;
@@ -70,6 +71,15 @@ public final class AgentProcess {
 
   boolean isAlive() {
     return alive;
+  }
+
+  /** Whether it has ever stored a generation. */
+  boolean hasClaimed() {
+    return hasClaimed;
+  }
+
+  void noteClaim() {
+    hasClaimed = true;
   }
 
   boolean isRunning() {

@@ -186,9 +186,9 @@ final class SwitchConnection {
           yield new Event.Applied();
         }
         case Effect.SetLimits(int capacity) -> setLimits(capacity);
-        case Effect.ReadDisk() -> site.readDisk();
+        case Effect.ReadDisk() -> site.readDisk(agent);
         case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> site.replaceEpoch(stray, next);
-        case Effect.StoreGeneration(long generation) -> site.storeGeneration(generation);
+        case Effect.StoreGeneration(long generation) -> site.storeGeneration(agent, generation);
         case Effect.StoreCluster(var served) -> site.store(served);
         case Effect.StoreEpoch(Epoch epoch) -> site.store(epoch, 0);
       };

@@ -3,6 +3,7 @@ package dev.hitless.simulation.cluster;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.Successor;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
@@ -48,6 +49,7 @@ public final class SwitchNode {
   private final Trouble unattended;
   private final Set<SwitchConnection> monitors = new LinkedHashSet<>();
   private final Set<Long> generations = new HashSet<>();
+  private final List<AgentProcess> claimants = new ArrayList<>();
 
   /** The master, once its agent knows the tables and so answers for mending them. */
   private @Nullable SwitchConnection keeper;
@@ -173,6 +175,7 @@ public final class SwitchNode {
     engine.note(this, () -> "loses its disk");
     disk = EMPTY_DISK;
     generations.clear();
+    claimants.clear();
     cluster.observer().diskLost(id());
     return this;
   }
@@ -267,13 +270,19 @@ public final class SwitchNode {
     monitors.stream().filter(each -> each != author).forEach(each -> each.tell(updates));
   }
 
-  Event.Reply storeGeneration(long generation) {
+  Event.Reply storeGeneration(AgentProcess author, long generation) {
+    author.noteClaim();
+    if (generation > disk.generation()) {
+      claimants.add(author);
+    }
     Event.Stored stored = store(Epoch.NONE, generation);
     return generations.add(generation) ? stored : new Event.Taken();
   }
 
-  Event.DiskRead readDisk() {
-    return disk;
+  Event.DiskRead readDisk(AgentProcess reader) {
+    return reader.hasClaimed()
+        ? disk.with(Successor.of(reader, claimants, AgentProcess::isAlive))
+        : disk;
   }
 
   Event.Stored replaceEpoch(Epoch stray, Epoch next) {

@@ -1,0 +1,149 @@
+package dev.hitless.agent.core;
+
+import static dev.hitless.agent.Examples.forwarding;
+import static dev.hitless.agent.Examples.settled;
+import static dev.hitless.agent.Examples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An agent comes back to its switch, and no demotion has reached it. */
+class SuccessorTest {
+  private final Rig rig = new Rig();
+  private final Rig.Running old = rig.serving();
+
+  @BeforeEach
+  void writeSomething() {
+    old.ask(version(1));
+  }
+
+  @Test
+  void itServesOnIfItsSuccessorDiedBeforeItWasMaster() {
+    Rig.Running fresh = rig.starting();
+    fresh.runUntil(Effect.StoreGeneration.class::isInstance);
+    fresh.step();
+    fresh.die();
+    rig.reboot();
+
+    assertThat(comeBack().reports).anyMatch(Report::hasHello);
+  }
+
+  @Test
+  void itServesWhatASuccessorLeftThatHasDiedSince() {
+    rig.reboot();
+    rig.emptyDisk();
+    succeed().die();
+    Set<Flow> newer = rig.flows();
+
+    assertThat(comeBack().reports).anyMatch(Report::hasHello);
+    assertThat(rig.flows()).isEqualTo(newer);
+  }
+
+  @Test
+  void itYieldsToASuccessorThatHasTheSameGenerationOnAnEmptiedDisk() {
+    rig.reboot();
+    rig.emptyDisk();
+    succeed();
+
+    assertItYields();
+  }
+
+  @Test
+  void itYieldsToASuccessorWithAnotherDisk() {
+    Runnable ownDisk = rig.emptyDisk();
+    rig.serving();
+    ownDisk.run();
+
+    assertItYields();
+  }
+
+  @Test
+  void itYieldsToASuccessorWithAnotherDiskAndTheSameGenerationThatHasWrittenNoSlice() {
+    rig.reboot();
+    Runnable ownDisk = rig.emptyDisk();
+    rig.serving();
+    ownDisk.run();
+
+    assertItYields();
+  }
+
+  @Test
+  void itYieldsToASuccessorWithAnotherDiskAndTheSameGenerationOnSavedFlows() {
+    restartWithSavedFlows();
+    Runnable ownDisk = rig.emptyDisk();
+    succeed();
+    ownDisk.run();
+
+    assertItYields();
+  }
+
+  @Test
+  void itPutsNothingBackOverSavedFlowsThatAreNewerThanItsMemory() {
+    Runnable ownDisk = rig.emptyDisk();
+    succeed();
+    ownDisk.run();
+    restartWithSavedFlows();
+    Set<Flow> newer = rig.flows();
+    comeBack();
+
+    assertThat(rig.flows()).isEqualTo(newer);
+  }
+
+  @Test
+  void itDoesNotOutbidASuccessorThatCameJustAfterItHadLooked() {
+    Rig.Running again = old.reconnected();
+    again.runUntil(Effect.StoreGeneration.class::isInstance);
+    Rig.Running fresh = succeed();
+    again.settle();
+
+    assertThat(again.seen.getLast()).isEqualTo(new Effect.Replaced());
+    assertThat(fresh.ask(version(3)).hasWritten()).isTrue();
+  }
+
+  @Test
+  void itTakesNeitherALostDiskNorItsOwnTracesForASuccessor() {
+    rig.emptyDisk();
+    Set<Flow> right = rig.flows();
+
+    assertThat(comeBack().reports).anyMatch(Report::hasHello);
+    assertThat(rig.flows()).isEqualTo(right);
+  }
+
+  private Rig.Running succeed() {
+    Rig.Running fresh = rig.serving();
+    fresh.ask(version(2));
+    return fresh;
+  }
+
+  private Rig.Running comeBack() {
+    Rig.Running again = old.reconnected();
+    again.settle();
+    return again;
+  }
+
+  private void assertItYields() {
+    Set<Flow> newer = rig.flows();
+    Rig.Running again = comeBack();
+
+    assertThat(rig.flows()).isEqualTo(newer);
+    assertThat(again.seen.getLast()).isEqualTo(new Effect.Replaced());
+  }
+
+  private void restartWithSavedFlows() {
+    Set<Flow> saved = rig.flows();
+    rig.reboot();
+    rig.writeAsAStranger(saved.stream().map(FlowMod::add).toList());
+  }
+
+  private static Order.Builder version(int number) {
+    return write(1, 7, settled(number, forwarding(0, number)))
+        .setMark(Mark.newBuilder().setEpoch(1).setPosition(number));
+  }
+}
