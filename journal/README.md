@@ -116,3 +116,4 @@ a commit of this repository. Read the first two entries first.
 - [A voter kept another history, because a term was used twice (L8)](terms-used-twice.md)
 - [A controller that outlived a forced start gave out versions twice (K3)](outliving-a-forced-start.md)
 - [An agent misjudged whether it had a successor (S5, S6)](who-has-the-switch.md)
+- [A packet of IP protocol 0 kept its DSCP, and looped for ever (S2)](protocol-zero.md)

@@ -22,6 +22,13 @@ class Fragments(Case):
             self.send(protocol=protocol, length=length, **_FIRST)
         self.arrival(protocol=50, **_FIRST)
 
+    def test_a_packet_of_protocol_zero_is_dropped_whole_or_in_fragments(self):
+        rules = [rule({"ipProto": 0}, self.deliver(), priority=200), rule(action=self.deliver())]
+        self.commit(rules, [self.attachment()])
+        for part in ({}, _FIRST, _LATER):
+            self.send(protocol=0, **part)
+        self.arrival(protocol=1)
+
     def test_no_rule_that_names_a_port_matches_a_later_fragment(self):
         ports = [{"dstPort": 53}, {"dstPort": 0}, {"srcPort": 0}, {"srcPort": 0, "dstPort": 0}]
         rules = [rule({"ipProto": 17, **each}, self.deliver()) for each in ports]

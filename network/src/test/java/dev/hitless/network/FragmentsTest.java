@@ -56,6 +56,21 @@ class FragmentsTest {
         });
   }
 
+  @Property(tries = 20, seed = "5", shrinking = ShrinkingMode.OFF)
+  void noPartOfADatagramOfProtocolZeroGetsIn(@ForAll Random random) {
+    forDatagrams(
+        random,
+        datagram -> {
+          var sent =
+              new Packet(
+                  datagram.whole().ipSrc(), datagram.whole().ipDst(), 0, 0, 0, 0, Part.WHOLE);
+          var changed =
+              new Datagram(datagram.network(), datagram.policy(), datagram.source(), sent);
+          assertThat(Part.values())
+              .allMatch(part -> changed.journey(part).ending() == Ending.PROTOCOL_ZERO);
+        });
+  }
+
   @Property(tries = 500, seed = "4", shrinking = ShrinkingMode.OFF)
   void laterFragmentsTravelOnlyWhereSomePortOfTheirProtocolIsAllowed(@ForAll Random random) {
     forDatagrams(

@@ -82,6 +82,15 @@ public final class Fixtures {
     return fixture(Layout.PORTS, 2, match);
   }
 
+  /**
+   * Open vSwitch takes protocol 0 to mean that there is no IP header, and changes nothing in it. So
+   * such a packet would keep its DSCP, and loop for ever. A malformed header reads as that too.
+   */
+  private static Flow dropProtocolZero() {
+    Match match = Match.ANY.with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4).with(Field.IP_PROTO, 0);
+    return fixture(Layout.PORTS, 2, match);
+  }
+
   /** The highest bit in which version and floor differ says which of them is the greater. */
   private static List<Flow> constant() {
     var flows = new ArrayList<Flow>();
@@ -89,6 +98,7 @@ public final class Fixtures {
     flows.add(fixture(Layout.PORTS, 0, Match.ANY, new GotoTable(Layout.ATTACHMENTS)));
     flows.add(dropFirstFragmentsWithoutPorts(Field.IP_PROTO_TCP));
     flows.add(dropFirstFragmentsWithoutPorts(Field.IP_PROTO_UDP));
+    flows.add(dropProtocolZero());
     flows.add(fixture(Layout.FLOOR, 0, Match.ANY, pass));
     for (int bit = 0; bit < Layout.VERSION_BITS; bit++) {
       long version = 1L << bit;

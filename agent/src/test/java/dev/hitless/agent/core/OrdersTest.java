@@ -134,7 +134,7 @@ class OrdersTest {
     agent.ask(survey(1, Rig.CAPACITY));
 
     assertThat(rig.flowsIn(Layout.PORTS))
-        .filteredOn(flow -> !flow.match().has(Field.IP_FRAG))
+        .filteredOn(flow -> !flow.match().has(Field.IP_PROTO))
         .map(flow -> flow.match().value(Field.IN_PORT))
         .containsExactlyInAnyOrder(0L, (long) LINK, 50L);
   }

@@ -311,6 +311,28 @@ class OpenVswitchTest {
     assertThat(partsThatPass(edge, link)).contains(Probe.Part.FIRST_FRAGMENT);
   }
 
+  /** Open vSwitch would neither mark it again nor count its hops. */
+  @Test
+  void aPacketOfProtocolZeroNeverGetsIn() throws Exception {
+    ovs.addPorts(List.of(1, LINK), Map.of());
+    site.startAgent(ovs.openflow());
+    Slice slice = forwarding(0, 1).with(Slice.of(attachment(1, 20)));
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, slice))).join();
+    SocketChannel link = connect(LINK);
+    SocketChannel edge = connect(1);
+    ovs.appctl("version"); // Its main loop has accepted both connections by the time it answers.
+    for (int protocol : List.of(0, 1)) {
+      send(
+          edge,
+          new Probe(0, 0, 20, 1, Examples.address(0), protocol, 0, 0).toFrame(Probe.Part.WHOLE));
+    }
+
+    var in = new DataInputStream(Channels.newInputStream(link));
+    assertThat(Headers.of(in.readNBytes(in.readUnsignedShort())).get(Field.IP_PROTO))
+        .as("the protocol of the first packet to pass")
+        .isEqualTo(1);
+  }
+
   /** The whole datagram is sent last, and shows that the others are done. */
   private static List<Probe.Part> partsThatPass(SocketChannel edge, SocketChannel link)
       throws IOException {

@@ -40,7 +40,7 @@ public final class Walker {
   private Walk follow(Question question) {
     Attachment entry = question.entry();
     int version = question.version();
-    if (!policy.has(entry, version)) {
+    if (!policy.has(entry, version) || question.packet().ipProto() == 0) {
       return new Walk(List.of(), Fate.NOT_ADMITTED, entry.switchId(), 0);
     }
     var steps = new ArrayList<List<Rule>>();

@@ -54,4 +54,16 @@ class WalkerTest {
         .map(packet -> walker.walk(entry, packet, 1).steps().getFirst().getFirst().priority())
         .containsExactly(4, 3, 2);
   }
+
+  @Test
+  void noPacketOfProtocolZeroGetsIn() {
+    var entry = new Attachment("west", 1, 100);
+    var policy = new Policy();
+    policy.apply(new Change("acme", false, List.of(entry), List.of()));
+    var walker = new Walker(new Fabric(Map.of("west", 10), List.of()), policy);
+
+    assertThat(List.of(0, 1))
+        .map(protocol -> walker.walk(entry, new Packet(1, 2, protocol, 0, 0), 1).fate())
+        .containsExactly(Walk.Fate.NOT_ADMITTED, Walk.Fate.NO_RULES);
+  }
 }

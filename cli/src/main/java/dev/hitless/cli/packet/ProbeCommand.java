@@ -126,10 +126,10 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
     if (trace.ending() == Ending.MISSED && trace.table() == Layout.RULES) {
       return Route.noRuleMatches(at);
     }
-    if (trace.ending() == Ending.DROPPED
-        && trace.table() == Layout.PORTS
-        && Headers.of(trace.frame()).get(Field.IP_FRAG) == Field.FRAGMENT) {
-      return Route.firstFragmentWithoutPorts(at);
+    if (trace.ending() == Ending.DROPPED && trace.table() == Layout.PORTS) {
+      return Headers.of(trace.frame()).get(Field.IP_PROTO) == 0
+          ? Route.protocolZero(at)
+          : Route.firstFragmentWithoutPorts(at);
     }
     if (trace.table() == Layout.ATTACHMENTS) {
       return Route.noAttachment(at);

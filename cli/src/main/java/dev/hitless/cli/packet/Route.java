@@ -55,6 +55,10 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
     return "Dropped on " + switchId + ": a first fragment must hold its ports.";
   }
 
+  static String protocolZero(String switchId) {
+    return "Dropped on " + switchId + ": no packet of IP protocol 0 gets in.";
+  }
+
   static String describe(Packet packet) {
     return "ipProto=%d %s to %s%s"
         .formatted(

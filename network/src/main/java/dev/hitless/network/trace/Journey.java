@@ -24,11 +24,15 @@ public record Journey(List<Stop> stops, Ending ending) {
     NO_RULE,
     NO_ATTACHMENT,
     FIRST_FRAGMENT_WITHOUT_PORTS,
+    PROTOCOL_ZERO,
     NO_LINK,
     LOOP
   }
 
   public static Journey of(Fabric fabric, Policy policy, Port entry, int vlan, Packet sent) {
+    if (sent.ipProto() == 0) {
+      return new Journey(List.of(new Stop(entry, Optional.empty())), Ending.PROTOCOL_ZERO);
+    }
     if (sent.isFirstFragmentWithoutPorts()) {
       return new Journey(
           List.of(new Stop(entry, Optional.empty())), Ending.FIRST_FRAGMENT_WITHOUT_PORTS);

@@ -76,6 +76,10 @@ public final class Traffic {
           cluster.site(entry.on()).forward(place.port(), cutShort).departures().isEmpty(),
           () -> "a first fragment without its ports got in at " + entry);
     }
+    byte[] ofProtocolZero = new Probe(0, -1, place.vlan(), source, target, 0, 0, 0).toFrame(part);
+    Check.ONE_VERSION_PER_PACKET.require(
+        cluster.site(entry.on()).forward(place.port(), ofProtocolZero).departures().isEmpty(),
+        () -> "a packet of IP protocol 0 got in at " + entry);
     engine.coverage().add(Volume.PACKETS_SENT, 1);
     Optional<Journey> journey = referee.enter(entry.on(), place);
     if (journey.isPresent()) {
