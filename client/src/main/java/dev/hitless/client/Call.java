@@ -45,6 +45,13 @@ final class Call<R> {
   private int failures;
   private boolean toldToWait;
   private boolean moved;
+
+  /** An attempt that no request id guards may have taken effect, or may yet. */
+  private boolean unrepeatable;
+
+  /** The attempts that may have been let in. */
+  private int begun;
+
   private @Nullable Link lastFailedAt;
   private @Nullable Problem lastProblem;
 
@@ -72,7 +79,8 @@ final class Call<R> {
   void advance(long nowNanos) {
     if (nowNanos - startedNanos > timing.patience().toNanos()) {
       giveUp();
-    } else if (nowNanos - notBeforeNanos >= 0
+    } else if (!unrepeatable
+        && nowNanos - notBeforeNanos >= 0
         && !(isPaced(nowNanos) && dispatcher.retries().isSpent())) {
       Optional<Link> next = dispatcher.best(waitingOn, lastFailedAt);
       if (next.isPresent() && attempts.count() == 0) {
@@ -168,8 +176,19 @@ final class Call<R> {
     lastSentNanos = nowNanos;
     changeWantedUntilNanos = nowNanos;
     waitingOn.add(link);
+    begun++;
+    unrepeatable = !isGuarded();
     boolean byId = request != payload.whole();
     link.send(request, timing.attemptLimit(), reply -> onReply(link, number, byId, reply));
+  }
+
+  /** Whether an attempt that is sent now can do no harm by coming after another. */
+  private boolean isGuarded() {
+    return switch (payload.whole().effect()) {
+      case NONE, REPEATABLE -> true;
+      case BY_REQUEST_ID -> dispatcher.areRequestIdsKept();
+      case UNREPEATABLE -> false;
+    };
   }
 
   private void onReply(Link link, int number, boolean byId, Reply<R> reply) {
@@ -195,6 +214,12 @@ final class Call<R> {
       fail(leavesDoubt(problem) ? afterDoubt(problem) : problem);
     } else if (isAnswer.test(problem) || HOPELESS.contains(reply.status().getCode())) {
       fail(problem);
+    } else if (CallFailure.wasNotBegun(reply.status(), problem)) {
+      begun--;
+      unrepeatable &= !waitingOn.isEmpty();
+      retryLater(link, problem);
+    } else if (unrepeatable || problem.getUnfinished()) {
+      fail(problem);
     } else {
       retryLater(link, problem);
     }
@@ -205,11 +230,16 @@ final class Call<R> {
     return problem.getReason() == Reason.INVALID && problem.getRequestId().isEmpty();
   }
 
-  /** A denial says nothing about the other attempts at a commit, which may have been let in. */
+  /**
+   * A denial says nothing about the other attempts, which may have been let in. Of a change that is
+   * not a commit, nor does any refusal that the ledger doesn't keep under its request id.
+   */
   private boolean leavesDoubt(Problem problem) {
-    return (DENIALS.contains(problem.getReason()) || wasUnreadable(problem))
-        && attempts.count() > 1
-        && timing.hedgeAfter().isPresent();
+    if (timing.hedgeAfter().isPresent()) {
+      return (DENIALS.contains(problem.getReason()) || wasUnreadable(problem))
+          && attempts.count() > 1;
+    }
+    return payload.whole().effect() != Effect.NONE && begun > 1 && problem.getRequestId().isEmpty();
   }
 
   private static Problem afterDoubt(Problem denial) {

@@ -5,10 +5,20 @@ import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.Problem.Reason;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.net.ConnectException;
+import java.util.List;
 
 /** A call that did not succeed. Its reason is UNKNOWN unless it certainly had no effect. */
 public final class CallFailure extends RuntimeException {
   private static final long serialVersionUID = 1;
+
+  /** The first release has no other way to say so. */
+  private static final List<String> NOT_BEGUN =
+      List.of(
+          "this controller is starting",
+          "this controller is not in touch with a majority",
+          "the token can't be checked here now",
+          "a controller can't remove itself");
 
   private final Problem problem;
 
@@ -33,6 +43,12 @@ public final class CallFailure extends RuntimeException {
     Problem stated =
         Problems.in(status.asException(trailers)).orElseGet(() -> unknown(describe(status)));
     return stated.getReason() == Reason.UNRECOGNIZED ? unknown(stated.getMessage()) : stated;
+  }
+
+  /** Whether the attempt certainly did nothing, though its outcome is given as unknown. */
+  static boolean wasNotBegun(Status status, Problem problem) {
+    return status.getCause() instanceof ConnectException
+        || NOT_BEGUN.stream().anyMatch(problem.getMessage()::startsWith);
   }
 
   static String describe(Status status) {

@@ -102,6 +102,10 @@ final class Dispatcher {
     return Optional.ofNullable(best);
   }
 
+  boolean areRequestIdsKept() {
+    return links.stream().anyMatch(Link::keepsRequestIds);
+  }
+
   boolean isOpen(Call<?> call) {
     return open.contains(call);
   }

@@ -5,12 +5,14 @@ import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.util.Optional;
 
 /**
  * A request as bytes. It is encoded once, on the caller's thread, so that a huge one holds up no
  * other and every attempt sends exactly the same.
  */
-record Encoded<R>(MethodDescriptor<byte[], R> method, byte[] bytes) {
+record Encoded<R>(
+    MethodDescriptor<byte[], R> method, byte[] bytes, Effect effect, Optional<String> requestId) {
   private static final MethodDescriptor.Marshaller<byte[]> AS_IS =
       new MethodDescriptor.Marshaller<>() {
         @Override
@@ -26,7 +28,17 @@ record Encoded<R>(MethodDescriptor<byte[], R> method, byte[] bytes) {
 
   static <Q extends MessageLite, R> Encoded<R> of(MethodDescriptor<Q, R> method, Q request) {
     return new Encoded<>(
-        method.toBuilder(AS_IS, method.getResponseMarshaller()).build(), request.toByteArray());
+        method.toBuilder(AS_IS, method.getResponseMarshaller()).build(),
+        request.toByteArray(),
+        Effect.of(method, request),
+        Optional.empty());
+  }
+
+  /** With that request id in its header, if it is a call that takes one there. */
+  Encoded<R> under(String id) {
+    return effect == Effect.BY_REQUEST_ID
+        ? new Encoded<>(method, bytes, effect, Optional.of(id))
+        : this;
   }
 
   int size() {

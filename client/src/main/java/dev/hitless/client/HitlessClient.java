@@ -1,6 +1,7 @@
 package dev.hitless.client;
 
 import com.google.protobuf.MessageLite;
+import dev.hitless.protocol.RequestIdHeader;
 import dev.hitless.wire.api.CancelCommitRequest;
 import dev.hitless.wire.api.Cancellation;
 import dev.hitless.wire.api.Cancellations;
@@ -15,8 +16,10 @@ import dev.hitless.wire.api.QueueRequest;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -102,7 +105,7 @@ public final class HitlessClient implements AutoCloseable {
             .setWait(state)
             .build();
     Timing timing = Timing.of(commit, Timing.timeoutOf(commit).plus(COMMIT_PATIENCE));
-    return submit(OperatorGrpc.getGetCommitMethod(), lookup, timing, _ -> false)
+    return submit(Encoded.of(OperatorGrpc.getGetCommitMethod(), lookup), timing, _ -> false)
         .handle((status, failure) -> outcomeOf(commit, status, failure));
   }
 
@@ -112,8 +115,9 @@ public final class HitlessClient implements AutoCloseable {
    */
   public CompletableFuture<CommitStatus> progress(String tenant, String requestId) {
     return submit(
-        OperatorGrpc.getGetCommitMethod(),
-        GetCommitRequest.newBuilder().setTenant(tenant).setRequestId(requestId).build(),
+        Encoded.of(
+            OperatorGrpc.getGetCommitMethod(),
+            GetCommitRequest.newBuilder().setTenant(tenant).setRequestId(requestId).build()),
         Timing.unhedged(CALL_PATIENCE),
         Problem::hasSwitchCount);
   }
@@ -159,7 +163,21 @@ public final class HitlessClient implements AutoCloseable {
                     ? CompletableFuture.completedFuture(List.of(page))
                     : allPages(
                             method, filter.toBuilder().setPageToken(next.apply(page)).build(), next)
+                        .exceptionally(
+                            failure -> {
+                              throw afterPart(page, failure);
+                            })
                         .thenApply(rest -> Stream.concat(Stream.of(page), rest.stream()).toList()));
+  }
+
+  /** A refusal would say that nothing has been cancelled. */
+  private static CompletionException afterPart(Object page, Throwable failure) {
+    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    return new CompletionException(
+        page instanceof Cancellations
+            ? new CallFailure(
+                CallFailure.unknown("some were cancelled, and then: " + cause.getMessage()))
+            : cause);
   }
 
   /** As the other form, with patience for 30 seconds. */
@@ -168,13 +186,29 @@ public final class HitlessClient implements AutoCloseable {
     return call(method, request, CALL_PATIENCE);
   }
 
+  /** As the other form, under a request id that is made up. */
+  public <Q extends MessageLite, R> CompletableFuture<R> call(
+      MethodDescriptor<Q, R> method, Q request, Duration patience) {
+    return call(method, request, patience, UUID.randomUUID().toString());
+  }
+
   /**
    * Any call of {@link OperatorGrpc}. It is sent again if its controller fails, is overloaded, or
    * has been silent for a second. The future fails with {@link CallFailure}.
+   *
+   * <p>A change takes effect at most once under one request id, and a repeat gets the first
+   * outcome. A cluster at format level 4 keeps no such ids, so there a change is sent only once,
+   * and its outcome is unknown if that attempt fails.
+   *
+   * @param requestId of no use to a read, nor to a commit, which has its own
    */
   public <Q extends MessageLite, R> CompletableFuture<R> call(
-      MethodDescriptor<Q, R> method, Q request, Duration patience) {
-    return submit(method, request, Timing.unhedged(patience), _ -> false);
+      MethodDescriptor<Q, R> method, Q request, Duration patience, String requestId) {
+    if (!RequestIdHeader.allows(requestId)) {
+      throw new IllegalArgumentException("a request id " + RequestIdHeader.RULE);
+    }
+    return submit(
+        Encoded.of(method, request).under(requestId), Timing.unhedged(patience), _ -> false);
   }
 
   public Counters counters() {
@@ -187,9 +221,9 @@ public final class HitlessClient implements AutoCloseable {
     dispatcher.close();
   }
 
-  private <Q extends MessageLite, R> CompletableFuture<R> submit(
-      MethodDescriptor<Q, R> method, Q request, Timing timing, Predicate<Problem> isAnswer) {
-    var call = new Call<>(Payload.of(Encoded.of(method, request)), timing, isAnswer, dispatcher);
+  private <R> CompletableFuture<R> submit(
+      Encoded<R> request, Timing timing, Predicate<Problem> isAnswer) {
+    var call = new Call<>(Payload.of(request), timing, isAnswer, dispatcher);
     dispatcher.submit(call);
     return call.result();
   }

@@ -2,6 +2,7 @@ package dev.hitless.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.hitless.protocol.RequestIdHeader;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.Pong;
@@ -29,6 +30,8 @@ final class Link {
 
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> REQUEST_ID =
+      Metadata.Key.of(RequestIdHeader.NAME, Metadata.ASCII_STRING_MARSHALLER);
   private static final Encoded<Pong> PING =
       Encoded.of(OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance());
   private static final Duration PING_LIMIT = Duration.ofSeconds(5);
@@ -42,6 +45,7 @@ final class Link {
   private final ManagedChannel bulk;
   private final Health health = new Health();
   private int unanswered;
+  private boolean keepsRequestIds;
 
   Link(URI address, ClientSettings settings, Executor dispatcher) {
     this.address = address;
@@ -64,6 +68,11 @@ final class Link {
     return unanswered;
   }
 
+  /** As it last said. It is true of the whole cluster, since the format level never falls. */
+  boolean keepsRequestIds() {
+    return keepsRequestIds;
+  }
+
   void tick(boolean busy) {
     if (health.tick(busy, unanswered > 0)) {
       // gRPC would wait up to two minutes before dialling a controller that has come back.
@@ -74,9 +83,11 @@ final class Link {
 
   private void onPingReply(Reply<Pong> reply) {
     if (reply.answer().isPresent()) {
+      keepsRequestIds = reply.answer().get().getKeepsRequestIds();
       health.onPong(reply.answer().get().getReady());
       return;
     }
+    keepsRequestIds = false;
     health.onPingFailed(CallFailure.describe(reply.status()));
     bulk.enterIdle();
     if (reply.status().getCode() == Status.Code.DEADLINE_EXCEEDED) {
@@ -108,6 +119,7 @@ final class Link {
             request.method(), CallOptions.DEFAULT.withDeadlineAfter(limit.toNanos(), NANOSECONDS));
     var headers = new Metadata();
     token.ifPresent(secret -> headers.put(AUTHORIZATION, "Bearer " + secret));
+    request.requestId().ifPresent(id -> headers.put(REQUEST_ID, id));
     call.start(
         new ClientCall.Listener<>() {
           private @Nullable R answer;

@@ -4,10 +4,12 @@ import dev.hitless.protocol.Problems;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.Pong;
 import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.ResumeClusterRequest;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -21,9 +23,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** A gRPC server that answers pings and commits as a test tells it to. */
 final class FakeController extends OperatorGrpc.OperatorImplBase implements ServerInterceptor {
@@ -46,6 +50,11 @@ final class FakeController extends OperatorGrpc.OperatorImplBase implements Serv
   volatile Behaviour behaviour = COMMIT;
   volatile boolean ready = true;
   volatile String authorization = "";
+  volatile boolean keepsRequestIds;
+  volatile Consumer<StreamObserver<Notice>> onResume = _ -> {};
+
+  /** Of the calls that had one in their header. */
+  final Queue<String> requestIds = new ConcurrentLinkedQueue<>();
 
   private final Queue<Runnable> held = new ConcurrentLinkedQueue<>();
   private final Server server;
@@ -100,7 +109,8 @@ final class FakeController extends OperatorGrpc.OperatorImplBase implements Serv
   public void ping(PingRequest request, StreamObserver<Pong> answer) {
     unlessPaused(
         () -> {
-          answer.onNext(Pong.newBuilder().setReady(ready).build());
+          answer.onNext(
+              Pong.newBuilder().setReady(ready).setKeepsRequestIds(keepsRequestIds).build());
           answer.onCompleted();
         });
   }
@@ -112,11 +122,19 @@ final class FakeController extends OperatorGrpc.OperatorImplBase implements Serv
   }
 
   @Override
+  public void resumeCluster(ResumeClusterRequest request, StreamObserver<Notice> answer) {
+    onResume.accept(answer);
+  }
+
+  @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     authorization =
         String.valueOf(
             headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER)));
+    Optional.ofNullable(
+            headers.get(Metadata.Key.of("hitless-request-id", Metadata.ASCII_STRING_MARSHALLER)))
+        .ifPresent(requestIds::add);
     return next.startCall(call, headers);
   }
 

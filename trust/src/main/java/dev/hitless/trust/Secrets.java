@@ -17,6 +17,11 @@ public final class Secrets {
   public static String generate() {
     byte[] bits = new byte[32];
     RANDOM.nextBytes(bits);
+    return of(bits);
+  }
+
+  /** The 256 bits must be as hard to guess as random ones. */
+  public static String of(byte[] bits) {
     return "hitless_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bits);
   }
 

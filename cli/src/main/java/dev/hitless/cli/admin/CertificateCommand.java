@@ -2,7 +2,7 @@ package dev.hitless.cli.admin;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.wire.api.ListRevokedCertificatesRequest;
 import dev.hitless.wire.api.ListTurnedAwayRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
       "  hitless certificate revoked",
       "  hitless certificate reinstate 12b54f2ddcd80beb169a578309ff8ec5"
     })
-public final class CertificateCommand extends OperatorCommand {
+public final class CertificateCommand extends AdminCommand {
   private static final String SERIAL = "As switch show or openssl x509 -serial prints it.";
 
   @Command(
@@ -44,8 +44,7 @@ public final class CertificateCommand extends OperatorCommand {
           String comment) {
     Set<String> inUse = certificatesOfAgents();
     var request = RevokeCertificateRequest.newBuilder().setId(serial).setComment(comment);
-    RevokedCertificate revoked =
-        session().call(OperatorGrpc.getRevokeCertificateMethod(), request.build());
+    RevokedCertificate revoked = change(OperatorGrpc.getRevokeCertificateMethod(), request.build());
     print(
         revoked,
         () ->
@@ -96,7 +95,7 @@ public final class CertificateCommand extends OperatorCommand {
   void reinstate(@Parameters(paramLabel = "SERIAL", description = SERIAL) String serial) {
     var request = ReinstateCertificateRequest.newBuilder().setId(serial);
     print(
-        session().call(OperatorGrpc.getReinstateCertificateMethod(), request.build()),
+        change(OperatorGrpc.getReinstateCertificateMethod(), request.build()),
         () -> "Certificate " + serial + " is no longer revoked.");
   }
 }

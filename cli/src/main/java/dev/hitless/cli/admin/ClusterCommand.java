@@ -2,10 +2,10 @@ package dev.hitless.cli.admin;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
+import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.Milliseconds;
-import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.lab.Waiting;
 import dev.hitless.wire.api.AddControllerRequest;
 import dev.hitless.wire.api.ClusterStatus;
@@ -43,7 +43,7 @@ import picocli.CommandLine.Parameters;
       "  hitless cluster raise-level",
       "  ssh c1 systemctl restart hitless-controller && hitless cluster wait"
     })
-public final class ClusterCommand extends OperatorCommand {
+public final class ClusterCommand extends AdminCommand {
   private static final Duration TIME_TO_CATCH_UP = Duration.ofMinutes(10);
   private static final Duration ASKING_PERIOD = Duration.ofMillis(500);
 
@@ -108,14 +108,13 @@ public final class ClusterCommand extends OperatorCommand {
             .setPeerAddress(peer)
             .setAgentAddress(agents)
             .setListener(listener);
-    report(
-        session().call(OperatorGrpc.getAddControllerMethod(), request.build(), TIME_TO_CATCH_UP));
+    report(change(OperatorGrpc.getAddControllerMethod(), request.build(), TIME_TO_CATCH_UP));
   }
 
   @Command(description = "Remove a controller for good.")
   void remove(@Parameters(paramLabel = "NAME") String name) {
     var request = RemoveControllerRequest.newBuilder().setName(name);
-    report(session().call(OperatorGrpc.getRemoveControllerMethod(), request.build()));
+    report(change(OperatorGrpc.getRemoveControllerMethod(), request.build()));
   }
 
   @Command(description = "Move a controller's shards and leadership to the others.")
@@ -124,7 +123,7 @@ public final class ClusterCommand extends OperatorCommand {
       @Option(names = "--resume", description = "Let it take shards again. So does a restart.")
           boolean resume) {
     var request = HandOverRequest.newBuilder().setName(name).setResume(resume);
-    report(session().call(OperatorGrpc.getHandOverMethod(), request.build()));
+    report(change(OperatorGrpc.getHandOverMethod(), request.build()));
   }
 
   @Command(
@@ -152,16 +151,14 @@ public final class ClusterCommand extends OperatorCommand {
   @Command(description = "Stop all commits and all writes to switches, which forward as before.")
   void hold() {
     Notice notice =
-        session()
-            .call(OperatorGrpc.getHoldClusterMethod(), HoldClusterRequest.getDefaultInstance());
+        change(OperatorGrpc.getHoldClusterMethod(), HoldClusterRequest.getDefaultInstance());
     print(notice, notice::getMessage);
   }
 
   @Command(description = "End a hold that was a false alarm. Quarantined switches stay so.")
   void resume() {
     Notice notice =
-        session()
-            .call(OperatorGrpc.getResumeClusterMethod(), ResumeClusterRequest.getDefaultInstance());
+        change(OperatorGrpc.getResumeClusterMethod(), ResumeClusterRequest.getDefaultInstance());
     print(notice, notice::getMessage);
   }
 

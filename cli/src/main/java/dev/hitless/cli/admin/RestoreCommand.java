@@ -2,15 +2,16 @@ package dev.hitless.cli.admin;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
+import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
-import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.FinishRestoreRequest;
 import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.RestorePlan;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Option;
       "  hitless restore --confirm",
       "  hitless restore --confirm --without-unreachable"
     })
-public final class RestoreCommand extends OperatorCommand implements Runnable {
+public final class RestoreCommand extends AdminCommand implements Runnable {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_PERIOD = Duration.ofMillis(200);
 
@@ -56,10 +57,14 @@ public final class RestoreCommand extends OperatorCommand implements Runnable {
             .setConfirm(confirm)
             .setWithoutUnreachable(withoutUnreachable)
             .addAllWithoutSwitches(without);
-    RestorePlan plan =
-        session().call(OperatorGrpc.getFinishRestoreMethod(), request.build(), TIMEOUT);
+    RestorePlan plan = change(OperatorGrpc.getFinishRestoreMethod(), request.build(), TIMEOUT);
     if (confirm) {
-      awaitEndOfHold();
+      try {
+        awaitEndOfHold();
+      } catch (CompletionException e) {
+        throw new CommandFailure(
+            Exit.UNKNOWN, "the restore is confirmed, but its end was not seen: " + e.getMessage());
+      }
     }
     print(plan, () -> describe(plan) + conclusion(plan));
   }

@@ -2,7 +2,7 @@ package dev.hitless.cli.admin;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
-import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.wire.api.CreateTokenRequest;
 import dev.hitless.wire.api.ListTokensRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
       "  hitless token list",
       "  hitless token revoke ana"
     })
-public final class TokenCommand extends OperatorCommand {
+public final class TokenCommand extends AdminCommand {
   enum Kind {
     VIEWER,
     OPERATOR,
@@ -54,7 +54,7 @@ public final class TokenCommand extends OperatorCommand {
             .setName(name)
             .setRole(Role.valueOf(kind.name()))
             .addAllTenants(tenants == null ? List.of() : tenants);
-    TokenInfo token = session().call(OperatorGrpc.getCreateTokenMethod(), request.build());
+    TokenInfo token = change(OperatorGrpc.getCreateTokenMethod(), request.build());
     print(token, token::getSecret);
   }
 
@@ -81,7 +81,7 @@ public final class TokenCommand extends OperatorCommand {
   void revoke(@Parameters(paramLabel = "NAME") String name) {
     var request = RevokeTokenRequest.newBuilder().setName(name);
     print(
-        session().call(OperatorGrpc.getRevokeTokenMethod(), request.build()),
+        change(OperatorGrpc.getRevokeTokenMethod(), request.build()),
         () -> "The token " + name + " is revoked.");
   }
 }

@@ -84,7 +84,7 @@ public final class CancelCommand extends OperatorCommand implements Runnable {
     long committed = count(results, Result.ALREADY_COMMITTED);
     if (committed > 0) {
       throw new CommandFailure(
-          Exit.REFUSED,
+          count(results, Result.CANCELLED) > 0 ? Exit.PARTLY_DONE : Exit.REFUSED,
           "too late for " + Words.count(committed, "commit") + ". See: hitless rollback --help");
     }
   }

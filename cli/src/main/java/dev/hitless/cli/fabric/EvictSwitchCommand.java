@@ -1,6 +1,6 @@
 package dev.hitless.cli.fabric;
 
-import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.wire.api.EvictSwitchRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.SwitchStatus;
@@ -14,14 +14,14 @@ import picocli.CommandLine.Parameters;
       "Packets that still enter there may be dropped, but never handled under a mix of versions."
     },
     footer = "  hitless switch evict leaf-7")
-final class EvictSwitchCommand extends OperatorCommand implements Runnable {
+final class EvictSwitchCommand extends AdminCommand implements Runnable {
   @Parameters(paramLabel = "SWITCH")
   private String id;
 
   @Override
   public void run() {
     var request = EvictSwitchRequest.newBuilder().setId(id);
-    SwitchStatus status = session().call(OperatorGrpc.getEvictSwitchMethod(), request.build());
+    SwitchStatus status = change(OperatorGrpc.getEvictSwitchMethod(), request.build());
     String when = status.hasQuarantine() ? "once it is released" : "if it returns";
     print(status, () -> id + " is evicted. It catches up by itself " + when + ".");
   }

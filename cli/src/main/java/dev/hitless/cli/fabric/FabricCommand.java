@@ -2,8 +2,8 @@ package dev.hitless.cli.fabric;
 
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
+import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.cli.session.CommandFailure;
-import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.cli.session.TextFiles;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
@@ -37,7 +37,7 @@ import picocli.CommandLine.Parameters;
       "  hitless fabric remove spine-1",
       "  hitless fabric capacity leaf-1 30000"
     })
-public final class FabricCommand extends OperatorCommand {
+public final class FabricCommand extends AdminCommand {
   private static final String ITEM = "SWITCH[:PORT]";
 
   @Command(description = "Show the fabric. With -o json it is a file that apply takes.")
@@ -76,7 +76,7 @@ public final class FabricCommand extends OperatorCommand {
               description = "The fabric, in JSON.")
           Path file) {
     var fabric = TextFiles.parseJson(file, TextFiles.read(file), PutFabricRequest.newBuilder());
-    report(session().call(OperatorGrpc.getPutFabricMethod(), fabric.build()));
+    report(change(OperatorGrpc.getPutFabricMethod(), fabric.build()));
   }
 
   @Command(description = "Add switches and links.")
@@ -133,14 +133,10 @@ public final class FabricCommand extends OperatorCommand {
   @Command(description = "Change how many rules a switch may hold.")
   void capacity(
       @Parameters(paramLabel = "SWITCH") String id, @Parameters(paramLabel = "RULES") int rules) {
-    Fabric.Switch known = session().fabric().require(new SwitchId(id));
+    session().fabric().require(new SwitchId(id));
     submit(
         EditFabricRequest.newBuilder()
-            .addPutSwitches(
-                SwitchSpec.newBuilder()
-                    .setId(id)
-                    .setCapacity(rules)
-                    .setDraining(known.draining())));
+            .addPutSwitches(SwitchSpec.newBuilder().setId(id).setCapacity(rules)));
   }
 
   private static void divide(
@@ -163,7 +159,7 @@ public final class FabricCommand extends OperatorCommand {
   }
 
   private void submit(EditFabricRequest.Builder edit) {
-    report(session().call(OperatorGrpc.getEditFabricMethod(), edit.build()));
+    report(change(OperatorGrpc.getEditFabricMethod(), edit.build()));
   }
 
   private void report(FabricRevision fabric) {

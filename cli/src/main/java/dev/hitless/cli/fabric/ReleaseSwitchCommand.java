@@ -1,6 +1,6 @@
 package dev.hitless.cli.fabric;
 
-import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.ReleaseSwitchesRequest;
@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
       "See first why it is quarantined: hitless switch show"
     },
     footer = {"  hitless switch release leaf-7", "  hitless switch release --all"})
-final class ReleaseSwitchCommand extends OperatorCommand implements Runnable {
+final class ReleaseSwitchCommand extends AdminCommand implements Runnable {
   @Parameters(paramLabel = "SWITCH")
   private List<String> ids = List.of();
 
@@ -32,7 +32,7 @@ final class ReleaseSwitchCommand extends OperatorCommand implements Runnable {
   public void run() {
     var request =
         ReleaseSwitchesRequest.newBuilder().addAllSwitches(ids).setAll(all).setOverwrite(overwrite);
-    Notice notice = session().call(OperatorGrpc.getReleaseSwitchesMethod(), request.build());
+    Notice notice = change(OperatorGrpc.getReleaseSwitchesMethod(), request.build());
     print(notice, notice::getMessage);
   }
 }

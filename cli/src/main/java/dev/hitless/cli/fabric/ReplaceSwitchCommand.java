@@ -1,6 +1,6 @@
 package dev.hitless.cli.fabric;
 
-import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.ReplaceSwitchRequest;
 import dev.hitless.wire.api.SwitchStatus;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
       "The old hardware gets no more orders, and keeps the rules that it has."
     },
     footer = "  hitless switch replace leaf-7 --datapath-id 00003a5c9e0b7d41")
-final class ReplaceSwitchCommand extends OperatorCommand implements Runnable {
+final class ReplaceSwitchCommand extends AdminCommand implements Runnable {
   @Parameters(paramLabel = "SWITCH")
   private String id;
 
@@ -29,7 +29,7 @@ final class ReplaceSwitchCommand extends OperatorCommand implements Runnable {
   @Override
   public void run() {
     var request = ReplaceSwitchRequest.newBuilder().setId(id).setDatapathId(datapathId);
-    SwitchStatus status = session().call(OperatorGrpc.getReplaceSwitchMethod(), request.build());
+    SwitchStatus status = change(OperatorGrpc.getReplaceSwitchMethod(), request.build());
     print(
         status,
         () ->

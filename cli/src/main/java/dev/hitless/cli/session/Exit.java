@@ -7,7 +7,8 @@ public enum Exit {
   USAGE(2, "The command line is wrong."),
   REFUSED(3, "Refused, denied or not found. Nothing has changed."),
   UNKNOWN(4, "The outcome is unknown. Ask again with the same --request-id."),
-  DROPPED(5, "The packet of a trace or probe was not delivered.");
+  DROPPED(5, "The packet of a trace or probe was not delivered."),
+  PARTLY_DONE(6, "Some commits were cancelled, and for others it was too late.");
 
   private final int code;
   private final String meaning;

@@ -92,7 +92,7 @@ final class Entrance {
       if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
         return turnAway(context, unauthenticated("send a token, as Authorization: Bearer TOKEN"));
       }
-      String hash = Secrets.hash(header.substring(BEARER.length()).strip());
+      String hash = Secrets.hash(secretIn(header));
       return tokens
           .find(hash)
           .map(who -> admit(context, request, who, hash))
@@ -201,6 +201,10 @@ final class Entrance {
       gateway.turnedAway(endpoint, caller, tenantIn(context), why.problem());
       return front.encode(why.problem()).toHttpResponse();
     }
+  }
+
+  static String secretIn(String bearerHeader) {
+    return bearerHeader.substring(BEARER.length()).strip();
   }
 
   private static ProblemException unauthenticated(String message) {

@@ -105,7 +105,8 @@ public final class Gateway {
     // The body is let go once it is parsed.
     var unread = new AtomicReference<>(request);
     Supplier<Message> parser = () -> requireNonNull(unread.getAndSet(null)).get();
-    Runnable serve = () -> reply(endpoint, call, front, run(endpoint, caller, call, parser));
+    Supplier<Message> answer = () -> run(endpoint, caller, call, parser);
+    Runnable serve = () -> reply(endpoint, call, front, RequestId.within(call.headers(), answer));
     working.incrementAndGet();
     call.work(workOf(endpoint), () -> largeAnswers.within(caller.secretHash(), serve))
         .thenRun(working::decrementAndGet);

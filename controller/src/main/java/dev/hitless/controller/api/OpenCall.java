@@ -1,6 +1,7 @@
 package dev.hitless.controller.api;
 
 import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.hitless.wire.api.Problem;
 import java.time.Duration;
@@ -71,6 +72,10 @@ final class OpenCall {
     memory.resize(bytes);
     counted = true;
     connection.countCalls(1);
+  }
+
+  RequestHeaders headers() {
+    return context.request().headers();
   }
 
   ApiConnection connection() {

@@ -44,6 +44,12 @@ public final class ProblemException extends RuntimeException {
             .build());
   }
 
+  /** No refusal, since a part may have been done, and no reason to ask again at once. */
+  public static ProblemException unfinished(String why) {
+    return new ProblemException(
+        Problem.newBuilder().setReason(Reason.UNKNOWN).setMessage(why).setUnfinished(true).build());
+  }
+
   public Problem problem() {
     return problem;
   }

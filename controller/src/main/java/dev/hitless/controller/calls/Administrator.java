@@ -129,7 +129,7 @@ public final class Administrator {
     switch (acceptance().decide(queued.change().getAcceptLedger().getWithoutList())) {
       case Acceptance.Skip(AcceptLedger record) ->
           propose(
-              AdminRecord.newBuilder().setAcceptLedger(record),
+              queued.change().toBuilder().setAcceptLedger(record),
               applied -> onApplied(queued, applied));
       case Acceptance.UnderWay _ -> reply(queue.remove().id(), Answers.DONE);
       case Acceptance.Refuse(String why) -> refuseFirst(why);
@@ -183,6 +183,9 @@ public final class Administrator {
     if (applied instanceof Applied.Administered(Optional<Refusal> refusal)) {
       queue.remove(queued);
       reply(queued.id(), refusal.map(Answers::refused).orElse(Answers.DONE));
+    } else if (applied instanceof Applied.Noted) {
+      queue.remove(queued);
+      reply(queued.id(), Answers.DONE);
     }
   }
 

@@ -184,7 +184,7 @@ public final class Controller {
         followRestore();
       }
       case Applied.Ticked _ -> rollouts.stirAll();
-      case Applied.Stale _ -> {}
+      case Applied.Stale _, Applied.Noted _ -> {}
     }
   }
 

@@ -50,6 +50,7 @@ final class LogFollower implements ReplicatedState {
   public void restore(Store store) {
     decider.deliver(new Event.Restored(store));
     cluster = decider.core().ledger().clusterId();
+    health.setLevel(decider.core().ledger().ownership().level());
     followSettings();
   }
 
@@ -57,6 +58,7 @@ final class LogFollower implements ReplicatedState {
   public void apply(byte[] record) {
     decider.deliver(new Event.Recorded(UnsafeByteOperations.unsafeWrap(record)));
     cluster = decider.core().ledger().clusterId();
+    health.setLevel(decider.core().ledger().ownership().level());
     if (decider.core().ledger().adminRevision() != adminRevision) {
       followSettings();
     }

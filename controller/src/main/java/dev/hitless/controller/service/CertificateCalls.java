@@ -1,7 +1,6 @@
 package dev.hitless.controller.service;
 
 import com.google.protobuf.util.Timestamps;
-import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.access.RevokedCertificates;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
@@ -9,6 +8,7 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.ReinstateCertificateRequest;
 import dev.hitless.wire.api.RevokeCertificateRequest;
 import dev.hitless.wire.api.RevokedCertificate;
 import dev.hitless.wire.api.RevokedCertificateList;
@@ -29,8 +29,12 @@ final class CertificateCalls {
     this.own = own;
   }
 
+  RevokedCertificate revoke(AdminCall call, RevokeCertificateRequest request) {
+    return call.once(RevokedCertificate.parser(), () -> tryToRevoke(call, request));
+  }
+
   /** Asking again changes nothing. */
-  RevokedCertificate revoke(Principal caller, RevokeCertificateRequest request) {
+  private RevokedCertificate tryToRevoke(AdminCall call, RevokeCertificateRequest request) {
     SerialNumber serial = parse(request.getId());
     Optional<RevokedCertificate> earlier = find(serial);
     if (earlier.isPresent()) {
@@ -41,11 +45,10 @@ final class CertificateCalls {
         RevokedCertificate.newBuilder()
             .setSerial(serial.toString())
             .setComment(request.getComment())
-            .setRevokedBy(caller.name())
+            .setRevokedBy(call.caller().name())
             .setRevoked(Timestamps.now())
             .build();
-    store(settingOf(serial).setValue(revoked.toByteString()));
-    return revoked;
+    return call.make(storing(settingOf(serial).setValue(revoked.toByteString())), revoked);
   }
 
   private void check(SerialNumber serial, String comment) {
@@ -70,14 +73,17 @@ final class CertificateCalls {
         .build();
   }
 
-  RevokedCertificate reinstate(String id) {
+  RevokedCertificate reinstate(AdminCall call, ReinstateCertificateRequest request) {
+    return call.once(RevokedCertificate.parser(), () -> tryToReinstate(call, request.getId()));
+  }
+
+  private RevokedCertificate tryToReinstate(AdminCall call, String id) {
     SerialNumber serial = parse(id);
     RevokedCertificate revoked =
         find(serial)
             .orElseThrow(
                 () -> ProblemException.notFound("certificate " + serial + " is not revoked"));
-    store(settingOf(serial));
-    return revoked;
+    return call.make(storing(settingOf(serial)), revoked);
   }
 
   private Optional<RevokedCertificate> find(SerialNumber serial) {
@@ -97,7 +103,7 @@ final class CertificateCalls {
     return Setting.newBuilder().setKey(RevokedCertificates.keyOf(serial));
   }
 
-  private void store(Setting.Builder setting) {
-    CoreAnswers.administer(desk, AdminRecord.newBuilder().setSetting(setting));
+  private static AdminRecord.Builder storing(Setting.Builder setting) {
+    return AdminRecord.newBuilder().setSetting(setting);
   }
 }

@@ -16,6 +16,7 @@ import dev.hitless.wire.api.ForceStartRequest;
 import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.RemoveControllerRequest;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -87,7 +88,7 @@ final class Cluster {
         .build();
   }
 
-  ClusterStatus add(AddControllerRequest request) {
+  ClusterStatus add(AdminCall call, AddControllerRequest request) {
     ControllerAddresses addresses;
     try {
       addresses =
@@ -99,19 +100,33 @@ final class Cluster {
     } catch (IllegalArgumentException e) {
       throw ProblemException.invalid("%.200s".formatted(e.getMessage()));
     }
-    OwnPart.awaitMembership(
-        parts.log().add(addresses.toMember(), !request.getListener()), MEMBERSHIP_PATIENCE);
+    call.alone(
+        _ ->
+            OwnPart.awaitMembership(
+                parts.log().add(addresses.toMember(), !request.getListener()),
+                MEMBERSHIP_PATIENCE));
     return status();
   }
 
   /** A controller that is removed stops at once, so it could neither hand over nor answer. */
-  ClusterStatus remove(String name) {
-    ControllerId id = member(name);
-    if (id.equals(parts.self())) {
+  ClusterStatus remove(AdminCall call, RemoveControllerRequest request) {
+    String name = request.getName();
+    if (name.equals(parts.self().value())) {
       throw parts.peers().others().isEmpty()
           ? new ProblemException(Problem.Reason.CONFLICT, name + " is the only controller")
           : ProblemException.askElsewhere("a controller can't remove itself");
     }
+    call.alone(
+        resumed -> {
+          if (!resumed || parts.peers().others().contains(new ControllerId(name))) {
+            remove(name);
+          }
+        });
+    return status();
+  }
+
+  private void remove(String name) {
+    ControllerId id = member(name);
     boolean running = parts.peers().channelTo(id).isPresent();
     var handOver = HandOverRequest.newBuilder().setName(name);
     if (running) {
@@ -120,22 +135,25 @@ final class Cluster {
     try {
       OwnPart.awaitMembership(parts.log().remove(name), MEMBERSHIP_PATIENCE);
     } catch (ProblemException refused) {
-      if (running) {
+      if (running && parts.peers().others().contains(id)) {
         handOver(handOver.setResume(true).build());
       }
       throw refused;
     }
+  }
+
+  ClusterStatus handOver(AdminCall call, HandOverRequest request) {
+    call.alone(_ -> handOver(request));
     return status();
   }
 
-  ClusterStatus handOver(HandOverRequest request) {
+  private void handOver(HandOverRequest request) {
     ControllerId id = member(request.getName());
     if (id.equals(parts.self())) {
       parts.own().handOver(request);
     } else {
       colleagues.ask(id, HANDOVER_PATIENCE, peer -> peer.handOver(request));
     }
-    return status();
   }
 
   private ControllerId member(String name) {

@@ -10,6 +10,7 @@ import dev.hitless.wire.api.EditFabricRequest;
 import dev.hitless.wire.api.FabricDescription;
 import dev.hitless.wire.api.FabricRevision;
 import dev.hitless.wire.api.FabricSpec;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.PutFabricRequest;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
@@ -39,25 +40,29 @@ final class Fabrics {
         .build();
   }
 
-  FabricRevision put(PutFabricRequest request) {
+  FabricRevision put(AdminCall call, PutFabricRequest request) {
     FabricSpec spec =
         FabricSpec.newBuilder()
             .addAllSwitches(request.getSwitchesList())
             .addAllLinks(request.getLinksList())
             .build();
-    return request.hasRevision()
-        ? replace(tidy(spec), request.getRevision(), snapshot())
-        : change(_ -> spec);
+    return call.once(
+        FabricRevision.parser(),
+        () ->
+            request.hasRevision()
+                ? replace(call, tidy(spec), request.getRevision(), snapshot())
+                : change(call, _ -> spec));
   }
 
-  FabricRevision edit(EditFabricRequest request) {
-    return change(fabric -> FabricEdit.apply(fabric, request));
+  FabricRevision edit(AdminCall call, EditFabricRequest request) {
+    return call.once(
+        FabricRevision.parser(), () -> change(call, fabric -> FabricEdit.apply(fabric, request)));
   }
 
   /**
-   * Starts again if somebody else changes the fabric meanwhile. Changing nothing writes nothing.
+   * Starts again if somebody else changes the fabric meanwhile. Changing nothing makes no revision.
    */
-  private FabricRevision change(UnaryOperator<FabricSpec> change) {
+  private FabricRevision change(AdminCall call, UnaryOperator<FabricSpec> change) {
     Snapshot base = snapshot();
     for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
       FabricSpec before = FabricSpecs.write(base.fabric);
@@ -65,10 +70,12 @@ final class Fabrics {
       try {
         return after.equals(before)
             ? revision(after, base.revision)
-            : replace(after, base.revision, base);
+            : replace(call, after, base.revision, base);
       } catch (ProblemException refused) {
         Snapshot now = snapshot();
-        if (now.revision == base.revision) {
+        // After an unknown outcome, the new revision may be this very change.
+        if (now.revision == base.revision
+            || refused.problem().getReason() == Problem.Reason.UNKNOWN) {
           throw refused;
         }
         base = now;
@@ -87,15 +94,14 @@ final class Fabrics {
   }
 
   /** The ledger refuses any base but its own revision, and so hardly ever reads a whole fabric. */
-  private FabricRevision replace(FabricSpec spec, int base, Snapshot known) {
+  private FabricRevision replace(AdminCall call, FabricSpec spec, int base, Snapshot known) {
     var put = PutFabric.newBuilder().setBaseRevision(Integer.toUnsignedLong(base));
     if (known.revision == base) {
       put.setPatch(FabricPatches.between(known.fabric, FabricSpecs.read(spec)));
     } else {
       put.setFabric(spec);
     }
-    CoreAnswers.administer(desk, AdminRecord.newBuilder().setPutFabric(put));
-    return revision(spec, base + 1);
+    return call.make(AdminRecord.newBuilder().setPutFabric(put), revision(spec, base + 1));
   }
 
   private static FabricRevision revision(FabricSpec spec, int revision) {

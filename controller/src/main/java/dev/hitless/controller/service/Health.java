@@ -38,6 +38,7 @@ public final class Health {
   private volatile boolean leads;
   private volatile long leaderChangedNanos = System.nanoTime();
   private volatile boolean leaving;
+  private volatile int level;
   private volatile boolean closed;
   private volatile List<String> restrictions = List.of();
   private final Deque<String> alarms = new ArrayDeque<>();
@@ -67,6 +68,15 @@ public final class Health {
     leaderChangedNanos = System.nanoTime();
     hasLeader = leader.isPresent();
     leads = leader.equals(Optional.of(self));
+  }
+
+  public void setLevel(int formatLevel) {
+    level = formatLevel;
+  }
+
+  /** The format level that this replica has reached. */
+  int level() {
+    return level;
   }
 
   public void setRestrictions(List<String> current) {

@@ -12,6 +12,7 @@ import com.google.protobuf.Message;
 import dev.hitless.controller.access.Permission;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.Endpoint;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Pong;
 import io.grpc.MethodDescriptor;
@@ -22,10 +23,12 @@ import java.util.function.BiFunction;
 /** Every call of the API, who may make it, and what answers it. */
 public final class OperatorApi {
   private final Parts parts;
+  private final AdminCalls adminCalls;
   private final List<Endpoint<?, ?>> endpoints = new ArrayList<>();
 
   private OperatorApi(Parts parts) {
     this.parts = parts;
+    adminCalls = new AdminCalls(parts);
   }
 
   public static List<Endpoint<?, ?>> endpoints(Parts parts) {
@@ -57,7 +60,7 @@ public final class OperatorApi {
     var queue = new QueueCalls(parts.desk(), new Colleagues(parts.peers()));
     add(OperatorGrpc.getListQueueMethod(), READ, queue::list);
     add(OperatorGrpc.getCancelCommitMethod(), CHANGE_TENANT, queue::cancel);
-    add(OperatorGrpc.getCancelQueuedMethod(), CHANGE_OWN, queue::cancelPage);
+    addChange(OperatorGrpc.getCancelQueuedMethod(), CHANGE_OWN, queue::cancelPage);
   }
 
   private void addFabric() {
@@ -65,18 +68,15 @@ public final class OperatorApi {
     var switches = new Switches(parts.desk(), parts.agents());
     var floor = new Floor(parts.desk(), parts.agents());
     add(OperatorGrpc.getGetFabricMethod(), READ, (_, _) -> fabrics.get());
-    add(OperatorGrpc.getPutFabricMethod(), ADMINISTER, (_, request) -> fabrics.put(request));
-    add(OperatorGrpc.getEditFabricMethod(), ADMINISTER, (_, request) -> fabrics.edit(request));
+    addChange(OperatorGrpc.getPutFabricMethod(), ADMINISTER, fabrics::put);
+    addChange(OperatorGrpc.getEditFabricMethod(), ADMINISTER, fabrics::edit);
     add(OperatorGrpc.getListSwitchesMethod(), READ, (_, _) -> switches.list());
     add(
         OperatorGrpc.getGetSwitchMethod(),
         READ,
         (caller, request) -> switches.get(caller, request.getId()));
-    add(
-        OperatorGrpc.getEvictSwitchMethod(),
-        ADMINISTER,
-        (caller, request) -> switches.evict(caller, request.getId()));
-    add(OperatorGrpc.getReplaceSwitchMethod(), ADMINISTER, switches::replace);
+    addChange(OperatorGrpc.getEvictSwitchMethod(), ADMINISTER, switches::evict);
+    addChange(OperatorGrpc.getReplaceSwitchMethod(), ADMINISTER, switches::replace);
     add(
         OperatorGrpc.getListTurnedAwayMethod(),
         READ,
@@ -93,18 +93,12 @@ public final class OperatorApi {
     add(OperatorGrpc.getGetClusterMethod(), READ, (_, _) -> cluster.status());
     add(OperatorGrpc.getGetActivityMethod(), READ, (caller, _) -> overview.activity(caller));
     add(OperatorGrpc.getGetAuditMethod(), INSPECT, (_, request) -> overview.audit(request));
-    add(OperatorGrpc.getAddControllerMethod(), ADMINISTER, (_, request) -> cluster.add(request));
-    add(
-        OperatorGrpc.getRemoveControllerMethod(),
-        ADMINISTER,
-        (_, request) -> cluster.remove(request.getName()));
-    add(OperatorGrpc.getHandOverMethod(), ADMINISTER, (_, request) -> cluster.handOver(request));
+    addChange(OperatorGrpc.getAddControllerMethod(), ADMINISTER, cluster::add);
+    addChange(OperatorGrpc.getRemoveControllerMethod(), ADMINISTER, cluster::remove);
+    addChange(OperatorGrpc.getHandOverMethod(), ADMINISTER, cluster::handOver);
     add(OperatorGrpc.getRaiseLevelMethod(), ADMINISTER, (_, _) -> cluster.raiseLevel());
-    add(OperatorGrpc.getBackUpMethod(), ADMINISTER, (_, _) -> restoration.backUp());
-    add(
-        OperatorGrpc.getFinishRestoreMethod(),
-        ADMINISTER,
-        (_, request) -> restoration.finish(request));
+    addChange(OperatorGrpc.getBackUpMethod(), ADMINISTER, (call, _) -> restoration.backUp(call));
+    addChange(OperatorGrpc.getFinishRestoreMethod(), ADMINISTER, restoration::finish);
     endpoints.add(
         new Endpoint<>(
                 OperatorGrpc.getForceStartMethod(),
@@ -115,36 +109,37 @@ public final class OperatorApi {
 
   private void addQuarantine() {
     var calls = new QuarantineCalls(parts.desk());
-    add(
-        OperatorGrpc.getReleaseSwitchesMethod(),
-        ADMINISTER,
-        (_, request) -> calls.release(request));
-    add(OperatorGrpc.getHoldClusterMethod(), ADMINISTER, (_, _) -> calls.hold());
-    add(OperatorGrpc.getResumeClusterMethod(), ADMINISTER, (_, _) -> calls.resume());
+    addChange(OperatorGrpc.getReleaseSwitchesMethod(), ADMINISTER, calls::release);
+    addChange(OperatorGrpc.getHoldClusterMethod(), ADMINISTER, (call, _) -> calls.hold(call));
+    addChange(OperatorGrpc.getResumeClusterMethod(), ADMINISTER, (call, _) -> calls.resume(call));
   }
 
   private void addAccess() {
     var issuer = new TokenIssuer(parts.desk());
     var certificates = new CertificateCalls(parts.desk(), parts.credentials());
-    add(OperatorGrpc.getRevokeCertificateMethod(), ADMINISTER, certificates::revoke);
+    addChange(OperatorGrpc.getRevokeCertificateMethod(), ADMINISTER, certificates::revoke);
     add(OperatorGrpc.getListRevokedCertificatesMethod(), INSPECT, (_, _) -> certificates.list());
-    add(
-        OperatorGrpc.getReinstateCertificateMethod(),
-        ADMINISTER,
-        (_, request) -> certificates.reinstate(request.getId()));
-    add(OperatorGrpc.getCreateTokenMethod(), ADMINISTER, issuer::create);
+    addChange(OperatorGrpc.getReinstateCertificateMethod(), ADMINISTER, certificates::reinstate);
+    addChange(OperatorGrpc.getCreateTokenMethod(), ADMINISTER, issuer::create);
     add(OperatorGrpc.getListTokensMethod(), INSPECT, (_, _) -> issuer.list());
-    add(
-        OperatorGrpc.getRevokeTokenMethod(),
-        ADMINISTER,
-        (_, request) -> issuer.revoke(request.getName()));
+    addChange(OperatorGrpc.getRevokeTokenMethod(), ADMINISTER, issuer::revoke);
   }
 
   private Pong pong() {
     return Pong.newBuilder()
         .setName(parts.self().value())
+        .setKeepsRequestIds(parts.health().level() >= FormatLevel.SECOND_RELEASE)
         .setReady(parts.health().isReady())
         .build();
+  }
+
+  /** A change that is not a commit, and that does harm if it is made again later. */
+  private <Q extends Message, A extends Message> void addChange(
+      MethodDescriptor<Q, A> method, Permission permission, BiFunction<AdminCall, Q, A> handler) {
+    add(
+        method,
+        permission,
+        (caller, request) -> adminCalls.run(caller, request, call -> handler.apply(call, request)));
   }
 
   private <Q extends Message, A extends Message> void add(

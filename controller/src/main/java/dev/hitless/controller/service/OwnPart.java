@@ -86,7 +86,10 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
     try {
       Desk.await(step, patience);
     } catch (MembershipRefused refused) {
-      throw new ProblemException(Problem.Reason.CONFLICT, String.valueOf(refused.getMessage()));
+      String why = String.valueOf(refused.getMessage());
+      throw refused.isUnfinished()
+          ? ProblemException.unfinished(why)
+          : new ProblemException(Problem.Reason.CONFLICT, why);
     }
   }
 

@@ -14,6 +14,7 @@ import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.ReleaseSwitches;
 import dev.hitless.wire.ledger.Resume;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Ends quarantines, and begins and ends the hold. */
 final class QuarantineCalls {
@@ -23,7 +24,11 @@ final class QuarantineCalls {
     this.desk = desk;
   }
 
-  Notice release(ReleaseSwitchesRequest request) {
+  Notice release(AdminCall call, ReleaseSwitchesRequest request) {
+    return standing(call, () -> tryToRelease(call, request));
+  }
+
+  private Notice tryToRelease(AdminCall call, ReleaseSwitchesRequest request) {
     if (request.getAll() == (request.getSwitchesCount() > 0)) {
       throw ProblemException.invalid("name the switches to release, or ask for all");
     }
@@ -33,21 +38,23 @@ final class QuarantineCalls {
             : request.getSwitchesList().stream().distinct().map(SwitchId::new).toList();
     var release = ReleaseSwitches.newBuilder().setOverwrite(request.getOverwrite());
     switches.forEach(id -> release.addSwitches(id.value()));
-    CoreAnswers.administer(desk, AdminRecord.newBuilder().setRelease(release));
-    return standing("Switches released: " + switches.size() + ".");
+    return call.make(
+        AdminRecord.newBuilder().setRelease(release),
+        notice("Switches released: " + switches.size() + "."));
   }
 
-  Notice hold() {
-    CoreAnswers.administer(desk, AdminRecord.newBuilder().setHold(Hold.Cause.OPERATOR));
-    return standing("Switches forward as before.");
+  Notice hold(AdminCall call) {
+    var hold = AdminRecord.newBuilder().setHold(Hold.Cause.OPERATOR);
+    return standing(call, () -> call.make(hold, notice("Switches forward as before.")));
   }
 
-  Notice resume() {
-    CoreAnswers.administer(desk, AdminRecord.newBuilder().setResume(Resume.getDefaultInstance()));
-    return standing("The hold has ended.");
+  Notice resume(AdminCall call) {
+    var resume = AdminRecord.newBuilder().setResume(Resume.getDefaultInstance());
+    return standing(call, () -> call.make(resume, notice("The hold has ended.")));
   }
 
-  private Notice standing(String done) {
+  private Notice standing(AdminCall call, Supplier<Notice> attempt) {
+    String done = call.once(Notice.parser(), attempt).getMessage();
     String rest =
         desk.read(
             ledger -> {
@@ -59,7 +66,11 @@ final class QuarantineCalls {
                       ? " The cluster is held (hitless cluster status)."
                       : "");
             });
-    return Notice.newBuilder().setMessage(done + rest).build();
+    return notice(done + rest);
+  }
+
+  private static Notice notice(String message) {
+    return Notice.newBuilder().setMessage(message).build();
   }
 
   static Restriction describe(Quarantine quarantine) {

@@ -82,12 +82,16 @@ record QueueCalls(Desk desk, Colleagues colleagues) {
     return cancel(caller, request.getTenant(), request.getRequestId());
   }
 
-  /** All go out at once, so that a tenant's cancellations share a few records. */
-  Cancellations cancelPage(Principal caller, QueueRequest request) {
+  /**
+   * All go out at once, so that a tenant's cancellations share a few records. Every attempt under
+   * one request id cancels the same commits, and none that came later.
+   */
+  Cancellations cancelPage(AdminCall call, QueueRequest request) {
+    Principal caller = call.caller();
     if (request.getTenant().isEmpty() && request.getToken().isEmpty()) {
       throw ProblemException.invalid("give the tenant or the token whose commits to cancel");
     }
-    QueuePage page = list(caller, request);
+    QueuePage page = call.once(QueuePage.parser(), () -> onlyIds(list(caller, request)));
     List<Cancellation> results =
         page.getCommitsList().stream()
             .filter(commit -> !Rollback.isReserved(commit.getRequestId()))
@@ -101,6 +105,14 @@ record QueueCalls(Desk desk, Colleagues colleagues) {
       answer.setNextPageToken(page.getNextPageToken());
     }
     return answer.build();
+  }
+
+  private static QueuePage onlyIds(QueuePage page) {
+    QueuePage.Builder ids = page.toBuilder().clearCommits();
+    for (QueuedCommit commit : page.getCommitsList()) {
+      ids.addCommitsBuilder().setTenant(commit.getTenant()).setRequestId(commit.getRequestId());
+    }
+    return ids.build();
   }
 
   private Cancellation tryToCancel(Principal caller, QueuedCommit commit) {

@@ -24,14 +24,18 @@ import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +48,8 @@ public final class Restoration {
       "Tokens and certificates that were revoked since this ledger's state are valid again, and"
           + " tokens that were created since are gone. Revoke them again now, which works during the hold.";
 
+  private static final int MAX_ATTEMPTS_TO_RECORD = 5;
+  private static final int MAX_KEPT_PLAN_BYTES = 4 << 20;
   private static final Duration BACKUP_PATIENCE = Duration.ofMinutes(10);
   private static final DateTimeFormatter BACKUP_NAME =
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
@@ -68,7 +74,44 @@ public final class Restoration {
     ledger.apply(LedgerRecord.newBuilder().setAdmin(hold).build());
   }
 
-  Backup backUp() {
+  /** Two controllers may each write a copy for one request id. Only the first to finish stays. */
+  Backup backUp(AdminCall call) {
+    var own = new ArrayList<Backup>();
+    Supplier<Backup> attempt =
+        () -> {
+          if (own.isEmpty()) {
+            own.add(backUp());
+          }
+          return own.getFirst();
+        };
+    for (int left = MAX_ATTEMPTS_TO_RECORD; left > 0; left--) {
+      try {
+        Backup first = call.once(Backup.parser(), attempt);
+        own.remove(first);
+        own.forEach(Restoration::discard);
+        return first;
+      } catch (ProblemException e) {
+        if (own.isEmpty() || e.problem().getReason() != Problem.Reason.UNKNOWN) {
+          own.forEach(Restoration::discard);
+          throw e;
+        }
+      }
+    }
+    // The copy is good, and a repeat would only fill the disk with more.
+    return own.getFirst();
+  }
+
+  private static void discard(Backup backup) {
+    try (Stream<Path> files = Files.walk(Path.of(backup.getDirectory()))) {
+      for (Path file : files.toList().reversed()) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Backup backUp() {
     Path directory = parts.backups().resolve(BACKUP_NAME.format(Instant.now())).toAbsolutePath();
     try {
       PrivateFiles.createFolder(parts.backups());
@@ -85,26 +128,55 @@ public final class Restoration {
         .build();
   }
 
-  RestorePlan finish(FinishRestoreRequest request) {
+  RestorePlan finish(AdminCall call, FinishRestoreRequest request) {
+    RestorePlan plan = request.getConfirm() ? confirmOnce(call, request) : planIfHeld().build();
+    return plan.toBuilder()
+        .setLedgerEpoch((int) parts.desk().read(Ledger::ownership).epoch().value())
+        .setConfirmed(
+            request.getConfirm() || parts.desk().read(ledger -> ledger.quarantines().isRestoring()))
+        .build();
+  }
+
+  private RestorePlan confirmOnce(AdminCall call, FinishRestoreRequest request) {
+    var own = new AtomicReference<RestorePlan>();
+    RestorePlan first =
+        call.once(
+            RestorePlan.parser(),
+            () -> {
+              RestorePlan plan = planIfHeld().build();
+              own.set(plan);
+              return call.make(acceptance(request, plan), abridged(plan));
+            });
+    RestorePlan whole = own.get();
+    return whole != null && abridged(whole).equals(first) ? whole : first;
+  }
+
+  /** What the ledger keeps for a repeat. */
+  private static RestorePlan abridged(RestorePlan plan) {
+    return plan.getSerializedSize() <= MAX_KEPT_PLAN_BYTES
+        ? plan
+        : plan.toBuilder()
+            .clearRewrites()
+            .addWarnings(
+                "The switches to rewrite are left out: this answer is a repeat, and the list was too long to keep.")
+            .build();
+  }
+
+  private static AdminRecord.Builder acceptance(FinishRestoreRequest request, RestorePlan plan) {
+    var accept = AcceptLedger.newBuilder();
+    request.getWithoutSwitchesList().forEach(name -> accept.addWithout(new SwitchId(name).value()));
+    if (request.getWithoutUnreachable()) {
+      accept.addAllWithout(plan.getUnreachableSwitchesList());
+    }
+    return AdminRecord.newBuilder().setAcceptLedger(accept);
+  }
+
+  private RestorePlan.Builder planIfHeld() {
     if (!parts.desk().read(ledger -> ledger.quarantines().isHeld())) {
       throw new ProblemException(
           Problem.Reason.CONFLICT, "the cluster is not held, so there is no restore to confirm");
     }
-    RestorePlan.Builder plan = plan();
-    if (request.getConfirm()) {
-      var accept = AcceptLedger.newBuilder();
-      request
-          .getWithoutSwitchesList()
-          .forEach(name -> accept.addWithout(new SwitchId(name).value()));
-      if (request.getWithoutUnreachable()) {
-        accept.addAllWithout(plan.getUnreachableSwitchesList());
-      }
-      CoreAnswers.administer(parts.desk(), AdminRecord.newBuilder().setAcceptLedger(accept));
-    }
-    return plan.setLedgerEpoch((int) parts.desk().read(Ledger::ownership).epoch().value())
-        .setConfirmed(
-            request.getConfirm() || parts.desk().read(ledger -> ledger.quarantines().isRestoring()))
-        .build();
+    return plan();
   }
 
   private RestorePlan.Builder plan() {

@@ -15,6 +15,7 @@ import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.api.EvictSwitchRequest;
 import dev.hitless.wire.api.ReplaceSwitchRequest;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.SwitchStatus;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Asks switches how they are. */
 final class Switches {
@@ -85,20 +87,40 @@ final class Switches {
     return status.build();
   }
 
-  SwitchStatus evict(Principal caller, String name) {
-    recorded(new SwitchId(name));
-    CoreAnswers.administer(desk, AdminRecord.newBuilder().setEvict(name));
-    return get(caller, name);
+  SwitchStatus evict(AdminCall call, EvictSwitchRequest request) {
+    return change(
+        call,
+        () -> {
+          SwitchStatus.Builder status = recorded(new SwitchId(request.getId()));
+          return call.make(
+              AdminRecord.newBuilder().setEvict(request.getId()), status.setEvicted(true).build());
+        });
   }
 
-  SwitchStatus replace(Principal caller, ReplaceSwitchRequest request) {
-    recorded(new SwitchId(request.getId()));
-    var replace =
-        ReplaceHardware.newBuilder()
-            .setSwitch(request.getId())
-            .setDatapathId(DatapathId.parse(request.getDatapathId()).value());
-    CoreAnswers.administer(desk, AdminRecord.newBuilder().setReplaceHardware(replace));
-    return get(caller, request.getId());
+  SwitchStatus replace(AdminCall call, ReplaceSwitchRequest request) {
+    return change(
+        call,
+        () -> {
+          SwitchStatus.Builder status = recorded(new SwitchId(request.getId()));
+          DatapathId datapath = DatapathId.parse(request.getDatapathId());
+          var replace =
+              ReplaceHardware.newBuilder()
+                  .setSwitch(request.getId())
+                  .setDatapathId(datapath.value());
+          return call.make(
+              AdminRecord.newBuilder().setReplaceHardware(replace),
+              status.setDatapathId(text(datapath)).build());
+        });
+  }
+
+  /** The change has been made even if the switch can't be asked, or has left the fabric since. */
+  private SwitchStatus change(AdminCall call, Supplier<SwitchStatus> attempt) {
+    SwitchStatus changed = call.once(SwitchStatus.parser(), attempt);
+    try {
+      return get(call.caller(), changed.getId());
+    } catch (ProblemException _) {
+      return changed;
+    }
   }
 
   private SwitchStatus.Builder recorded(SwitchId id) {

@@ -6,9 +6,9 @@ import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.ledger.state.Ledger;
-import dev.hitless.trust.Secrets;
 import dev.hitless.wire.api.CreateTokenRequest;
 import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.RevokeTokenRequest;
 import dev.hitless.wire.api.Role;
 import dev.hitless.wire.api.TokenInfo;
 import dev.hitless.wire.api.TokenList;
@@ -17,6 +17,8 @@ import dev.hitless.wire.ledger.Setting;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Makes, lists and revokes tokens. */
@@ -35,7 +37,13 @@ final class TokenIssuer {
     this.desk = desk;
   }
 
-  TokenInfo create(Principal caller, CreateTokenRequest request) {
+  TokenInfo create(AdminCall call, CreateTokenRequest request) {
+    Supplier<String> secret = call.secret();
+    TokenInfo token = call.once(TokenInfo.parser(), () -> tryToCreate(call, request, secret.get()));
+    return token.toBuilder().setSecret(secret.get()).build();
+  }
+
+  private TokenInfo tryToCreate(AdminCall call, CreateTokenRequest request, String secret) {
     check(request);
     Map<String, TokenInfo> tokens = tokens();
     if (request.getName().equals(Principal.FIRST_ADMIN.name())
@@ -45,17 +53,17 @@ final class TokenIssuer {
           "there is a token " + request.getName() + " already. Revoke it, or use another name");
     }
     require(tokens.size() < MOST_TOKENS, "there are " + MOST_TOKENS + " tokens. Revoke some");
-    String secret = Secrets.generate();
     TokenInfo token =
         TokenInfo.newBuilder()
             .setName(request.getName())
             .setRole(request.getRole())
             .addAllTenants(request.getTenantsList())
-            .setCreatedBy(caller.name())
+            .setCreatedBy(call.caller().name())
             .setCreated(Timestamps.now())
             .build();
-    store(Setting.newBuilder().setKey(Tokens.keyOf(secret)).setValue(token.toByteString()));
-    return token.toBuilder().setSecret(secret).build();
+    return call.make(
+        storing(Setting.newBuilder().setKey(Tokens.keyOf(secret)).setValue(token.toByteString())),
+        token);
   }
 
   private static void check(CreateTokenRequest request) {
@@ -83,32 +91,34 @@ final class TokenIssuer {
         .build();
   }
 
-  /**
-   * Returns once no controller accepts the token. Two admins who race can make two tokens of one
-   * name, so this ends all that have it.
-   */
-  TokenInfo revoke(String name) {
+  /** Returns once no controller accepts the token. */
+  TokenInfo revoke(AdminCall call, RevokeTokenRequest request) {
+    TokenInfo revoked = call.once(TokenInfo.parser(), () -> tryToRevoke(call, request.getName()));
+    Desk.pause(Tokens.MAX_AGE.plus(CLOCK_ALLOWANCE));
+    return revoked;
+  }
+
+  /** Two admins who race can make two tokens of one name, so this ends all that have it. */
+  private TokenInfo tryToRevoke(AdminCall call, String name) {
     require(
         !name.equals(Principal.FIRST_ADMIN.name()),
         "the first admin token is revoked by deleting admin.sha256 on every controller");
-    Map<String, TokenInfo> named = tokens();
+    var named = new TreeMap<>(tokens());
     named.values().removeIf(token -> !token.getName().equals(name));
-    named.keySet().forEach(key -> store(Setting.newBuilder().setKey(key)));
-    TokenInfo revoked =
-        named.values().stream()
-            .findFirst()
-            .orElseThrow(
-                () -> ProblemException.notFound("there is no token %.80s".formatted(name)));
-    Desk.pause(Tokens.MAX_AGE.plus(CLOCK_ALLOWANCE));
-    return revoked;
+    Map.Entry<String, TokenInfo> last = named.pollLastEntry();
+    if (last == null) {
+      throw ProblemException.notFound("there is no token %.80s".formatted(name));
+    }
+    named.keySet().forEach(key -> call.makePart(storing(Setting.newBuilder().setKey(key))));
+    return call.make(storing(Setting.newBuilder().setKey(last.getKey())), last.getValue());
   }
 
   private Map<String, TokenInfo> tokens() {
     return Tokens.in(desk.read(Ledger::settings));
   }
 
-  private void store(Setting.Builder setting) {
-    CoreAnswers.administer(desk, AdminRecord.newBuilder().setSetting(setting));
+  private static AdminRecord.Builder storing(Setting.Builder setting) {
+    return AdminRecord.newBuilder().setSetting(setting);
   }
 
   private static void require(boolean condition, String complaint) {

@@ -23,7 +23,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 
 /** A plain HTTP/1.1 client, as an outside tool would be. Quotes may be written as apostrophes. */
-record Rest(HttpClient client, String base, String token) {
+record Rest(HttpClient client, String base, String token, String requestId) {
   record Reply(int status, String text, HttpHeaders headers) {
     JsonNode json() {
       try {
@@ -56,14 +56,20 @@ record Rest(HttpClient client, String base, String token) {
       return new Rest(
           HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls).build(),
           "https://" + address.getHostString() + ":" + address.getPort(),
-          token);
+          token,
+          "");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
   }
 
   Rest as(String otherToken) {
-    return new Rest(client, base, otherToken);
+    return new Rest(client, base, otherToken, requestId);
+  }
+
+  /** With that request id in the header of every call. */
+  Rest under(String id) {
+    return new Rest(client, base, token, id);
   }
 
   Reply get(String path) {
@@ -96,6 +102,9 @@ record Rest(HttpClient client, String base, String token) {
             .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);
+    }
+    if (!requestId.isEmpty()) {
+      request.header("Hitless-Request-Id", requestId);
     }
     HttpResponse<String> response =
         client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();

@@ -2,6 +2,7 @@ package dev.hitless.lab.drive;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
+import dev.hitless.client.CallFailure;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.lab.LabException;
 import dev.hitless.lab.Waiting;
@@ -11,6 +12,7 @@ import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.ListSwitchesRequest;
 import dev.hitless.wire.api.ListTenantsRequest;
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.PutFabricRequest;
 import dev.hitless.wire.api.SwitchStatus;
 import dev.hitless.wire.api.TenantList;
@@ -50,11 +52,24 @@ public final class Cluster implements AutoCloseable {
     } catch (InvalidProtocolBufferException e) {
       throw new LabException("can't read fabric.json", e);
     }
-    Waiting.result(
-        "put the fabric",
-        client.call(OperatorGrpc.getPutFabricMethod(), request.build(), PATIENCE));
+    Waiting.require(PATIENCE, () -> tryToPut(request.build()), () -> "the fabric is not taken");
     Waiting.require(
         PATIENCE, () -> unreachable().isEmpty(), () -> "no agent reports for " + unreachable());
+  }
+
+  /** The client sends a change only once to a cluster of the first release. */
+  private boolean tryToPut(PutFabricRequest request) {
+    try {
+      Waiting.result(
+          "put the fabric", client.call(OperatorGrpc.getPutFabricMethod(), request, PATIENCE));
+      return true;
+    } catch (LabException e) {
+      if (e.getCause() instanceof CallFailure failure
+          && failure.problem().getReason() == Problem.Reason.UNKNOWN) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   /** The ledger's leader, or during an election the last one that this method saw. */

@@ -52,7 +52,14 @@ final class Membership {
     ask(member, Role.LISTENER, checked);
     awaitCaughtUp(member.name());
     if (voter) {
-      ask(member, Role.VOTER, true);
+      try {
+        ask(member, Role.VOTER, true);
+      } catch (MembershipRefused refused) {
+        throw checked
+            ? MembershipRefused.unfinished(
+                member.name() + " was added as a listener, but " + refused.getMessage())
+            : refused;
+      }
     }
   }
 
@@ -83,7 +90,7 @@ final class Membership {
     long start = System.nanoTime();
     while (rollCall.ask(name).join().filter(RollCallAnswer::getServing).isEmpty()) {
       if (System.nanoTime() - start > CATCH_UP_LIMIT.toNanos()) {
-        throw new MembershipRefused(
+        throw MembershipRefused.unfinished(
             name + " is a listener now, but has not caught up. Add it again later");
       }
       Thread.sleep(PAUSE);
@@ -118,7 +125,7 @@ final class Membership {
       }
       Thread.sleep(PAUSE);
     } while (System.nanoTime() - start < LEADER_LIMIT.toNanos());
-    throw new MembershipRefused(
+    throw MembershipRefused.unfinished(
         "the change for %s was not confirmed, and may still be made: %s"
             .formatted(member.name(), obstacle));
   }

@@ -25,6 +25,9 @@ public sealed interface Applied {
   /** The bindings of these switches have changed. */
   record Rebound(List<SwitchId> switches) implements Applied {}
 
+  /** Nothing but the state of a call has changed, or another attempt at that call came first. */
+  record Noted() implements Applied {}
+
   /** An administrator's change was made, or refused. */
   record Administered(Optional<Refusal> refusal) implements Applied {}
 }

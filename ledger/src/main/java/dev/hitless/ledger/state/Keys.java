@@ -69,6 +69,19 @@ final class Keys {
         : text("r" + tenant + " \0" + Base64.getEncoder().encodeToString(Sha256.of(id)));
   }
 
+  static byte[] callState(byte[] call) {
+    return ByteBuffer.allocate(2 + call.length).put(text("ys")).put(call).array();
+  }
+
+  static byte[] callQueue(boolean ofOperators) {
+    return text(ofOperators ? "yo" : "ya");
+  }
+
+  /** Holds the key of a call's state. */
+  static byte[] callInQueue(boolean ofOperators, long place) {
+    return ByteBuffer.allocate(10).put(callQueue(ofOperators)).putLong(place).array();
+  }
+
   static byte[] requestIdUsage(String account) {
     return text("I" + account);
   }

@@ -13,6 +13,8 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.CallNote;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.ledger.Refusal;
@@ -48,6 +50,7 @@ public final class Ledger {
   private final Administration administration;
   private final Tenants tenants;
   private final Marks marks;
+  private final CallStates calls;
   private Ownership ownership;
 
   /** Takes up the state that the store holds. */
@@ -57,6 +60,7 @@ public final class Ledger {
     archive = new Archive(store);
     recentCommits = new RecentCommits(store);
     administration = new Administration(store);
+    calls = new CallStates(store);
     marks = new Marks(store, Marks.MAX_RECORDS, Marks.MAX_EPOCHS);
     byte[] map = store.get(Keys.OWNERSHIP);
     ownership =
@@ -80,7 +84,10 @@ public final class Ledger {
     return switch (record.getKindCase()) {
       case OWNERSHIP -> reassign(record.getOwnership());
       case TENANT -> quarantines().awaitsRestore() ? new Applied.Stale() : advance(record);
-      case ADMIN -> administer(record);
+      case ADMIN ->
+          record.getAdmin().hasCall() && ownership.level() >= FormatLevel.SECOND_RELEASE
+              ? administerOnce(record)
+              : administer(record);
       case RESTORE -> restore(record);
       case TICK -> tick(record);
       case BINDINGS -> bindings().apply(record.getBindings(), fabric(), fabricRevision());
@@ -123,6 +130,24 @@ public final class Ledger {
     Applied applied = age.tick(record, ownership);
     if (applied instanceof Applied.Ticked) {
       archive.trim(age.ms(), retentionOf(record), this::tenantOrUnborn);
+    }
+    return applied;
+  }
+
+  /** A refused change leaves nothing for its request id, since its author may try another way. */
+  private Applied administerOnce(LedgerRecord record) {
+    CallNote note = record.getAdmin().getCall();
+    if (!calls.isAsRead(note)) {
+      return new Applied.Noted();
+    } else if (record.getAdmin().getKindCase() == AdminRecord.KindCase.KIND_NOT_SET) {
+      calls.keep(note);
+      return new Applied.Noted();
+    }
+    Applied applied = administer(record);
+    if (note.hasState()
+        && applied instanceof Applied.Administered(Optional<Refusal> refusal)
+        && refusal.isEmpty()) {
+      calls.keep(note);
     }
     return applied;
   }
@@ -250,6 +275,11 @@ public final class Ledger {
   /** A live view. */
   public Quarantines quarantines() {
     return administration.quarantines();
+  }
+
+  /** A live view. */
+  public CallStates calls() {
+    return calls;
   }
 
   public Archive archive() {

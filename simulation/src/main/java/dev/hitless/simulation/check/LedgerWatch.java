@@ -90,7 +90,7 @@ final class LedgerWatch {
           ledger
               .tenants()
               .forEach(tenant -> requireValid(histories.apply(tenant.id()), ledger.fabric()));
-      case Applied.Reassigned _, Applied.Ticked _, Applied.Rebound _ -> {}
+      case Applied.Reassigned _, Applied.Ticked _, Applied.Rebound _, Applied.Noted _ -> {}
     }
     if (disk.applied() % AUDIT_EVERY_RECORDS == 0) {
       audit();
