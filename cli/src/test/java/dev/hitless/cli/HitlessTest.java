@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class HitlessTest {
@@ -62,6 +64,27 @@ class HitlessTest {
   void unknownFieldInAChangeIsNamed() throws IOException {
     Path file = Files.writeString(scratch.resolve("c.json"), "{\"tenant\": \"a\", \"putt\": {}}");
     assertThat(inProcess("apply", "-f", file.toString()).exitedWith(1)).contains("c.json", "putt");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "apply | {'tenant': 'a', 'put': {'rules': [], 'rules': []}} | Duplicate field 'rules'",
+        "apply | {'tenant': 'a', 'put': {}}, 'delete': {}} | not valid JSON",
+        "apply | {'tenant': 'a', 'baseVersion': 1, 'base_version': 2} | given twice",
+        "plan | {'tenant': 'a'} {'tenant': 'b'} | there is more after",
+        "fabric apply | {'switches': [], 'switches': []} | Duplicate field 'switches'"
+      })
+  void aFileThatTheApiWouldRefuseIsNotSent(String command, String json, String complaint)
+      throws IOException {
+    Path file = Files.writeString(scratch.resolve("c.json"), json.replace('\'', '"'));
+    String[] words =
+        Stream.concat(Stream.of(command.split(" ")), Stream.of("-f", file.toString()))
+            .toArray(String[]::new);
+
+    assertThat(inProcess(words).exitedWith(1)).contains("c.json", complaint);
   }
 
   @Test

@@ -2,9 +2,10 @@ package dev.hitless.cli.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import com.google.protobuf.util.JsonFormat;
+import dev.hitless.controller.api.JsonReader;
+import dev.hitless.controller.api.ProblemException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -38,13 +39,13 @@ public final class TextFiles {
     }
   }
 
+  /** As strictly as the API reads a request. */
   public static <B extends Message.Builder> B parseJson(Path file, String text, B builder) {
     try {
-      JsonFormat.parser().merge(text, builder);
+      JsonReader.read(new ByteArrayInputStream(text.getBytes(UTF_8)), builder, _ -> {});
       return builder;
-    } catch (InvalidProtocolBufferException e) {
-      String problem = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-      throw CommandFailure.notSent(file + ": " + problem.replaceAll("[\\w.]+Exception: ", ""));
+    } catch (ProblemException e) {
+      throw CommandFailure.notSent(file + ": " + e.getMessage());
     }
   }
 }

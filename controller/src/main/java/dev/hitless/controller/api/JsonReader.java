@@ -11,6 +11,7 @@ import com.google.protobuf.Message;
 import dev.hitless.wire.api.CommitRequest;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.BitSet;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Reads a request in protobuf's JSON mapping. Protobuf's own parser accepts text that isn't JSON,
  * builds a tree of the whole body first, and doesn't say which of 200,000 rules is at fault.
  */
-final class JsonReader {
+public final class JsonReader {
   private static final JsonFactory JSON =
       JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
@@ -35,7 +36,8 @@ final class JsonReader {
     this.parser = parser;
   }
 
-  static void read(InputStream body, Message.Builder into, LongConsumer charge) {
+  /** Throws a {@link ProblemException} that names the fault. */
+  public static void read(InputStream body, Message.Builder into, LongConsumer charge) {
     try (JsonParser parser = JSON.createParser(body)) {
       parser.nextToken();
       new JsonReader(parser, charge).readObject(into);
@@ -58,6 +60,7 @@ final class JsonReader {
 
   private Message.Builder readObject(Message.Builder into) throws IOException {
     require(parser.hasToken(JsonToken.START_OBJECT), "must be a JSON object");
+    var given = new BitSet();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       JsonToken value = parser.nextToken();
       if (into instanceof CommitRequest.Builder && WORKLOAD_FIELDS.contains(name)) {
@@ -67,6 +70,8 @@ final class JsonReader {
       FieldDescriptor field =
           Fields.named(into.getDescriptorForType(), name)
               .orElseThrow(() -> invalid(Fields.unknownIn(into.getDescriptorForType())));
+      require(!given.get(field.getIndex()), "is given twice, in two spellings");
+      given.set(field.getIndex());
       if (value == JsonToken.VALUE_NULL) {
         continue;
       }
