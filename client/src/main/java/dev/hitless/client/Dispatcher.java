@@ -62,7 +62,16 @@ final class Dispatcher {
     idleTicks = 0;
     turn++;
     budget.earn();
-    call.advance(System.nanoTime());
+    advance(call, System.nanoTime());
+  }
+
+  /** An exception would cancel the ticks, and with them every other call's retries and time-out. */
+  private static void advance(Call<?> call, long nowNanos) {
+    try {
+      call.advance(nowNanos);
+    } catch (RuntimeException e) {
+      call.fail(CallFailure.unknown("the client failed: " + e));
+    }
   }
 
   private void tick() {
@@ -79,7 +88,7 @@ final class Dispatcher {
       if (readyLinks > readyBefore) {
         call.hurry(nowNanos);
       }
-      call.advance(nowNanos);
+      advance(call, nowNanos);
     }
   }
 

@@ -18,6 +18,18 @@ record Timing(Duration patience, Duration attemptLimit, Optional<Duration> hedge
   private static final Duration COLLECTION = Duration.ofSeconds(1);
   private static final Duration PER_BYTE = Duration.ofNanos(500);
 
+  /** As good as for ever, and short enough to count in nanoseconds. */
+  private static final Duration MAX_WAIT = Duration.ofDays(36_500);
+
+  Timing {
+    patience = clamped(patience);
+    attemptLimit = clamped(attemptLimit);
+  }
+
+  private static Duration clamped(Duration time) {
+    return time.isNegative() ? Duration.ZERO : time.compareTo(MAX_WAIT) > 0 ? MAX_WAIT : time;
+  }
+
   static Timing unhedged(Duration patience) {
     return new Timing(patience, patience, Optional.empty());
   }

@@ -66,6 +66,18 @@ class HitlessClientTest {
   }
 
   @Test
+  void anEndlessPatienceStopsNeitherItsCallNorAnother() {
+    assertThat(client.commit(CHANGE, Duration.ofMillis(Long.MAX_VALUE)))
+        .succeedsWithin(LONG)
+        .isInstanceOf(Committed.class);
+
+    cluster.forEach(each -> each.behaviour = HANG);
+    assertThat(client.commit(CHANGE, Duration.ofMillis(100)))
+        .succeedsWithin(LONG)
+        .isInstanceOf(Unknown.class);
+  }
+
+  @Test
   void commitDoesNotWaitOutAPause() {
     assertSurvives(CHANGE, FakeController::pause);
   }

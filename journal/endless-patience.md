@@ -1,0 +1,9 @@
+# One very long patience stopped the Java client's timer (C8)
+
+**How it showed.** After a commit with `Duration.ofMillis(Long.MAX_VALUE)`, no call of that client was retried, hedged or timed out again.
+
+**Cause.** `toNanos()` overflowed in the dispatcher's tick, and an exception cancels a scheduled task.
+
+**Fix.** `Timing` counts anything longer than a century as a century. A call that throws all the same ends as unknown, and the others go on.
+
+**Test.** `HitlessClientTest.anEndlessPatienceStopsNeitherItsCallNorAnother`. The review's script no longer shows the bug. The fix costs nothing.
