@@ -120,3 +120,4 @@ a commit of this repository. Read the first two entries first.
 - [A controller that woke undid an administrator's later change (A2, C4, A7)](late-admin-call.md)
 - [`apply` committed part of a faulty file (A8)](apply-faulty-file.md)
 - [One very long patience stopped the Java client's timer (C8)](endless-patience.md)
+- [A watch passed over commits and said that it had missed none (C5)](watch-skips.md)

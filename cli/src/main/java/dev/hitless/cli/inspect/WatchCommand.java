@@ -28,7 +28,9 @@ public final class WatchCommand extends OperatorCommand implements Runnable {
     while (remaining > 0 && !out().checkError()) {
       WatchBatch batch = session().call(OperatorGrpc.getWatchMethod(), request.build());
       if (batch.getMissedSome()) {
-        err().println("Some commits were missed here. The tenants' histories have them.");
+        err()
+            .println(
+                "Some commits were missed here. The tenants' histories have those that are still kept.");
       }
       batch.getCommitsList().stream()
           .limit(remaining)

@@ -7,25 +7,42 @@ import dev.hitless.controller.api.SharedRun;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.RecentCommits;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.api.WatchBatch;
 import dev.hitless.wire.api.WatchRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Long polls for commits. The cursor counts the cluster's commits, so any controller takes it. */
 final class Watches {
+  private static final Pattern CURSOR = Pattern.compile("(\\d{1,18})(-\\d{1,18}|)");
   private static final int FIRST_BATCH = 20;
   private static final int LARGEST_BATCH = 1_000;
   private static final Duration POLL_PERIOD = Duration.ofMillis(100);
   private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration SHARED_LOOK_AGE = Duration.ofMillis(50);
 
-  /** All the commits that the ledger remembers, of which the last has that number. */
-  private record Look(List<RecentCommits.Made> commits, long through) {
+  /**
+   * All the commits that the ledger remembers, of which the last has that number.
+   *
+   * @param history ends every cursor, since a restore takes the count back. It is empty before the
+   *     first restore, and while an older release may be given the cursor
+   */
+  private record Look(
+      List<RecentCommits.Made> commits, long through, String history, boolean held) {
     static Look at(Ledger ledger) {
       RecentCommits recent = ledger.recentCommits();
-      return new Look(recent.after(recent.forgotten(), Integer.MAX_VALUE), recent.count());
+      long accepted = ledger.quarantines().acceptedEpoch().value();
+      boolean named = accepted > 0 && ledger.ownership().level() >= FormatLevel.SECOND_RELEASE;
+      return new Look(
+          recent.after(recent.forgotten(), Integer.MAX_VALUE),
+          recent.count(),
+          named ? "-" + accepted : "",
+          ledger.quarantines().isHeld());
     }
 
     long forgotten() {
@@ -42,7 +59,7 @@ final class Watches {
   private final BooleanSupplier ready;
   // All who ask or wait share their looks, so that their number costs the deciding thread nothing.
   private final SharedRun<Look> current;
-  private Look shared = new Look(List.of(), 0);
+  private Look shared = new Look(List.of(), 0, "", false);
   private long sharedAtNanos = System.nanoTime() - SHARED_LOOK_AGE.toNanos();
 
   Watches(Desk desk, BooleanSupplier ready) {
@@ -55,7 +72,14 @@ final class Watches {
     Look look = Desk.await(current.next(), LOOK_TIMEOUT);
     long latest = look.through;
     boolean fresh = request.getCursor().isEmpty();
-    long cursor = fresh ? Math.max(0, latest - FIRST_BATCH) : cursor(request.getCursor(), latest);
+    OptionalLong start =
+        fresh
+            ? OptionalLong.of(Math.max(0, latest - FIRST_BATCH))
+            : cursor(request.getCursor(), look);
+    if (start.isEmpty()) {
+      return WatchBatch.newBuilder().setMissedSome(true).setCursor(latest + look.history).build();
+    }
+    long cursor = start.getAsLong();
     long patienceMs =
         request.hasTimeoutMs() ? Integer.toUnsignedLong(request.getTimeoutMs()) : 10_000;
     long deadline = System.nanoTime() + Duration.ofMillis(Math.min(patienceMs, 60_000)).toNanos();
@@ -71,9 +95,11 @@ final class Watches {
           || !visible.isEmpty()
           || System.nanoTime() - deadline >= 0
           || !ready.getAsBoolean()) {
-        return describe(visible)
-            .setMissedSome(missedSome && !fresh)
-            .setCursor(Long.toString(cursor))
+        WatchBatch.Builder batch = describe(visible);
+        boolean trimmed = batch.getCommitsCount() < visible.size();
+        return batch
+            .setMissedSome((missedSome || trimmed) && !fresh)
+            .setCursor(cursor + look.history)
             .build();
       }
       Desk.pause(POLL_PERIOD);
@@ -113,10 +139,17 @@ final class Watches {
     return shared;
   }
 
-  private static long cursor(String text, long latest) {
-    if (!text.matches("\\d{1,18}") || Long.parseLong(text) > latest) {
-      throw ProblemException.invalid("cursor must be from an earlier answer of this cluster");
+  /** Empty if it counts the commits of a history that has been lost. */
+  private static OptionalLong cursor(String text, Look look) {
+    Matcher parts = CURSOR.matcher(text);
+    if (parts.matches()) {
+      long count = Long.parseLong(parts.group(1));
+      if (!parts.group(2).equals(look.history) || (look.held && count > look.through)) {
+        return OptionalLong.empty();
+      } else if (count <= look.through) {
+        return OptionalLong.of(count);
+      }
     }
-    return Long.parseLong(text);
+    throw ProblemException.invalid("cursor must be from an earlier answer of this cluster");
   }
 }
