@@ -121,3 +121,4 @@ a commit of this repository. Read the first two entries first.
 - [`apply` committed part of a faulty file (A8)](apply-faulty-file.md)
 - [One very long patience stopped the Java client's timer (C8)](endless-patience.md)
 - [A watch passed over commits and said that it had missed none (C5)](watch-skips.md)
+- [A huge version got a 503, and `..` could be committed but not looked up (C, "Small")](odd-version-and-id.md)

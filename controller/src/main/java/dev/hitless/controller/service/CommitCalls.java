@@ -38,6 +38,9 @@ final class CommitCalls {
     if (Rollback.isReserved(requestId)) {
       throw ProblemException.invalid(
           "a requestId that begins unconfirmed-VERSION- is for automatic rollbacks. Use another");
+    } else if (("/" + requestId + "/").contains("/../")) {
+      throw ProblemException.invalid(
+          "a requestId with .. as a path segment couldn't be looked up or cancelled. Use another");
     }
     Call.Builder call =
         about(request.getTenant(), requestId)

@@ -166,9 +166,9 @@ final class Policies {
   Difference diff(GetDiffRequest request) {
     TenantView view = view(request.getTenant());
     int to = request.hasToVersion() ? request.getToVersion() : view.tenant().version().value();
-    int from = request.hasFromVersion() ? request.getFromVersion() : Math.max(0, view.before(to));
     LargeAnswers.awaitTurn();
     Policy after = view.policyAt(to);
+    int from = request.hasFromVersion() ? request.getFromVersion() : Math.max(0, view.before(to));
     return PolicyWriter.difference(view.policyAt(from).differenceTo(after))
         .setFromVersion(from)
         .setToVersion(to)

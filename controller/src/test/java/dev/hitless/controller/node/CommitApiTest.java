@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -39,6 +40,28 @@ class CommitApiTest {
         .mapToObj(
             "{'switch': '%s', 'priority': %%d, 'action': {'drop': true}}".formatted(on)::formatted)
         .collect(joining(",", "{'rules': [", "]}"));
+  }
+
+  @Test
+  void aDiffToAVersionBeyondAnyIsNotFound() {
+    one.commit("far", "{}").ok();
+
+    Rest.Reply reply = one.get("/v1/tenants/far/diff?toVersion=2147483648");
+
+    assertThat(reply.problem(404, "NOT_FOUND")).contains("is yet to come");
+  }
+
+  @Test
+  void aRequestIdIsTakenOnlyIfAPathCanNameIt() {
+    for (String id : List.of("..", "a/../b", "../b", "a/..")) {
+      one.commit("dots", "{'requestId': '%s'}".formatted(id)).problem(400, "INVALID");
+    }
+    for (String id : List.of(".", "...", "a..b", "a/./b", "a/..b", "a//b", "/")) {
+      one.commit("dots", "{'requestId': '%s'}".formatted(id)).ok();
+      String escaped = id.replace("/", "%2F").replace(".", "%2E");
+      assertThat(one.get("/v1/tenants/dots/commits/" + escaped).ok().get("requestId").asText())
+          .isEqualTo(id);
+    }
   }
 
   @Test

@@ -1,0 +1,9 @@
+# A huge version got a 503, and `..` could be committed but not looked up (C, "Small")
+
+**How it showed.** `diff?toVersion=2147483648` got "this controller failed". The request ids `..` and `a/../b` committed, but the HTTP server refuses
+such a path, so they could be neither looked up nor cancelled.
+
+**Cause and fix.** `Policies.diff` asked for the version before, which overflowed, ahead of the check that the version exists. It now checks first.
+A commit whose id has `..` as a path segment gets a 400, which speaks for that request only. Over gRPC, older ones can still be looked up.
+
+**Tests.** `CommitApiTest.aDiffToAVersionBeyondAnyIsNotFound` and `aRequestIdIsTakenOnlyIfAPathCanNameIt`. The review had no script. The cost is those few ids.
