@@ -1,7 +1,6 @@
 package dev.hitless.cli.admin;
 
 import dev.hitless.cli.output.Table;
-import dev.hitless.cli.output.Words;
 import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
@@ -61,7 +60,9 @@ public final class RestoreCommand extends AdminCommand implements Runnable {
     if (confirm) {
       try {
         awaitEndOfHold();
-      } catch (CompletionException e) {
+      } catch (CompletionException | CommandFailure e) {
+        // The list of tenants can't be had again.
+        print(plan, () -> describe(plan));
         throw new CommandFailure(
             Exit.UNKNOWN, "the restore is confirmed, but its end was not seen: " + e.getMessage());
       }
@@ -83,7 +84,7 @@ public final class RestoreCommand extends AdminCommand implements Runnable {
     }
   }
 
-  private static String describe(RestorePlan plan) {
+  static String describe(RestorePlan plan) {
     Table summary =
         new Table()
             .row("The ledger's epoch", plan.getLedgerEpoch())
@@ -97,9 +98,7 @@ public final class RestoreCommand extends AdminCommand implements Runnable {
             plan.getRewritesList(),
             each ->
                 List.of(
-                    each.getSwitch(),
-                    each.getUnknownSlices(),
-                    Words.some(each.getChangedTenantsList())));
+                    each.getSwitch(), each.getUnknownSlices(), all(each.getChangedTenantsList())));
     return summary
         + (plan.getRewritesCount() == 0 ? "" : "\n" + rewrites)
         + plan.getWarningsList().stream()

@@ -85,9 +85,23 @@ public final class Archive {
                     .build());
   }
 
-  /** Who made a version, why and from what; cheaper than {@link #step}. */
+  /**
+   * Who made a version, why and from what; cheaper than {@link #step}. One that a restore made has
+   * no request id, and the source of the version that it went back to.
+   */
   public Optional<Provenance> provenance(Tenant tenant, Version version) {
-    return storedStep(tenant.number(), version).map(Step::getProvenance);
+    return storedStep(tenant.number(), version)
+        .map(
+            step ->
+                step.getRequestId().isEmpty()
+                    ? step.getProvenance().toBuilder()
+                        .setSource(sourceOf(tenant, before(version, step)))
+                        .build()
+                    : step.getProvenance());
+  }
+
+  private String sourceOf(Tenant tenant, Version version) {
+    return provenance(tenant, version).map(Provenance::getSource).orElse("");
   }
 
   /** The version that this one was made from. Numbers are skipped after a restore. */
