@@ -13,6 +13,7 @@ import dev.hitless.policy.SwitchId;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -76,7 +77,9 @@ final class PacketOptions {
   /** Takes the network file that the tenant's version was compiled from; empty if none. */
   Sending resolve(String networkFile) {
     int destination =
-        to.matches(ADDRESS) ? Prefix.parse(to).address() : hostIn(endpoint(to, networkFile));
+        to.matches(ADDRESS)
+            ? Prefix.parse(to).address()
+            : hostIn(endpoint(to, networkFile), networkFile);
     Matcher attachment = ATTACHMENT.matcher(from);
     if (attachment.matches()) {
       return new Sending(
@@ -88,7 +91,7 @@ final class PacketOptions {
     return new Sending(
         new Port(sender.switchId(), sender.attachment().port()),
         sender.attachment().vlan(),
-        packet(hostIn(sender), destination));
+        packet(source == null ? hostIn(sender, networkFile) : 0, destination));
   }
 
   private Packet packet(int defaultSource, int destination) {
@@ -140,12 +143,27 @@ final class PacketOptions {
     return endpoints.get(names.indexOf(name));
   }
 
-  private static int hostIn(Endpoint endpoint) {
+  /** An address that is this endpoint's, and no narrower one's. */
+  private int hostIn(Endpoint endpoint, String networkFile) {
     Prefix prefix = endpoint.address();
-    return switch (prefix.length()) {
-      case 0 -> Prefix.parse(SOMEWHERE).address();
-      case 32 -> prefix.address();
-      default -> prefix.address() + 1;
-    };
+    List<Prefix> narrower =
+        NetworkReader.read(tenant, networkFile).endpoints().stream()
+            .map(Endpoint::address)
+            .filter(other -> other.length() > prefix.length() && prefix.overlaps(other))
+            .toList();
+    int usual = prefix.length() == 0 ? Prefix.parse(SOMEWHERE).address() : prefix.address() + 1;
+    // Every gap begins just after a narrower prefix, or where this one does.
+    return Stream.of(
+            Stream.of(usual),
+            narrower.stream().map(other -> (other.address() | ~other.mask()) + 1),
+            Stream.of(prefix.address()))
+        .flatMap(hosts -> hosts)
+        .filter(host -> prefix.contains(host) && narrower.stream().noneMatch(n -> n.contains(host)))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                CommandFailure.notSent(
+                    "every address of %s belongs to a narrower endpoint. Name one of those"
+                        .formatted(endpoint.name())));
   }
 }
