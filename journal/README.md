@@ -124,3 +124,4 @@ a commit of this repository. Read the first two entries first.
 - [A huge version got a 503, and `..` could be committed but not looked up (C, "Small")](odd-version-and-id.md)
 - [A restore named only five tenants of each switch, and lost their network files (A9)](restore-hid-tenants.md)
 - [`trace` and `probe` followed another endpoint (A11)](trace-other-endpoint.md)
+- [`trace` said "Delivered", and `switch show` "active", over a dead link (K17)](trace-over-dead-link.md)

@@ -125,10 +125,7 @@ class KnownCablingBugsIT implements PlaneListener {
     Finished trace = lab.run("trace cut --from leaf-2:%d:12 --to 10.0.0.2".formatted(HOSTS));
 
     assertThat(trace.out()).contains("leaf-2");
-    KnownBug.shows(
-        "K17",
-        "Delivered",
-        () -> assertThat(trace.out().lines()).noneMatch(line -> line.startsWith("Delivered")));
+    assertThat(trace.out().lines()).noneMatch(line -> line.startsWith("Delivered"));
   }
 
   @Test

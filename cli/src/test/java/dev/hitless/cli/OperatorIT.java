@@ -89,7 +89,11 @@ class OperatorIT {
 
     assertThat(lab.run("get").succeeded()).containsPattern("bank +1 ");
     assertThat(lab.run("get raw").succeeded()).contains("setDscp=12 output=49");
-    assertThat(lab.run("switch show leaf-1").succeeded()).contains("bank", "spine-1:1");
+    assertThat(lab.run("switch show leaf-1").succeeded())
+        .contains("bank", "spine-1:1", "not-draining");
+    assertThat(lab.run("trace bank --from teller --to accounts --port 8443").succeeded())
+        .contains("By the policy it would be delivered at leaf-3")
+        .doesNotContain("Delivered");
     assertThat(lab.run("status").succeeded())
         .contains("Fullest table", "agents on " + Release.NAME);
     assertThat(lab.run("fabric remove leaf-3").exitedWith(REFUSED)).contains("bank");

@@ -45,9 +45,9 @@ public final class Words {
     return 100 * used / Math.max(1, capacity) + "%";
   }
 
-  /** The state of a switch or a link. */
+  /** All that the fabric says of a switch or a link, which may be dead either way. */
   public static String draining(boolean draining) {
-    return draining ? "draining" : "active";
+    return draining ? "draining" : "not-draining";
   }
 
   public static String time(Timestamp time) {

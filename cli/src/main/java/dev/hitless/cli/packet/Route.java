@@ -75,13 +75,27 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
 
   /** Gives the exit code. */
   int print(OperatorCommand command) {
+    return print(command, ending);
+  }
+
+  /** For a route that was worked out. Nothing says that its links work. */
+  int printAsForecast(OperatorCommand command) {
+    return print(
+        command,
+        delivered
+            ? ending.replace("Delivered", "By the policy it would be delivered")
+                + " To test the path: hitless probe"
+            : ending);
+  }
+
+  private int print(OperatorCommand command, String lastLine) {
     if (command.wantsJson()) {
       command.out().println(JsonFiles.MAPPER.valueToTree(this).toPrettyString());
     } else {
       Table table = Table.of("SWITCH IN VERSION PRIORITY ACTION MATCH", hops, Route::cells);
       command
           .out()
-          .printf("%s: %s%n%n%s%s%n", tenant, packet, hops.isEmpty() ? "" : table + "\n", ending);
+          .printf("%s: %s%n%n%s%s%n", tenant, packet, hops.isEmpty() ? "" : table + "\n", lastLine);
     }
     return (delivered ? Exit.OK : Exit.DROPPED).code();
   }

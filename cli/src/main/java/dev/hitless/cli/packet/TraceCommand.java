@@ -52,7 +52,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
     boolean delivered = journey.ending() == Journey.Ending.DELIVERED;
     return new Route(
             options.tenant(), Route.describe(sending.packet()), steps, delivered, ending(journey))
-        .print(this);
+        .printAsForecast(this);
   }
 
   private static Policy policyOf(TenantPolicy stored) {
