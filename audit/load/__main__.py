@@ -1,0 +1,171 @@
+"""Loads a lab, breaks it, records what clients and packets see, and judges the record against docs/verdicts.md.
+
+Run it from the root of a built checkout. Every controller, agent and switch is a process of its own. It needs ovs-ofctl and cc.
+It exits with 0 if nothing was found, 1 if something was, and 2 if the run couldn't be made. Unless it is 0, the record and the logs are kept.
+The seed fixes the schedule of faults, but not the timing.
+"""
+
+import argparse
+import asyncio
+import json
+import multiprocessing
+import random
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from pathlib import Path
+
+from . import forgeries, judge, model, observe
+from .clients import Clients
+from .faults import LANES, Faults, until
+
+
+async def drive(options, folder, note):
+    lab = json.loads((folder / "lab/lab.json").read_text())
+    clients, spawn = Clients(lab, options.leaves, options.seed, note), multiprocessing.get_context("spawn")
+    faults, sending, stop = Faults(folder / "lab", lab, clients, note), spawn.Event(), spawn.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
+    observers = [spawn.Process(target=observe.probe, args=(lab, options.leaves, options.probe_rate, folder / "probes.txt", sending, stop)),
+                 spawn.Process(target=observe.dumps, args=(lab, folder / "dumps.jsonl", stop))]
+    try:
+        [observer.start() for observer in observers]
+        for tenant in model.NAMES:
+            draft = clients.draft(tenant, change={} if tenant.startswith("fill") else None)
+            clients.ids.append((tenant, draft["id"]))
+            if (answer := await clients.send(draft, 60_000))[0] != 200:
+                raise RuntimeError(f"the first commit of {tenant} got {answer}")
+        for n in range(options.bulk):  # Each tenant stays below the 64 MiB at which history is cut.
+            draft = clients.draft(f"bulk{n // 40}", change={"source": random.randbytes(500_000).hex()})
+            clients.ids.append((draft["tenant"], draft["id"]))
+            await clients.send(draft, 60_000)
+        await asyncio.sleep(1)
+        sending.set()
+        began, undertaker = time.time(), asyncio.ensure_future(faults.undertaker())
+        note({"k": "run", "t0": began, "dataplane": options.dataplane, "leaves": options.leaves, "seed": options.seed})
+        for work in (clients.operators(options.rate), clients.watcher(), clients.pager(), clients.administrator(), clients.stopwatch(), *map(clients.reader, clients.ports)):
+            clients.spawn(work)
+
+        async def lane(index, act, gap):
+            rng, at, under_way = random.Random(f"{index} {options.seed}"), 0, []
+            deck = [name for name, weight in LANES[index].items() if name in options.faults for _ in range(weight)]
+            while deck and (at := at + rng.uniform(.1, 1.9) * gap * options.gap) < options.seconds:
+                await asyncio.sleep(began + at - time.time())
+                if not under_way or not hand:
+                    hand = rng.sample(deck, len(deck))
+                print(f"{at:6.1f} {hand[-1]}", flush=True)
+                under_way.append(clients.spawn(act(hand.pop(), random.Random(rng.random()))))
+            await asyncio.gather(asyncio.sleep(began + options.seconds - time.time()), *under_way)
+        await asyncio.gather(lane(0, faults.of_controllers, 10), lane(1, faults.of_switches, 5))
+        await asyncio.sleep(8)
+        clients.running = False
+        await until(lambda: not clients.tasks, 90)
+        await settle(clients, faults, lab, note)
+        sending.clear()
+        await asyncio.sleep(2)
+        undertaker.cancel()
+        if clients.errors or not all(observer.is_alive() for observer in observers):
+            raise (clients.errors or [RuntimeError("an observer died")])[0]
+    finally:
+        stop.set()
+        [observer.join(30) for observer in observers]
+
+
+async def settle(clients, faults, lab, note):
+    """With no fault left and no commit to nudge it, all must come to rest. Then every tenant commits once more, and is read whole."""
+    async def look_up(share):
+        for tenant, id in share:
+            await clients.insist("lookup", "GET", f"/v1/tenants/{tenant}/commits/{id}", seconds=end - time.time(), tenant=tenant, id=id, final=True)
+
+    async def quiet():
+        reads = [await clients.call("tenant", "GET", f"/v1/tenants/{t}", tenant=t) for t in model.NAMES]
+        busy = (await clients.call("activity", "GET", "/v1/activity"))[1]
+        state[:] = [{k: r.get(k) for k in ("tenant", "version", "inForceVersion", "confirmBy", "message")} for status, r in reads
+                    if status != 200 or r["version"] != r["inForceVersion"] or "confirmBy" in r] + busy.get("commits", [busy]) + busy.get("pins", [])
+        return not state or await asyncio.sleep(.5)
+    await asyncio.gather(*(faults.ready(name, 60) for name in clients.ports))
+    end, state = time.time() + 40, []
+    await asyncio.gather(*(look_up(clients.ids[i::16]) for i in range(16)))
+    await until(quiet, 40) or faults.trouble("never-settles", f"40 s after the last fault: {state[:4]}")
+    await asyncio.sleep(3)
+    for switch in lab["switches"]:
+        note((observe.dump(switch, {}) or {"k": "trouble", "name": "never-settles", "text": f"{switch['id']} gives no dump", "t0": time.time()}) | {"final": True})
+    for at in clients.ports:
+        await clients.insist("cluster", "GET", "/v1/cluster", at=at, final=True)
+    await asyncio.gather(*(clients.send(clients.draft(t, change={}), 20_000, "COLLECTED", last=True) for t in model.NAMES))
+    for tenant in sorted({tenant for tenant, _ in clients.ids}):
+        page = ""
+        while page is not None:
+            status, answer = await clients.insist("history", "GET", f"/v1/tenants/{tenant}/history?pageSize=1000&pageToken={page}", tenant=tenant, final=True, page=page)
+            status in (200, 404) or faults.trouble("never-settles", f"the history of {tenant} got {status} {answer}")
+            page = answer.get("nextPageToken")
+
+
+def record(options, folder):
+    hitless = str(Path("hitless").resolve())
+    (folder / "w").mkdir()
+    (folder / "w/fabric.json").write_text(json.dumps(model.fabric(options.leaves)))
+    try:
+        up = subprocess.run([hitless, "lab", "up", "--dir", folder / "lab", "--workload", folder / "w", "--relays", "--switches-per-process", "1",
+                             "--dataplane", options.dataplane, "--controller-option=--warm-up-ms=0", *options.lab_option], capture_output=True, text=True)
+        if up.returncode:
+            raise RuntimeError(up.stdout + up.stderr)
+        with open(folder / "record.jsonl", "w") as file:
+            asyncio.run(drive(options, folder, lambda event: print(json.dumps(event), file=file)))
+    finally:
+        subprocess.run([hitless, "lab", "down", "--dir", folder / "lab"], capture_output=True)
+        (folder / "lab/logs").exists() and (folder / "lab/logs").rename(folder / "logs")
+        shutil.rmtree(folder / "lab", ignore_errors=True), shutil.rmtree(folder / "w")
+
+
+def main():
+    every = [name for lane in LANES for name in lane]
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    add = parser.add_argument
+    add("--seed", type=int, default=1)
+    add("--seconds", type=int, default=150, help="for how long faults begin (150)")
+    add("--dataplane", choices=("builtin", "ovs"), default="builtin")
+    add("--faults", default="all", help="all, none, a list with commas, or all,-hang,-reboot. They are: " + " ".join(every))
+    add("--gap", type=float, default=1, help="stretches the time between faults; at 1, a controller's comes every 10 s and a switch's every 5 s")
+    add("--rate", type=int, default=50, help="commits a second (50)")
+    add("--probe-rate", type=int, help="probes a second (2,000, and 600 on Open vSwitch)")
+    add("--leaves", type=int, default=4, help="4 or more. Above 16, one tenant has edges that IN_FORCE doesn't wait for")
+    add("--bulk", type=int, default=0, metavar="MB", help="commit this much first. From about 200 on, an empty disk is filled from a snapshot")
+    add("--lab-option", action="append", default=[], help="for `lab up`, such as --lab-option=--controller-option=--grace-ms=200")
+    add("--allow", default="", help="findings, with commas, that are printed but don't fail the run")
+    add("--keep", type=Path, metavar="FOLDER", help="record in this new folder, and keep it")
+    add("--judge", type=Path, metavar="FOLDER", help="judge a record that was kept")
+    add("--forge", action="store_true", help="also falsify the record in many ways, each of which the judge must notice")
+    add("--show", type=int, default=3, help="examples of each finding (3)")
+    options = parser.parse_args()
+    words = options.faults.split(",")
+    if unknown := {word.lstrip("-") for word in words} - {"all", "none", *every}:
+        parser.error(f"no such fault: {unknown}")
+    options.faults = [name for name in every if (name in words or "all" in words) and "-" + name not in words]
+    options.probe_rate = options.probe_rate or (600 if options.dataplane == "ovs" else 2000)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    folder = (options.judge or options.keep or Path(tempfile.mkdtemp(prefix="under-load-"))).resolve()
+    try:
+        if not options.judge:
+            folder.mkdir(parents=True, exist_ok=not options.keep)
+            record(options, folder)
+        judged = judge.Judge(judge.load(folder))
+        found = judge.report(judged, options.show) - set(options.allow.split(","))
+        if options.forge and not forgeries.all_noticed(judged):
+            raise RuntimeError("the judge missed a forgery")
+    except (Exception, KeyboardInterrupt, asyncio.CancelledError):
+        traceback.print_exc()
+        print(f"The run could not be made. See {folder}")
+        return 2
+    if not (found or options.judge or options.keep):
+        shutil.rmtree(folder)
+    print(f"FAILED: {', '.join(sorted(found))}. Judge it again with --judge {folder}" if found else "PASSED")
+    return 1 if found else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

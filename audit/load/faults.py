@@ -1,0 +1,328 @@
+"""Faults. Each begins when it is due, whatever else is going on, and records spans of these kinds:
+
+  controller  it may be of no use, until it is ready again     asleep  that controller is paused or being stopped
+  mute        the switch's agent may not serve or be heard      frozen  the switch holds its packets and answers
+  off         the switch is off, until it is started            boot    from then until its agent serves
+  link        that link carries nothing                         damage  rules were deleted behind the agent's back
+  overload    the controllers are flooded or starved            evicted what enters at that switch may be dropped
+  detour      one controller is cut from those switches         upgrade the agent is being replaced, which excuses nothing
+
+Processes get real signals. Cuts, slow disks and losses of power go to the lab's fault server, as `hitless lab fault` sends them.
+"""
+
+import asyncio
+import collections
+import contextlib
+import itertools
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from asyncio import sleep
+
+from . import model, observe
+
+# name: weight. Each lane has a schedule of its own.
+LANES = [{"kill": 3, "old-disk": 2, "empty-disk": 2, "kill-two": 1, "kill-all": 1, "pause": 3, "zombie": 3, "isolate": 3, "cut": 3, "power": 3,
+          "stop": 2, "stop-two": 1, "upgrade": 1, "slow-disk": 3, "amnesia": 2, "flood": 1, "starve": 2, "handover": 1},
+         {"agent-kill": 4, "agent-pause": 2, "agent-upgrade": 3, "cut-control": 2, "slow-control": 2, "cut-switches": 2, "hang": 3,
+          "switch-pause": 2, "hang-dead-agent": 2, "hang-new-stream": 2, "reboot": 2, "reboot-switch": 1, "reboot-all": 1, "cut-link": 1, "tamper": 1, "evict": 1}]
+
+
+def stat(pid):
+    try:
+        with open(f"/proc/{pid}/stat") as file:
+            return file.read().rpartition(")")[2].split()
+    except OSError:
+        return None
+
+
+def alive(process):
+    fields = stat(process["pid"])
+    return bool(fields) and int(fields[19]) == process["startTicks"] and (fields[0] != "Z" or fields[17] != "1")
+
+
+def send(process, number):
+    with contextlib.suppress(ProcessLookupError):
+        alive(process) and os.kill(process["pid"], number)
+
+
+async def until(test, seconds):
+    end = time.time() + seconds
+    while not (found := await test() if asyncio.iscoroutinefunction(test) else test()) and time.time() < end:
+        await sleep(.05)
+    return found
+
+
+class Faults:
+    def __init__(self, folder, lab, clients, note):
+        self.dir, self.lab, self.clients, self.note = folder, lab, clients, note
+        names = {json.loads(file.read_text())["pid"]: file.stem for file in (folder / "pids").glob("*.json")}
+        self.controllers, self.switches = list(clients.ports), clients.switches
+        self.agent = {s["id"]: names[s["agentPid"]] for s in lab["switches"]}
+        self.switch = {s["id"]: names[s["pid"]] for s in lab["switches"]}
+        self.locks, self.paused, self.numbers = collections.defaultdict(asyncio.Lock), collections.Counter(), itertools.count(101)
+        self.lost_disk, self.children = {}, []
+        for switch in self.switches:
+            shutil.copytree(folder / "state/agents" / switch, folder / "state/old" / switch)
+
+    # Processes, by their files in the lab's pids/, which are kept true so that `lab down` and the relays find them.
+
+    def process(self, name):
+        return json.loads((self.dir / "pids" / f"{name}.json").read_text())
+
+    def start(self, name, command=None):
+        command = command or self.process(name)["command"]
+        with open(self.dir / "logs" / f"{name}.log", "a") as log:
+            child = subprocess.Popen(command, cwd=self.dir, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+        self.children.append(child)
+        (self.dir / "draft").write_text(json.dumps({"pid": child.pid, "startTicks": int(stat(child.pid)[19]), "command": command}))
+        (self.dir / "draft").rename(self.dir / "pids" / f"{name}.json")
+
+    async def end(self, name, number=signal.SIGKILL):
+        process = self.process(name)
+        alive(process) or self.trouble("crash", f"{name} had stopped by itself")
+        send(process, number)
+        if not await until(lambda: not alive(process), 60):
+            self.trouble("no-exit", f"{name} still ran 60 s after signal {number}")
+            await self.end(name)
+
+    async def freeze(self, names, seconds):
+        processes = [self.process(name) for name in names]
+        for process in processes:
+            self.paused[process["pid"]] += 1
+            send(process, signal.SIGSTOP)
+        await sleep(seconds)
+        for process in processes:
+            self.paused[process["pid"]] -= 1
+            self.paused[process["pid"]] or send(process, signal.SIGCONT)
+
+    def trouble(self, name, text):
+        self.note({"k": "trouble", "name": name, "text": text, "t0": time.time()})
+
+    async def undertaker(self):
+        """Notes a process that stopped by itself, and starts it again so that the run goes on."""
+        while True:
+            await sleep(.5)
+            for node, name in [(c, c) for c in self.controllers] + list(self.agent.items()) + list(self.switch.items()):
+                if not self.locks[node].locked() and not alive(self.process(name)):
+                    last = (self.dir / "logs" / f"{name}.log").read_text().splitlines()[-1:]
+                    self.trouble("crash", f"{name} stopped by itself: {last}")
+                    self.start(name)
+                    await sleep(5)
+
+    @contextlib.contextmanager
+    def span(self, do, who, *kinds):
+        span = {"k": "span", "do": do, "who": list(who), "t0": time.time()}
+        try:
+            yield span
+        finally:
+            for kind in kinds:
+                self.note(span | {"kind": kind, "t1": time.time()})
+
+    async def server(self, kind, who, seconds, **fault):
+        with self.span(fault["do"], who, *kind.split()) as span:
+            reader, writer = await asyncio.open_unix_connection(self.dir / "fault-server.control")
+            writer.write(json.dumps(fault | {"forMs": int(seconds * 1000)}).encode() + b"\n")
+            answer = json.loads(await reader.readline())
+            writer.close()
+            if fault["do"] == "cutBetween" and "switches" in fault:
+                self.note(span | {"kind": "detour", "who": fault["switches"], "t1": time.time()})
+            if not answer["done"]:
+                self.trouble("lab", answer["message"])
+            if not who:  # Of two that are cut from each other, one stays with the majority.
+                hit = re.findall(r"\bc\d\b", answer["message"])
+                span["who"] = hit[:1] if fault["do"] == "cutBetween" else hit or self.controllers
+
+    # Controllers.
+
+    async def leader(self):
+        for at in self.controllers:
+            if found := (await self.clients.http(at, "GET", "/v1/cluster", patience=.3))["body"].get("leader"):
+                return found
+        return self.controllers[0]
+
+    async def victims(self, rng, count=1):
+        order, first = rng.sample(self.controllers, 3), rng.random() < .5 and await self.leader()
+        return sorted(order, key=lambda name: name != first)[:count]
+
+    async def ready(self, name, seconds=180):
+        async def test():
+            return (await self.clients.http(name, "GET", "/readyz", patience=1))["status"] == 200
+        return await until(test, seconds) or self.trouble("never-ready", f"{name} was not ready within {seconds} s")
+
+    async def restart(self, do, name, away, number=signal.SIGKILL, disk="kept"):
+        """`away` is seconds, or what to do meanwhile. Only one disk is lost at a time, until its controller is ready."""
+        with contextlib.ExitStack() as spans:
+            async with self.locks[name]:
+                span = spans.enter_context(self.span(do, [name], "controller"))
+                with self.span(do, [name], "asleep"):
+                    await self.end(name, number)
+                own, old = self.dir / "state/controllers" / name, self.dir / "state/old" / name
+                disk = "kept" if set(self.lost_disk) - {name} else disk
+                span["do"] += f", disk {disk}"
+                if disk != "kept":
+                    self.lost_disk[name] = span
+                    shutil.rmtree(own), shutil.rmtree(self.dir / "state/syncs" / name / "synced")
+                    (self.dir / "state/syncs" / name / "synced").mkdir()
+                    disk == "old" and shutil.copytree(old, own)
+                elif name not in self.lost_disk:  # The next old disk is as this stop left it.
+                    shutil.rmtree(old), shutil.copytree(own, old)
+                await (away() if callable(away) else sleep(away))
+                self.start(name)
+            if await self.ready(name) and self.lost_disk.get(name) is span:
+                del self.lost_disk[name]
+
+    async def pause(self, do, name, seconds):
+        with self.span(do, [name], "controller", "asleep"):
+            await self.freeze([name], seconds)
+
+    async def of_controllers(self, do, rng):
+        away, length, role = rng.uniform(0, 3), rng.uniform(1, 8), rng.choice(("leader", "leader", "follower"))
+        names = await self.victims(rng, 3)
+        if do in ("kill", "kill-two", "kill-all", "old-disk", "empty-disk"):
+            disk = do[:-5] if do.endswith("-disk") else "kept"
+            await asyncio.gather(*(self.restart(do, name, away, disk=disk) for name in names[:{"kill-two": 2, "kill-all": 3}.get(do, 1)]))
+        elif do == "pause":
+            await self.pause(do, names[0], length)
+        elif do == "zombie":  # Its last orders are held up, and arrive after its successors'.
+            leader = await self.leader()
+            held = asyncio.ensure_future(self.server("controller", [], 2, do="cutBetween", target="leader", switches=self.switches))
+            await sleep(.25)
+            await asyncio.gather(held, self.pause(do, leader, 10))
+        elif do == "isolate":
+            await self.server("controller", [], length, do="isolateController", target=role)
+        elif do == "cut":
+            await self.server("controller", [], length, do="cutBetween", target=role, other="follower")
+        elif do == "slow-disk":
+            await self.server("controller", [], length, do="slowDisk", target=rng.choice((role, role, "all")), delayMs=rng.choice((50, 300, 1500)))
+        elif do == "power":
+            async with self.locks["c1"], self.locks["c2"], self.locks["c3"]:
+                await self.server("controller asleep", [], away, do="powerLoss", target=rng.choice((role, "all")))
+        elif do == "stop":
+            await self.restart(do, names[0], away, signal.SIGTERM, rng.choice(("kept", "kept", "old", "empty")))
+        elif do == "upgrade":
+            for name in names:
+                await self.restart(do, name, 0, signal.SIGTERM)
+        elif do == "stop-two":  # One is away while another stops cleanly and comes back, or is killed.
+            second = self.restart(do, names[1], away, rng.choice((signal.SIGTERM, signal.SIGTERM, signal.SIGKILL)), rng.choice(("kept", "kept", "old")))
+            second = asyncio.ensure_future(self.clients.later(3, second))
+            await self.restart(do, names[0], lambda: asyncio.wait([second], timeout=12), signal.SIGTERM)
+            await second
+        elif do == "amnesia":  # Only two have the last commits. One loses its disk and one sleeps, and then the third is back.
+            stale = await self.leader()
+            forgetful, sleeper = [name for name in names if name != stale]
+            cut = asyncio.ensure_future(self.server("controller", [], 4, do="isolateController", target="leader"))
+            await sleep(3.5)
+            await asyncio.gather(cut, self.pause(do, sleeper, 10), self.restart(do, forgetful, 0, disk=rng.choice(("old", "empty"))))
+        elif do == "flood":
+            with self.span(do, self.controllers, "overload"):
+                await self.clients.flood(5)
+        elif do == "starve":  # A flood, while one controller or all run for a tenth of the time.
+            async def stutter(names):
+                for _ in range(40):
+                    await self.freeze(names, .18)
+                    await sleep(.02)
+            with self.span(do, self.controllers, "overload"):
+                await asyncio.gather(self.clients.flood(7), stutter(names[:rng.choice((1, 3))]))
+        elif do == "handover":
+            with self.span(do, names[:1], "controller"):
+                for resume in (False, True):
+                    await self.clients.insist("handover", "POST", f"/v1/cluster/controllers/{names[0]}/handover", {"resume": resume}, seconds=60)
+                    await sleep(away)
+
+    # Switches and agents.
+
+    def start_agent(self, switch):
+        name = f"agents-{next(self.numbers)}"
+        command = [re.sub(r"^(--witness=.*/).*", rf"\g<1>{name}", word) for word in self.process(self.agent[switch])["command"]]
+        self.start(name, [word for word in command if not word.startswith("--control-socket")])
+        self.agent[switch] = name
+
+    async def serving(self, switch, since):
+        def test():
+            file = self.dir / "logs/witness" / self.agent[switch]
+            return file.exists() and any(int(at) / 1e6 > since for at in re.findall(r"(\d+) \S+ serving", file.read_text()))
+        await until(test, 120) or self.trouble("never-serves", f"the agent of {switch} did not serve within 120 s")
+
+    def lose_agent_disk(self, switch, disk):
+        if disk != "kept":
+            self.note({"k": "forgets", "switch": switch, "t0": time.time()})
+            shutil.rmtree(self.dir / "state/agents" / switch, ignore_errors=True)
+            disk == "old" and shutil.copytree(self.dir / "state/old" / switch, self.dir / "state/agents" / switch)
+
+    async def kill_agent(self, do, switch, meanwhile, disk="kept"):
+        with contextlib.ExitStack() as spans:
+            async with self.locks[switch]:
+                span = spans.enter_context(self.span(f"{do}, disk {disk}", [switch], "mute"))
+                await self.end(self.agent[switch])
+                self.lose_agent_disk(switch, disk)
+                await meanwhile
+                self.start_agent(switch)
+            await self.serving(switch, span["t0"])
+
+    async def hang(self, do, switch, seconds, with_agent=False):
+        with self.span(do, [switch], "frozen", "mute"):
+            await self.freeze([self.switch[switch]] + [self.agent[switch]] * with_agent, seconds)
+
+    async def of_switches(self, do, rng, switch=None):
+        switch, length = switch or rng.choice(self.switches + list(model.SPINES) * (len(self.switches) // 6)), rng.uniform(.3, 7)
+        some = rng.sample(self.switches, rng.randint(1, 3))
+        if do == "agent-kill":
+            await self.kill_agent(do, switch, sleep(length / 2), rng.choice(("kept", "kept", "old", "empty")))
+        elif do == "agent-pause":
+            with self.span(do, [switch], "mute"):
+                await self.freeze([self.agent[switch]], length)
+        elif do == "agent-upgrade":  # It excuses nothing, unless the old agent is paused through it.
+            async with self.locks[switch]:
+                name, old, sleepy = self.agent[switch], self.process(self.agent[switch]), rng.random() < .3
+                with self.span(do, [switch], "mute" if sleepy else "upgrade") as span:
+                    self.start_agent(switch)
+                    await asyncio.gather(self.freeze([name] * sleepy, 5 * sleepy), self.serving(switch, span["t0"]))
+                if not await until(lambda: not alive(old), 30):
+                    self.trouble("no-exit", f"{name}, the old agent of {switch}, still ran 30 s after its successor served")
+                    await self.end(name)
+        elif do == "cut-control":
+            await self.server("mute", [switch], length, do="cutControl", switches=[switch])
+        elif do == "slow-control":
+            await self.server("mute", some, length, do="slowControl", switches=some, delayMs=rng.choice((50, 200, 700)))
+        elif do == "cut-switches":
+            await self.server("controller", [], length, do="cutBetween", target=rng.choice(("leader", "follower")), switches=some)
+        elif do in ("hang", "switch-pause"):
+            await self.hang(do, switch, length, do == "switch-pause")
+        elif do == "hang-dead-agent":
+            await self.kill_agent(do, switch, self.hang(do, switch, length / 4))
+        elif do == "hang-new-stream":  # It freezes just as its agent goes back from a relayed stream to a direct one.
+            await self.server("controller", [], 3, do="cutBetween", target=rng.choice(("leader", "follower")), switches=[switch])
+            await self.hang(do, switch, length / 3)
+        elif do in ("reboot", "reboot-switch"):  # The second spares the agent.
+            async with self.locks[switch]:
+                with self.span(do, [switch], "off"):
+                    await self.end(self.switch[switch])
+                    if do == "reboot":
+                        await self.end(self.agent[switch])
+                        self.lose_agent_disk(switch, rng.choice(("empty", "empty", "old", "kept")))
+                    await sleep(length / 3)
+                    self.start(self.switch[switch])
+                    do == "reboot" and self.start_agent(switch)
+            with self.span(do, [switch], "boot") as span:
+                await self.serving(switch, span["t0"])
+        elif do == "reboot-all":
+            await asyncio.gather(*(self.of_switches("reboot", rng, one) for one in self.switches))
+        elif do == "cut-link":
+            leaf, spine = rng.choice(model.leaves(4)), rng.choice(model.SPINES)
+            await self.server("link", [f"{leaf} {spine}"], length / 2, do="cutLink", switch=leaf, port=48 + model.number(spine))
+        elif do == "evict":  # It forwards on, and stamps versions that are collected elsewhere.
+            leaf = rng.choice(model.leaves(4))
+            with self.span(do, [leaf], "evicted"):
+                cut = asyncio.ensure_future(self.server("mute", [leaf], 9, do="cutControl", switches=[leaf]))
+                await sleep(4)
+                await asyncio.gather(cut, self.clients.call("evict", "POST", f"/v1/switches/{leaf}/evict", {}))
+        elif do == "tamper":  # The agent sleeps for a moment, so that probes and dumps meet the damage.
+            with self.span(do, [switch], "damage", "mute"):
+                target = next(s["openflow"] for s in self.lab["switches"] if s["id"] == switch)
+                await asyncio.gather(self.freeze([self.agent[switch]], 1.5), asyncio.to_thread(
+                    observe.ofctl, target, "del-flows", f"table=5,ip,nw_dst={model.dst(switch if switch.startswith('leaf') else 'leaf-1')}"))

@@ -1,0 +1,95 @@
+"""Shows that the judge can fail: each forgery changes one thing in a record, and must add the finding that it is named for."""
+
+import multiprocessing
+
+from . import judge, model
+
+
+def calls(j, what, test=lambda c: True):
+    found = [c for c in j.ok(what) if test(c)]
+    return found[len(found) // 2]
+
+
+def probe(j, tenant="hot"):
+    """A probe that arrived at once, far from any fault of a switch, after the tenant's 20th version."""
+    streams = model.streams(j.run["leaves"])
+    return next(p for p in j.probes if len(p) == 3 and streams[p[0]][3] == [tenant] and p[2][0] - p[1] < .1 and j.in_force[tenant](p[1]) > 20
+                and not j.during("frozen off boot link damage", p[1] - 12, p[1] + 3) and not any(r[0] < p[1] < r[1] + 9 for rs in j.rebuilds.values() for r in rs))
+
+
+def arrive(p, field, value):
+    p[2] = p[2][0], p[2][1][:field] + (value,) + p[2][1][field + 1:]
+
+
+def as_under(j, version):
+    p = probe(j)
+    p[2] = p[2][0], model.forward(j.policy["hot"][version], *model.streams(j.run["leaves"])[p[0]][:3])[1]
+
+
+def dump(j, test=lambda d: True):
+    return next(d for d in reversed(j.of["dump"]) if d["switch"] == "spine-1" and test(d))
+
+
+def number(j, tenant):
+    return next(n for n, t in j.numbers.items() if t == tenant)
+
+
+def lose_the_last(j):
+    next(c for c in j.ok("history") if c.get("final") and c["tenant"] == "hot")["body"]["versions"].pop(0)
+
+
+def swap(j):
+    versions = next(c for c in j.ok("history") if c.get("final") and c["tenant"] == "hot")["body"]["versions"]
+    versions[0]["version"], versions[40]["version"] = versions[40]["version"], versions[0]["version"]
+
+
+def refuse(j, reason, message):
+    """The last commit of `still` was made when all was well."""
+    c = next(c for c in j.calls["commit"] if c.get("last") and c["tenant"] == "still")
+    c.update(status=422, body={"reason": reason, "message": message, "requestId": c["id"]}, t1=c["t0"] + c["timeout"])
+
+
+FORGERIES = {
+    "mix": lambda j: arrive(p := probe(j), 4, p[2][1][4] ^ 9),
+    "leak": lambda j: arrive(probe(j), 3, model.mac("warm", 2)),
+    "stale-packet": lambda j: as_under(j, 1),
+    "refused-took-effect": lambda j: arrive(probe(j), 3, model.mac("hot", next(c["n"] for (t, _), c in j.refused.items() if t == "hot" and "n" in c))),
+    "dropped": lambda j: probe(j).pop(),
+    "flow-missing": lambda j: dump(j, lambda d: d.get("final"))["flows"][number(j, "still")].clear(),
+    "tables-not-exact": lambda j: dump(j, lambda d: d.get("final"))["flows"].update({"77777": ["t 3"]}),
+    "not-collected": lambda j: dump(j)["flows"][number(j, "hot")].append("m 1 100 " + model.mac("hot", 1)),
+    "rewritten": lambda j: dump(j)["packets"].update({number(j, "still"): -1}),
+    "old-epoch": lambda j: next(e for e in reversed(j.of["witness"]) if e["did"] == "accepted")["numbers"].insert(0, 1),
+    "lost-commit": lose_the_last,
+    "version-order": swap,
+    "two-outcomes": lambda j: calls(j, "lookup", lambda c: c["body"]["version"] > 1)["body"].update(version=1),
+    "reused-id": lambda j: calls(j, "commit").update(n=1),
+    "stale-read": lambda j: calls(j, "tenant", lambda c: c["tenant"] == "hot" and "old" not in c)["body"].update(version=1),
+    "wrong-read": lambda j: calls(j, "tenant")["body"].update(digest="0"),
+    "watch": lambda j: calls(j, "watch", lambda c: len(c["body"]["commits"]) > 3 and c["body"]["commits"][0]["tenant"] == "hot")["body"]["commits"].pop(0),
+    "token": lambda j: next(c for c in reversed(j.calls["tenant"]) if "key" in c and c["status"] == 401).update(status=404, old=1),
+    "wrong-refusal": lambda j: refuse(j, "TIMED_OUT", ""),
+    "wrong-reason": lambda j: refuse(j, "INVALID", ""),
+    "committed-late": lambda j: [c.update(w=c["w"] - 60) for c in j.calls["commit"] if c.get("last")],
+}
+
+
+def noticed(name):
+    """In a process of its own, with its own copy of the record."""
+    try:
+        FORGERIES[name](honest)
+    except (StopIteration, IndexError, KeyError):
+        return "this record has nothing to forge it from"
+    events, probes = honest.record
+    record = events, probes if name in ("mix", "leak", "stale-packet", "refused-took-effect", "dropped") else []
+    return "noticed" if len(judge.Judge(record).found[name]) > len(honest.found[name]) else "MISSED"
+
+
+def all_noticed(judged):
+    global honest
+    honest = judged
+    with multiprocessing.get_context("fork").Pool(4, maxtasksperchild=1) as pool:
+        results = pool.map(noticed, FORGERIES, 1)
+    for name, result in zip(FORGERIES, results):
+        print(f"forged {name}: {result}")
+    return "MISSED" not in results
