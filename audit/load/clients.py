@@ -89,8 +89,9 @@ class Clients:
         self.tls, self.token, self.note, self.count = ssl.create_default_context(cafile=lab["ca"]), lab["token"], note, count
         self.rng = random.Random(f"clients {seed}")
         self.changes, self.serial, self.switches = Changes(self.rng, count), itertools.count(1), [s["id"] for s in lab["switches"]]
+        self.call_ids = itertools.count()
         self.idle, self.version, self.open = collections.defaultdict(list), collections.Counter(), collections.Counter()
-        self.ids, self.tasks, self.running, self.errors = [], set(), True, []
+        self.ids, self.tasks, self.running, self.errors, self.revision = [], set(), True, [], 1
 
     def spawn(self, work):
         task = asyncio.ensure_future(work)
@@ -101,7 +102,7 @@ class Clients:
     def any(self):
         return self.rng.choice(list(self.ports))
 
-    async def http(self, at, method, path, body=None, patience=4, token=None):
+    async def http(self, at, method, path, body=None, patience=4, token=None, call_id=None):
         """One request, never repeated. `w` is when it had been written, and a status of 0 is no answer."""
         call, writer = {"at": at, "t0": time.time(), "status": 0, "body": {}}, None
 
@@ -111,7 +112,8 @@ class Clients:
                 self.idle[at].pop()[1].transport.abort()
             reader, writer = self.idle[at].pop()[:2] if self.idle[at] else await asyncio.open_connection("127.0.0.1", self.ports[at], ssl=self.tls)
             data = b"" if body is None else json.dumps(body).encode()
-            writer.write(f"{method} {path} HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer {token or self.token}\r\n"
+            named = f"Hitless-Request-Id: {call_id}\r\n" if call_id else ""
+            writer.write(f"{method} {path} HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer {token or self.token}\r\n{named}"
                          f"Content-Type: application/json\r\nContent-Length: {len(data)}\r\n\r\n".encode() + data)
             call["w"] = time.time()
             head = (await reader.readuntil(b"\r\n\r\n")).decode().lower()
@@ -134,10 +136,11 @@ class Clients:
             writer.transport.abort()
         return call | {"t1": time.time()}
 
-    async def call(self, what, method, path, body=None, at=None, patience=4, key=None, **facts):
+    async def call(self, what, method, path, body=None, at=None, patience=4, key=None, call_id=None, **facts):
         """The same, recorded. Policies are recorded as digests."""
-        call = await self.http(at or self.any(), method, path, body, patience, key and key[1])
+        call = await self.http(at or self.any(), method, path, body, patience, key and key[1], call_id)
         answer = call["body"]
+        self.revision = answer.get("revision", self.revision)
         kept = {k: v for k, v in answer.items() if k not in ("rules", "attachments", "source", "plan", "put", "delete", "secret", "shardOwners", "topTenants")}
         if call["status"] == 200 and what == "tenant":
             kept["digest"] = model.digest(model.items(answer))
@@ -154,10 +157,17 @@ class Clients:
             await asyncio.sleep(self.rng.uniform(.05, .4))
         return answer
 
-    def draft(self, tenant, id=None, change=None):
+    async def administer(self, what, method, path, body=None, **facts):
+        """An administrator's change, under one request id for all its attempts."""
+        return await self.insist(what, method, path, body, call_id=f"a{next(self.call_ids)}", **{"patience": 20, "seconds": 60} | facts)
+
+    def draft(self, tenant, id=None, change=None, whole=False, bad=False, unconditional=False):
+        """With `whole` it replaces the policy, on any version. `bad` says that the caller will spoil it."""
         n = next(self.serial)
+        if whole:
+            change = {"replace": True, "put": self.changes.whole(tenant, n, model.ring(tenant, self.count)), "bad": bad}
         change = self.changes.make(tenant, n, self.version[tenant]) if change is None else change
-        if self.version[tenant] and self.rng.random() < .08 and self.running:
+        if self.version[tenant] and self.rng.random() < .08 and self.running and not (whole or unconditional):
             change["baseVersion"] = self.version[tenant]
         bad, id = change.pop("bad", False), id or f"r{n}"
         self.note({"k": "request", "tenant": tenant, "id": id, "n": n, "bad": bad, "change": {k: v for k, v in change.items() if k != "source"}})
@@ -259,7 +269,7 @@ class Clients:
     async def administrator(self):
         """Makes a token, commits with it before, during and after its revocation, and edits the fabric."""
         for turn in itertools.takewhile(lambda _: self.running, itertools.count()):
-            edit = {"drainLinks" if turn % 2 else "undrainLinks": [{"switch": SPINES[0], "port": 99}]}
+            edit = {"drainLinks" if turn % 2 else "undrainLinks": [{"switch": SPINES[0], "port": model.EDITED_PORT}]}
             await self.call("edit", "POST", "/v1/fabric/edits", edit, draining=bool(turn % 2))
             status, made = await self.call("token", "POST", "/v1/tokens", {"name": f"k{turn}", "role": "OPERATOR", "tenants": ["keyed"]}, name=f"k{turn}")
             if status != 200:

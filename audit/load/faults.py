@@ -5,6 +5,7 @@
   off         the switch is off, until it is started            boot    from then until its agent serves
   link        that link carries nothing                         damage  rules were deleted behind the agent's back
   overload    the controllers are flooded or starved            evicted what enters at that switch may be dropped
+  clock       that controller's wall clock is wrong
   detour      one controller is cut from those switches         upgrade the agent is being replaced, which excuses nothing
 
 Processes get real signals. Cuts, slow disks and losses of power go to the lab's fault server, as `hitless lab fault` sends them.
@@ -22,9 +23,11 @@ import signal
 import subprocess
 import time
 from asyncio import sleep
+from pathlib import Path
 
 from . import model, observe
 
+ROOT = Path(__file__).resolve().parents[2]
 # name: weight. Each lane has a schedule of its own.
 LANES = [{"kill": 3, "old-disk": 2, "empty-disk": 2, "kill-two": 1, "kill-all": 1, "pause": 3, "zombie": 3, "isolate": 3, "cut": 3, "power": 3,
           "stop": 2, "stop-two": 1, "upgrade": 1, "slow-disk": 3, "amnesia": 2, "flood": 1, "starve": 2, "handover": 1},
@@ -58,14 +61,16 @@ async def until(test, seconds):
 
 
 class Faults:
-    def __init__(self, folder, lab, clients, note):
-        self.dir, self.lab, self.clients, self.note = folder, lab, clients, note
+    def __init__(self, folder, lab, clients, note, build=ROOT):
+        self.dir, self.lab, self.clients, self.note, self.build = folder, lab, clients, note, build
+        self.class_path, self.more_members = None, []  # What a process gets at its next start.
         names = {json.loads(file.read_text())["pid"]: file.stem for file in (folder / "pids").glob("*.json")}
         self.controllers, self.switches = list(clients.ports), clients.switches
         self.agent = {s["id"]: names[s["agentPid"]] for s in lab["switches"]}
         self.switch = {s["id"]: names[s["pid"]] for s in lab["switches"]}
         self.locks, self.paused, self.numbers = collections.defaultdict(asyncio.Lock), collections.Counter(), itertools.count(101)
         self.lost_disk, self.children = {}, []
+        self.quick_start = f"-XX:+AutoCreateSharedArchive -XX:SharedArchiveFile={folder}/commands.jsa -Xlog:disable"
         for switch in self.switches:
             shutil.copytree(folder / "state/agents" / switch, folder / "state/old" / switch)
 
@@ -75,12 +80,39 @@ class Faults:
         return json.loads((self.dir / "pids" / f"{name}.json").read_text())
 
     def start(self, name, command=None):
-        command = command or self.process(name)["command"]
+        command = list(command or self.process(name)["command"])
+        if self.class_path and name not in self.switch.values():
+            command[command.index("-cp") + 1] = self.class_path
+        more = self.more_members * (name in self.controllers)
         with open(self.dir / "logs" / f"{name}.log", "a") as log:
-            child = subprocess.Popen(command, cwd=self.dir, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+            child = subprocess.Popen(command + more, cwd=self.dir, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
         self.children.append(child)
-        (self.dir / "draft").write_text(json.dumps({"pid": child.pid, "startTicks": int(stat(child.pid)[19]), "command": command}))
+        self.remember(name, command, {"pid": child.pid, "startTicks": int(stat(child.pid)[19])})
+
+    def remember(self, name, command, process=None):
+        (self.dir / "draft").write_text(json.dumps((process or self.process(name)) | {"command": command}))
         (self.dir / "draft").rename(self.dir / "pids" / f"{name}.json")
+
+    def port(self, name, kind):
+        return next(int(word.rpartition(":")[2]) for word in self.process(name)["command"] if word.startswith(f"--{kind}-listen="))
+
+    def disk(self, name):
+        return self.dir / "state/controllers" / name
+
+    def empty_disk(self, name):
+        shutil.rmtree(self.disk(name))
+        if (synced := self.dir / "state/syncs" / name / "synced").exists():
+            shutil.rmtree(synced), synced.mkdir()
+
+    async def command(self, *words, must=False):
+        """The exit code and the output of `hitless`."""
+        words = [*map(str, words)] + ["--lab", str(self.dir)] * (words[0] != "certs")
+        child = await asyncio.create_subprocess_exec(self.build / "hitless", *words, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                                                     stderr=subprocess.STDOUT, env=os.environ | {"HITLESS_JAVA_OPTS": self.quick_start})
+        said = (await child.communicate())[0].decode().strip()
+        if must and child.returncode:
+            raise RuntimeError(f"hitless {' '.join(words)} exited with {child.returncode}: {said}")
+        return child.returncode, said
 
     async def end(self, name, number=signal.SIGKILL):
         process = self.process(name)
@@ -91,11 +123,12 @@ class Faults:
             await self.end(name)
 
     async def freeze(self, names, seconds):
+        """For that many seconds, or while that is done."""
         processes = [self.process(name) for name in names]
         for process in processes:
             self.paused[process["pid"]] += 1
             send(process, signal.SIGSTOP)
-        await sleep(seconds)
+        await (seconds() if callable(seconds) else sleep(seconds))
         for process in processes:
             self.paused[process["pid"]] -= 1
             self.paused[process["pid"]] or send(process, signal.SIGCONT)
@@ -103,14 +136,16 @@ class Faults:
     def trouble(self, name, text):
         self.note({"k": "trouble", "name": name, "text": text, "t0": time.time()})
 
+    def last_words(self, name):
+        return (self.dir / "logs" / f"{name}.log").read_text().splitlines()[-1:]
+
     async def undertaker(self):
         """Notes a process that stopped by itself, and starts it again so that the run goes on."""
         while True:
             await sleep(.5)
             for node, name in [(c, c) for c in self.controllers] + list(self.agent.items()) + list(self.switch.items()):
                 if not self.locks[node].locked() and not alive(self.process(name)):
-                    last = (self.dir / "logs" / f"{name}.log").read_text().splitlines()[-1:]
-                    self.trouble("crash", f"{name} stopped by itself: {last}")
+                    self.trouble("crash", f"{name} stopped by itself: {self.last_words(name)}")
                     self.start(name)
                     await sleep(5)
 
@@ -145,6 +180,13 @@ class Faults:
                 return found
         return self.controllers[0]
 
+    async def serving_controller(self):
+        async def find():
+            for name in self.controllers:
+                if (await self.clients.http(name, "GET", "/v1/fabric", patience=.5))["status"] == 200:
+                    return name
+        return await until(find, 30)
+
     async def victims(self, rng, count=1):
         order, first = rng.sample(self.controllers, 3), rng.random() < .5 and await self.leader()
         return sorted(order, key=lambda name: name != first)[:count]
@@ -152,7 +194,7 @@ class Faults:
     async def ready(self, name, seconds=180):
         async def test():
             return (await self.clients.http(name, "GET", "/readyz", patience=1))["status"] == 200
-        return await until(test, seconds) or self.trouble("never-ready", f"{name} was not ready within {seconds} s")
+        return await until(test, seconds) or self.trouble("never-ready", f"{name} was not ready within {seconds} s: {self.last_words(name)}")
 
     async def restart(self, do, name, away, number=signal.SIGKILL, disk="kept"):
         """`away` is seconds, or what to do meanwhile. Only one disk is lost at a time, until its controller is ready."""
@@ -161,16 +203,15 @@ class Faults:
                 span = spans.enter_context(self.span(do, [name], "controller"))
                 with self.span(do, [name], "asleep"):
                     await self.end(name, number)
-                own, old = self.dir / "state/controllers" / name, self.dir / "state/old" / name
+                own, old = self.disk(name), self.dir / "state/old" / name
                 disk = "kept" if set(self.lost_disk) - {name} else disk
                 span["do"] += f", disk {disk}"
                 if disk != "kept":
                     self.lost_disk[name] = span
-                    shutil.rmtree(own), shutil.rmtree(self.dir / "state/syncs" / name / "synced")
-                    (self.dir / "state/syncs" / name / "synced").mkdir()
+                    self.empty_disk(name)
                     disk == "old" and shutil.copytree(old, own)
                 elif name not in self.lost_disk:  # The next old disk is as this stop left it.
-                    shutil.rmtree(old), shutil.copytree(own, old)
+                    shutil.rmtree(old, ignore_errors=True), shutil.copytree(own, old)
                 await (away() if callable(away) else sleep(away))
                 self.start(name)
             if await self.ready(name) and self.lost_disk.get(name) is span:
@@ -268,6 +309,22 @@ class Faults:
         with self.span(do, [switch], "frozen", "mute"):
             await self.freeze([self.switch[switch]] + [self.agent[switch]] * with_agent, seconds)
 
+    async def upgrade_agent(self, do, switch, sleepy=False, kind="upgrade"):
+        """It excuses nothing, unless the old agent is paused through it."""
+        async with self.locks[switch]:
+            await self.serving(switch, 0)  # Of two agents that start at once, either may be the later.
+            name, old = self.agent[switch], self.process(self.agent[switch])
+            with self.span(do, [switch], "mute" if sleepy else kind) as span:
+                self.start_agent(switch)
+                await asyncio.gather(self.freeze([name] * sleepy, 5 * sleepy), self.serving(switch, span["t0"]))
+            if not await until(lambda: not alive(old), 30):
+                self.trouble("no-exit", f"{name}, the old agent of {switch}, still ran 30 s after its successor served")
+                await self.end(name)
+
+    async def delete_rules(self, switch):
+        target = next(s["openflow"] for s in self.lab["switches"] if s["id"] == switch)
+        await asyncio.to_thread(observe.ofctl, target, "del-flows", f"table=5,ip,nw_dst={model.dst(switch if switch.startswith('leaf') else 'leaf-1')}")
+
     async def of_switches(self, do, rng, switch=None):
         switch, length = switch or rng.choice(self.switches + list(model.SPINES) * (len(self.switches) // 6)), rng.uniform(.3, 7)
         some = rng.sample(self.switches, rng.randint(1, 3))
@@ -276,15 +333,8 @@ class Faults:
         elif do == "agent-pause":
             with self.span(do, [switch], "mute"):
                 await self.freeze([self.agent[switch]], length)
-        elif do == "agent-upgrade":  # It excuses nothing, unless the old agent is paused through it.
-            async with self.locks[switch]:
-                name, old, sleepy = self.agent[switch], self.process(self.agent[switch]), rng.random() < .3
-                with self.span(do, [switch], "mute" if sleepy else "upgrade") as span:
-                    self.start_agent(switch)
-                    await asyncio.gather(self.freeze([name] * sleepy, 5 * sleepy), self.serving(switch, span["t0"]))
-                if not await until(lambda: not alive(old), 30):
-                    self.trouble("no-exit", f"{name}, the old agent of {switch}, still ran 30 s after its successor served")
-                    await self.end(name)
+        elif do == "agent-upgrade":
+            await self.upgrade_agent(do, switch, rng.random() < .3)
         elif do == "cut-control":
             await self.server("mute", [switch], length, do="cutControl", switches=[switch])
         elif do == "slow-control":
@@ -323,6 +373,4 @@ class Faults:
                 await asyncio.gather(cut, self.clients.call("evict", "POST", f"/v1/switches/{leaf}/evict", {}))
         elif do == "tamper":  # The agent sleeps for a moment, so that probes and dumps meet the damage.
             with self.span(do, [switch], "damage", "mute"):
-                target = next(s["openflow"] for s in self.lab["switches"] if s["id"] == switch)
-                await asyncio.gather(self.freeze([self.agent[switch]], 1.5), asyncio.to_thread(
-                    observe.ofctl, target, "del-flows", f"table=5,ip,nw_dst={model.dst(switch if switch.startswith('leaf') else 'leaf-1')}"))
+                await asyncio.gather(self.freeze([self.agent[switch]], 1.5), self.delete_rules(switch))

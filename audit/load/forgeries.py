@@ -2,7 +2,7 @@
 
 import multiprocessing
 
-from . import judge, model
+from . import model
 
 
 def calls(j, what, test=lambda c: True):
@@ -71,25 +71,63 @@ FORGERIES = {
     "wrong-refusal": lambda j: refuse(j, "TIMED_OUT", ""),
     "wrong-reason": lambda j: refuse(j, "INVALID", ""),
     "committed-late": lambda j: [c.update(w=c["w"] - 60) for c in j.calls["commit"] if c.get("last")],
+    "undone": lambda j: (r := next(r for r in j.of["race"] if r["reversed"] and r["after"] != r["value"])).update(after=r["value"]),
+    "exit-code": lambda j: next(a for a in j.of["apply"] if a["exit"] == 0).update(exit=3),
+    "members": lambda j: calls(j, "cluster", lambda c: c.get("final"))["body"]["controllers"].pop(),
+    "certificate": lambda j: next(k for k in j.of["knock"] if k["revoked"] and not k["answered"] and k["holder"] == "c9").update(answered=["RollCall"]),
+    "member-certificate": lambda j: next(k for k in j.of["knock"] if k["revoked"] and not k["answered"] and k["holder"] == "c2").update(answered=["Propose"]),
+    "protocol-zero": lambda j: j.of["zero"][0]["arrivals"].append((j.of["zero"][0]["t0"], ("leaf-1", 1, 100, model.mac("hot", 0), 0))),
 }
+
+
+def kept(j):
+    """The latest acknowledged commit of `hot` that was looked up at the end."""
+    return next(c for c in reversed(j.ok("commit")) if c["tenant"] == "hot" and not c.get("last") and not j.is_given_up(c))
+
+
+def arrived(j):
+    return next(p for p in reversed(j.probes) if len(p) == 3 and p[2][1][3].startswith(model.mac("hot", 0)[:6]))
+
+
+def silence(j):
+    j.record[0].append({"k": "span", "kind": "must-serve", "do": "forged", "who": [], "t0": j.run["t0"] - 60, "t1": j.run["t0"]})
+
+
+OF_DRILLS = {
+    "mix": lambda j: arrive(p := arrived(j), 4, p[2][1][4] ^ 9),
+    "leak": lambda j: arrive(arrived(j), 3, model.mac("warm", 2)),
+    "stale-packet": lambda j: (p := arrived(j)).__setitem__(2, (p[2][0], model.forward(model.items(j.requests[1]["change"]["put"]), *model.streams(j.run["leaves"])[p[0]][:3])[1])),
+    "dropped": lambda j: arrived(j).pop(),
+    "lost-commit": lambda j: j.by_id["hot", kept(j)["id"]][-1].update(status=404, body={}),
+    "reused-number": lambda j: kept(j)["body"].update(version=1),
+    "refused-took-effect": lambda j: kept(j).update(status=422, body={"reason": "TIMED_OUT"}),
+    "stale-read": lambda j: [c for c in j.ok("tenant") if c["tenant"] == "hot"][-1]["body"].update(version=1),
+    "wrong-read": lambda j: [c for c in j.ok("tenant") if c["tenant"] == "hot"][-1]["body"].update(digest="0"),
+    "token": lambda j: next(c for c in j.calls["misuse"] if c["status"] == 401).update(status=200),
+    "outage": silence,
+}
+
+
+def chosen():
+    return OF_DRILLS if honest.run.get("drills") else FORGERIES
 
 
 def noticed(name):
     """In a process of its own, with its own copy of the record."""
     try:
-        FORGERIES[name](honest)
+        chosen()[name](honest)
     except (StopIteration, IndexError, KeyError):
         return "this record has nothing to forge it from"
     events, probes = honest.record
     record = events, probes if name in ("mix", "leak", "stale-packet", "refused-took-effect", "dropped") else []
-    return "noticed" if len(judge.Judge(record).found[name]) > len(honest.found[name]) else "MISSED"
+    return "noticed" if len(type(honest)(record).found[name]) > len(honest.found[name]) else "MISSED"
 
 
 def all_noticed(judged):
     global honest
     honest = judged
     with multiprocessing.get_context("fork").Pool(4, maxtasksperchild=1) as pool:
-        results = pool.map(noticed, FORGERIES, 1)
-    for name, result in zip(FORGERIES, results):
+        results = pool.map(noticed, chosen(), 1)
+    for name, result in zip(chosen(), results):
         print(f"forged {name}: {result}")
     return "MISSED" not in results

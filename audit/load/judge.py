@@ -18,8 +18,11 @@ FINDINGS = {  # name: the promises of docs/verdicts.md that it breaks
     "lost-commit": "P2 P12 P13 P52", "two-outcomes": "P14 P15 P26", "reused-id": "P16", "version-order": "P17", "base-version": "P19",
     "wrongly-accepted": "P25 P30", "committed-late": "P20", "timed-out-early": "P20", "answered-late": "P21", "bad-rollback": "P27",
     "wrong-refusal": "P28", "waited-for-unchanged": "P28 P29", "wrong-reason": "P30 P42", "overload": "P44", "stale-read": "P12 P33 P34 P35",
-    "wrong-read": "P18 P25 P36", "watch": "P37", "shared-attachment": "P39", "token": "P63 P64", "odd-answer": "P11",
+    "wrong-read": "P18 P25 P36", "watch": "P37", "shared-attachment": "P39", "token": "P63 P64 P81", "odd-answer": "P11",
     "crash": "P56", "alarm": "P56", "no-exit": "P48 P54", "never-ready": "P53", "never-serves": "P50", "never-settles": "P3 P46",
+    "undone": "P69 P13", "exit-code": "P68 P85", "members": "P60", "certificate": "P65 P81", "member-certificate": "P65 P81", "protocol-zero": "P71",
+    "agent-came-back": "P48 P9", "upgrade": "P62 P78", "reused-number": "P59 P74", "backup": "P13 P75", "restore": "P58 P59 P74",
+    "outage": "P66 P72 P82", "full-disk": "P57 P75",
     "lab": "none: the lab failed", "unjudged": "none: a check could not finish"}
 REFUSALS = {"INVALID", "CONFLICT", "TABLE_FULL", "SWITCH_UNREACHABLE", "TIMED_OUT", "CANCELLED", "QUOTA"}
 SLACK, REBUILD, ENOUGH = 2, 5, 7  # Seconds: beyond a deadline; for a rebooted switch; of a working cluster, in which a commit must succeed.
@@ -28,15 +31,18 @@ NEVER = float("inf")
 
 def load(folder):
     events = [json.loads(line) for name in ("record.jsonl", "dumps.jsonl") for line in open(folder / name)]
-    probes = []
+    probes, zeros = [], set()
     for line in open(folder / "probes.txt"):
         kind, *w = line.split()
-        if kind == "s":
+        if kind in "sz":
+            kind == "z" and zeros.add(len(probes))
             probes.append([int(w[0]), float(w[1])])
         elif kind == "a":
             probes[int(w[0])].append((float(w[1]), (w[2], int(w[3]), int(w[4]), w[5], int(w[6]))))
         else:
             events.append({"k": "span", "kind": "unplugged", "do": "unplugged", "who": [w[0]], "t0": float(w[1]), "t1": float(w[2])})
+    events += [{"k": "zero", "stream": probes[n][0], "t0": probes[n][1], "arrivals": probes[n][2:]} for n in zeros]
+    probes = [probe for n, probe in enumerate(probes) if n not in zeros]
     for line in sorted(line for file in (folder / "logs/witness").iterdir() for line in file.read_text().split("\n")[:-1]):
         at, switch, did, *numbers = line.split()
         events.append({"k": "witness", "t0": int(at) / 1e6, "switch": switch, "did": did, "numbers": list(map(int, numbers))})
@@ -67,14 +73,22 @@ class Judge:
         self.found, self.counts = collections.defaultdict(list), collections.Counter()
         for e in self.of["trouble"]:
             self.find(e["name"], e["t0"], e["text"])
-        if any(c.get("final") and c["status"] == 200 for c in self.calls["history"]):
-            for check in (self.replay, self.outcomes, self.reads, self.refusals, self.deadlines, self.tokens, self.packets, self.tables, self.epochs):
+        self.counts.update(e["what"] for e in self.of["count"])
+        if self.can_be_judged():
+            for check in self.checks():
                 try:
                     check()
                 except Exception:  # A record that contradicts itself may trip a check. The others still have their say.
                     self.find("unjudged", self.run["t0"], traceback.format_exc(-2))
         else:
             self.find("never-settles", self.run["t0"], "no history could be read at the end, so nothing else is judged")
+
+    def can_be_judged(self):
+        return any(c.get("final") and c["status"] == 200 for c in self.calls["history"])
+
+    def checks(self):
+        return (self.replay, self.outcomes, self.reads, self.refusals, self.deadlines, self.tokens, self.packets, self.tables, self.epochs,
+                self.commands, self.members, self.intruders, self.zeros)
 
     def find(self, name, t, text):
         self.found[name].append((t - self.run["t0"], text))
@@ -107,6 +121,7 @@ class Judge:
         self.first = {}
         for c in (c for c in self.calls["commit"] if "w" in c):
             self.first[c["n"]] = min(c["t0"], self.first.get(c["n"], NEVER))
+        self.first |= {a["n"]: a["t0"] for a in self.of["apply"]}
         self.history = {(v["tenant"], v["version"]): v for c in self.ok("history") if c.get("final") for v in c["body"]["versions"]}
         for (tenant, version), v in sorted(self.history.items()):
             policies, born, before = self.policy[tenant], self.born[tenant], self.maker.get((tenant, version - 1), {"change": {}})
@@ -187,7 +202,7 @@ class Judge:
                 self.find("version-order", self.first[winner], f"{tenant} {id} got version {version}, which was known before it was sent")
             self.counts[f"ids {'committed' if version else told[0][1] if told else 'with no outcome'}"] += 1
         for c in itertools.chain(*self.calls.values()):
-            if c["status"] not in (0, 200, 400, 401, 403, 404, 409, 422, 503) or c["status"] in (400, 409, 422) and not c["body"].get("requestId") and c["what"] not in ("plan", "evict", "handover") \
+            if c["status"] not in (0, 200, 400, 401, 403, 404, 409, 422, 503) or c["status"] in (400, 409, 422) and not c["body"].get("requestId") and c["what"] not in ("plan", "evict", "handover", "raced", "change") \
                     or c["status"] in (401, 403) and "key" not in c:
                 self.find("odd-answer", c["t1"], self.describe(c))
             if c["body"].get("retryAfterMs", 0) > 1000:
@@ -256,11 +271,12 @@ class Judge:
         self.rising("the fabric's revision", [(c, c["body"]["revision"]) for c in self.ok("fabric", "edit")])
         drained = {}
         for c in self.ok("fabric", "edit"):
-            value = c["draining"] if c["what"] == "edit" else any(link["draining"] for link in c["body"]["links"])
+            value = c["draining"] if c["what"] == "edit" else any(link["draining"] for link in c["body"]["links"] if link["a"]["port"] == model.EDITED_PORT)
             drained.setdefault(c["body"]["revision"], value) == value or self.find("wrong-read", c["t1"], f"one revision, two fabrics: {self.describe(c)}")
         self.rising("the epoch", [(c, c["body"]["epoch"]) for c in self.ok("cluster")])
         for c in self.ok("cluster", "switch"):
-            if c["body"].get("hold") or c["body"].get("quarantine") or c.get("final") and c["body"]["alarms"]:
+            unasked = [alarm for alarm in c["body"].get("alarms", []) if not (self.spans["clock"] and "the clock of" in alarm)]
+            if c["body"].get("hold") or c["body"].get("quarantine") or c.get("final") and unasked:
                 self.find("alarm", c["t1"], f"{c['at']}: " + str({k: c["body"].get(k) for k in ("hold", "quarantine", "alarms")}))
 
     @functools.cache
@@ -342,7 +358,7 @@ class Judge:
         for c in self.calls["revoke"]:
             asked.setdefault(c["name"], c["t0"])
             c["status"] == 200 and revoked.setdefault(c["name"], c["t1"])
-        for c in (c for calls in self.calls.values() for c in calls if "key" in c):
+        for c in (c for calls in self.calls.values() for c in calls if "key" in c and c["what"] != "intrusion"):
             late = c["t0"] > revoked.get(c["key"], NEVER)
             self.counts["calls with a revoked token"] += late
             if late and c["status"] not in (0, 401, 503) or c["status"] == 401 and c["t1"] < asked.get(c["key"], NEVER) or c["what"] == "trespass" and c["status"] == 200:
@@ -509,10 +525,50 @@ class Judge:
         for switch in highest:
             self.rising(f"the epoch of {switch}", [(c, c["body"]["epoch"]) for c in self.ok("switch") if c["body"]["id"] == switch and c["body"]["reachable"]], "switch-epoch-fell")
 
+    def commands(self):
+        for a in self.of["apply"]:
+            version, _ = self.won.get((a["tenant"], a["id"]), (None, None))
+            self.counts[f"files applied, exit {a['exit']}"] += 1
+            told = [int(v) for v in re.findall(r'"version": ?(\d+)', a["said"])]
+            if a["exit"] == 0 and (not version or set(told) - {version}) or a["exit"] in (1, 2, 3) and version or a["exit"] == 2:
+                self.find("exit-code", a["t1"], f"the history has version {version} for {a}")
+        for r in self.of["race"]:
+            self.counts[f"calls raced, exit {r['exit']}"] += bool(r["hit"])
+            if len(set(r.get("outcomes", []))) > 1:
+                self.find("undone", r["t1"], f"attempts of `{r['command']}` under one id had the outcomes {r['outcomes']}")
+            if r["between"] is not None and r["exit"] != 4 and (r["between"] == r["value"]) != (r["exit"] == 0) or r["exit"] in (1, 3) and r["after"] == r["value"]:
+                self.find("exit-code", r["t1"], f"`{r['command']}` exited with {r['exit']}, and {'took no' if r['exit'] == 0 else 'took'} effect: {r['said']}")
+            if r["reversed"] and r["after"] == r["value"]:
+                self.find("undone", r["t1"], f"`{r['command']}` succeeded, a later call reversed it, and then {r['hit']} made it again")
+
+    def members(self):
+        for c in self.ok("cluster"):
+            voters = sorted(member["name"] for member in c["body"]["controllers"] if member["voter"])
+            if c.get("final") and voters != ["c1", "c2", "c3"]:
+                self.find("members", c["t1"], f"at the end {c['at']} has the voters {voters}")
+
+    def intruders(self):
+        for knock in self.of["knock"]:
+            self.counts["knocks with a revoked certificate" if knock["revoked"] else "knocks answered before the revocation"] += knock["revoked"] or bool(knock["answered"])
+            if knock["revoked"] and knock["answered"]:
+                self.find("member-certificate" if knock["holder"] == "c2" else "certificate", knock["t0"], f"{knock['at']} answered {knock['answered']} of {knock['holder']}'s revoked certificate")
+        for c in self.ok("intrusion"):
+            self.find("certificate", c["t1"], "a token that the holder of a revoked certificate proposed is an admin's")
+
+    def zeros(self):
+        """A packet of IP protocol 0 may be dropped. One that arrives must have been marked like any other."""
+        streams = model.streams(self.run["leaves"])
+        ways = functools.cache(lambda stream: {model.forward(policy, *streams[stream][:3])[1] for t in streams[stream][3] for policy in self.policy[t]})
+        for probe in self.of["zero"]:
+            self.counts["probes of protocol 0"] += 1
+            for at, out in probe["arrivals"]:
+                if out not in ways(probe["stream"]) and not self.mending("damage", probe["t0"], at, None):
+                    self.find("protocol-zero", at, f"a probe into {streams[probe['stream']][:3]} came out as {out}, as in no version")
+
 
 def report(judge, show):
     """Prints the evidence and the findings, with the faults that were going on. Returns the findings' names."""
-    faults = {(s["t0"], s["do"]): s for kind, spans in judge.spans.items() if kind not in ("lag", "unplugged", "boot", "asleep", "detour") for s in spans}
+    faults = {(s["t0"], s["do"]): s for kind, spans in judge.spans.items() if kind not in ("lag", "unplugged", "boot", "asleep", "detour", "clock") for s in spans}
     print(f"\nSeed {judge.run['seed']} on {judge.run['dataplane']}: {len(faults)} faults; " + "; ".join(f"{n:,} {what}" for what, n in sorted(judge.counts.items())))
     for name, found in sorted(judge.found.items(), key=lambda item: list(FINDINGS).index(item[0])):
         found.sort()

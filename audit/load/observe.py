@@ -15,16 +15,17 @@ from . import model
 MARK = b"under-load"
 
 
-def frame(tag, address, n):
+def frame(tag, address, n, protocol=17):
     udp = struct.pack("!4H", 1024, 53, 8 + len(MARK) + 4, 0) + MARK + struct.pack("!I", n)
-    ip = struct.pack("!BBHIBBH", 0x45, 0, 20 + len(udp), 0, 64, 17, 0) + socket.inet_aton("10.8.0.1") + socket.inet_aton(address)
+    ip = struct.pack("!BBHIBBH", 0x45, 0, 20 + len(udp), 0, 64, protocol, 0) + socket.inet_aton("10.8.0.1") + socket.inet_aton(address)
     ip = ip[:10] + struct.pack("!H", -sum(struct.unpack("!10H", ip)) % 0xFFFF) + ip[12:]
     whole = bytes.fromhex("020000000001020000000099") + struct.pack("!3H", 0x8100, tag, 0x800) + ip + udp
     return struct.pack("!H", len(whole)) + whole
 
 
 def probe(lab, count, rate, file, sending, stop):
-    """Lines: `s STREAM TIME` for probe number 0, 1...; `a NUMBER TIME SWITCH PORT VLAN MAC DSCP`; `u SWITCH FROM TO` while unplugged."""
+    """Lines: `s STREAM TIME` for probe number 0, 1..., or `z` for one of IP protocol 0;
+    `a NUMBER TIME SWITCH PORT VLAN MAC DSCP`; `u SWITCH FROM TO` while unplugged."""
     streams, parent = model.streams(count), os.getppid()
     turns = [i for round_ in range(9) for i, stream in enumerate(streams) if stream[4] > round_]
     where = {s["id"]: s["frames"].removeprefix("unix:") for s in lab["switches"]}
@@ -56,6 +57,10 @@ def probe(lab, count, rate, file, sending, stop):
                         plugs[leaf, port].send(frame(tag, model.dst(leaf), n))
                         print("s", i, now, file=out)
                         n += 1
+                        if turn % 101 == 0:
+                            plugs[leaf, port].send(frame(tag, model.dst(leaf), n, 0))
+                            print("z", i, now, file=out)
+                            n += 1
                     except OSError:
                         pass
             for plug in select.select(list(ends), [], [], .001)[0]:

@@ -1,0 +1,114 @@
+"""Faults of several steps, each aimed at a window in which a bug was found."""
+
+import asyncio
+import signal
+import struct
+import subprocess
+from asyncio import sleep
+from pathlib import Path
+
+from . import model
+from .faults import alive, until
+
+FAULTS = {"long-stall": 5, "stalled-refill": 2, "stalled-repair": 1, "stale-agent": 2, "wrong-clock": 2}
+
+
+class Compound:
+    def __init__(self, faults):
+        self.faults, self.clock = faults, asyncio.Lock()
+
+    async def act(self, do, rng):
+        await getattr(self, do.replace("-", "_"))(do, rng, rng.choice(self.faults.switches + list(model.SPINES)))
+
+    async def pause_all(self, do, seconds):
+        await asyncio.gather(*(self.faults.pause(do, name, seconds) for name in self.faults.controllers))
+
+    async def long_stall(self, do, rng, switch):
+        """The switch stands still for up to 10 s. Its agent lives, is restarted or upgraded meanwhile, or changes its stream."""
+        faults, length, agent = self.faults, rng.choice((10, rng.uniform(1, 10))), rng.choice(("alive", "killed", "killed first", "upgraded", "relayed"))
+        do = f"{do}, agent {agent}"
+        if agent == "killed first":
+            return await faults.kill_agent(do, switch, faults.hang(do, switch, length))
+
+        async def meanwhile():
+            await sleep(rng.uniform(0, length / 2))
+            if agent == "killed":
+                await faults.kill_agent(do, switch, sleep(0))
+            elif agent == "upgraded":
+                await faults.upgrade_agent(do, switch, kind="mute")
+            elif agent == "relayed":
+                await faults.server("controller", [], 3, do="cutBetween", target="leader", switches=[switch])
+        await asyncio.gather(faults.hang(do, switch, length), meanwhile())
+
+    async def stall_ledger(self, do, rng):
+        if rng.random() < .5:
+            await self.pause_all(do, 9)
+        else:
+            await self.faults.server("controller", [], 4, do="slowDisk", target="all", delayMs=3500)
+
+    async def stalled_refill(self, do, rng, switch):
+        """The ledger stalls just as a rebooted switch's agent serves."""
+        await self.faults.of_switches("reboot", rng, switch)
+        await self.stall_ledger(do, rng)
+
+    async def stalled_repair(self, do, rng, switch):
+        """The same for rules that were deleted while no agent ran, which only the controllers can put back."""
+        with self.faults.span(do, [switch], "damage"):
+            await self.faults.kill_agent(do, switch, self.faults.delete_rules(switch))
+        await self.stall_ledger(do, rng)
+
+    async def stale_agent(self, do, rng, switch):
+        """An agent sleeps through a reboot of its switch, a successor with an empty disk and a new epoch. It wakes with no controller to hear."""
+        faults = self.faults
+        async with faults.locks[switch]:
+            await faults.serving(switch, 0)
+            name, old = faults.agent[switch], faults.process(faults.agent[switch])
+
+            async def replace():
+                with faults.span(do, [switch], "off"):
+                    await faults.end(faults.switch[switch])
+                    faults.lose_agent_disk(switch, "empty")
+                    faults.start(faults.switch[switch])
+                    faults.start_agent(switch)
+                with faults.span(do, [switch], "boot") as span:
+                    await faults.serving(switch, span["t0"])
+                await faults.pause(do, (await faults.victims(rng))[0], 2)
+                await sleep(6)
+                paused.append(asyncio.ensure_future(self.pause_all(do, 5)))
+                await sleep(.1)
+            paused = []
+            await faults.freeze([name], replace)
+            await paused[0]
+            if not await until(lambda: not alive(old), 30):
+                faults.trouble("no-exit", f"{name}, the replaced agent of {switch}, still ran 30 s after it woke")
+                await faults.end(name)
+            await sleep(1)
+            if not alive(faults.process(faults.agent[switch])):
+                faults.trouble("agent-came-back", f"{name} woke, and its successor at {switch} exited")
+                with faults.span(do, [switch], "mute") as span:
+                    faults.start_agent(switch)
+                    await faults.serving(switch, span["t0"])
+
+    async def wrong_clock(self, do, rng, _):
+        """One controller's wall clock is stepped, and stepped back."""
+        faults = self.faults
+        async with self.clock:
+            name, library = (await faults.victims(rng))[0], faults.dir / "libwrong-clock.so"
+            offset = faults.dir / f"{name}.clock"
+            if not library.exists():
+                await asyncio.to_thread(subprocess.run, ["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("wrong-clock.c")], check=True)
+            if not offset.exists():
+                offset.write_bytes(bytes(8))
+
+                async def preload():
+                    faults.remember(name, ["env", f"LD_PRELOAD={library}", f"CLOCK_OFFSET={offset}"] + faults.process(name)["command"])
+                await faults.restart("stop", name, preload, signal.SIGTERM)
+            seconds = rng.choice((-120, -15, 15, 3600, 2 * 86400))
+            with faults.span(f"{do} by {seconds} s", [name], "controller", "clock"), open(offset, "r+b", buffering=0) as file:
+                file.write(struct.pack("q", seconds))
+                await sleep(12)
+                metrics = (await faults.clients.http(name, "GET", "/metrics"))["body"].get("message", "")
+                if "\nhitless_clock_wrong 1" in metrics:
+                    faults.note({"k": "count", "what": "wrong clocks noticed"})
+                file.seek(0)
+                file.write(bytes(8))
