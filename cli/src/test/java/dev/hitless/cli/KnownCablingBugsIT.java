@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -129,9 +130,30 @@ class KnownCablingBugsIT implements PlaneListener {
   }
 
   @Test
+  @Order(3)
+  void aPacketThatWaitsInALinkForTwoSecondsIsNotDroppedByACommit() throws InterruptedException {
+    commit("slow", delivering(sendingUp("leaf-2", 50, 15), "spine-2", 15));
+    eventually().until(() -> send("leaf-2", 15).equals("spine-2 vlan 15"));
+    // From here on the test is the cable.
+    plane.execute(new Command.OnPort(Command.PortVerb.UNLINK, "leaf-2", 50)).join();
+    plane.execute(new Command.OnPort(Command.PortVerb.UNLINK, "spine-2", 2)).join();
+    assertThat(send("spine-2", 2, leaving("leaf-2", 15))).isEqualTo("spine-2 vlan 15");
+    byte[] held = leaving("leaf-2", 15);
+
+    var sameWay = Items.newBuilder();
+    var rule = sameWay.addRulesBuilder().setSwitch("spine-2").setPriority(2);
+    rule.getActionBuilder().setOutput(SERVERS).setVlan(15);
+    lab.committed(request("slow", sameWay).setWait(CommitState.IN_FORCE));
+    Thread.sleep(2_000);
+
+    KnownBug.mayShow(
+        "K10", NOWHERE, () -> assertThat(send("spine-2", 2, held)).isEqualTo("spine-2 vlan 15"));
+  }
+
+  @Test
   @Order(4)
   void swappedAgentsOfNewSwitchesGiveNoPacketToAnotherTenant() throws IOException {
-    for (String tenant : List.of("bank", "other")) {
+    for (String tenant : List.of("bank", "other", "slow")) {
       lab.committed(request(tenant, Items.newBuilder()).setReplace(true));
     }
     List<String> pair = List.of("spine-2", "spine-3");
@@ -196,11 +218,7 @@ class KnownCablingBugsIT implements PlaneListener {
 
   @Override
   public void onTrace(Trace trace) {
-    traceOf(trace.probeId()).complete(trace);
-  }
-
-  private CompletableFuture<Trace> traceOf(long probe) {
-    return traces.computeIfAbsent(probe, _ -> new CompletableFuture<>());
+    Objects.requireNonNull(traces.remove(trace.probeId())).complete(trace);
   }
 
   private byte[] frame(int vlan) {
@@ -213,13 +231,23 @@ class KnownCablingBugsIT implements PlaneListener {
 
   /** Says where the frame leaves the fabric. */
   private String send(String id, int port, byte[] frame) {
-    plane.send(id, port, frame);
-    Trace trace = traceOf(probes).orTimeout(2, TimeUnit.MINUTES).join();
+    Trace trace = follow(id, port, frame);
     if (trace.ending() != Ending.LEFT) {
       return NOWHERE;
     }
     long vlan = Headers.of(trace.frame()).get(Field.VLAN_VID) & ~Field.VLAN_PRESENT;
     return trace.switchId() + " vlan " + vlan;
+  }
+
+  private byte[] leaving(String id, int vlan) {
+    return follow(id, HOSTS, frame(vlan)).frame();
+  }
+
+  private Trace follow(String id, int port, byte[] frame) {
+    var trace = new CompletableFuture<Trace>();
+    traces.put(Probe.idOf(frame).orElseThrow(), trace);
+    plane.send(id, port, frame);
+    return trace.orTimeout(2, TimeUnit.MINUTES).join();
   }
 
   private void cable(String a, int aPort, String b, int bPort) {

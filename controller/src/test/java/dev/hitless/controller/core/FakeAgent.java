@@ -22,10 +22,12 @@ import dev.hitless.wire.agent.Written;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** An agent that applies writes to a map, and that a test can cut off or hold up. */
 final class FakeAgent {
@@ -41,6 +43,9 @@ final class FakeAgent {
 
   /** Each takes the place of the next answer, after the order has been carried out. */
   final Deque<Report> forged = new ArrayDeque<>();
+
+  /** Whether the tables have room for these slices together. */
+  Predicate<Collection<LiveSlice>> fits = _ -> true;
 
   final List<Order> verdicts = new ArrayList<>();
   final Claim.Builder claim;
@@ -117,6 +122,12 @@ final class FakeAgent {
     SliceWrites.resolveAgainst(write, slices.getOrDefault(write.getTenant(), LiveSlice.ABSENT), key)
         .ifPresentOrElse(
             slice -> {
+              var after = new HashMap<>(slices);
+              after.put(write.getTenant(), slice);
+              if (!fits.test(after.values())) {
+                report.setDeclined(Declined.newBuilder().setCause(Declined.Cause.FULL));
+                return;
+              }
               slices.compute(write.getTenant(), (_, _) -> slice.isAbsent() ? null : slice);
               report.setWritten(Written.getDefaultInstance());
             },

@@ -1,0 +1,74 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.knownbug.KnownBug;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class KnownStaleRoomBugTest {
+  private static final TenantId ACME = new TenantId("acme");
+  private static final TenantId BOLT = new TenantId("bolt");
+  private static final int CAPACITY = 100;
+  private static final int OVER_HALF = 60;
+
+  private final Bench bench =
+      new Bench(new Fabric.Builder().add(Bench.LEAF, CAPACITY, false).build());
+  private int requests;
+
+  @Test
+  void staleSlicesThatEachNeedTheOthersRoomAreRepaired() {
+    FakeAgent agent = bench.agent(Bench.LEAF);
+    become(ACME, OVER_HALF, 0);
+    become(BOLT, 0, OVER_HALF);
+    Map<Integer, LiveSlice> saved = Map.copyOf(agent.slices);
+    become(ACME, 1, 0);
+    become(BOLT, OVER_HALF, 0);
+    become(ACME, 0, OVER_HALF);
+    bench.run(2_000);
+    Map<Integer, LiveSlice> right = Map.copyOf(agent.slices);
+    agent.fits =
+        slices ->
+            total(slices, LiveSlice.Size::rules) <= CAPACITY
+                && total(slices, LiveSlice.Size::attachments) <= CAPACITY;
+    assertThat(List.of(saved.values(), right.values())).allMatch(agent.fits);
+
+    bench.disconnect(Bench.LEAF);
+    agent.slices.putAll(saved);
+    agent.writes.clear();
+    bench.connect(Bench.LEAF);
+    bench.run(120_000);
+
+    assertThat(agent.writes).isNotEmpty();
+    KnownBug.shows(
+        "K25", "repaired", () -> assertThat(agent.slices.equals(right)).as("repaired").isTrue());
+  }
+
+  private void become(TenantId tenant, int rules, int attachments) {
+    var change = new Change.Builder();
+    IntStream.rangeClosed(1, rules).forEach(n -> change.put(Bench.LEAF, ThreeSwitches.rule(n)));
+    int port = tenant.equals(ACME) ? 1 : 2;
+    IntStream.rangeClosed(1, attachments)
+        .forEach(vlan -> change.put(Bench.LEAF, new Attachment(port, vlan, Attachment.NO_MAC)));
+    Call.Builder call =
+        Bench.commitOf(tenant, "r" + ++requests, change.build(true), Stage.COLLECTED);
+    Answer answer = bench.await(bench.call(bench.controllers.firstKey(), call));
+    assertThat(answer.getCommitted().getStage()).as("%s", answer).isEqualTo(Stage.COLLECTED);
+  }
+
+  private static int total(Collection<LiveSlice> slices, ToIntFunction<LiveSlice.Size> entries) {
+    return slices.stream().map(LiveSlice::size).mapToInt(entries).sum();
+  }
+}
