@@ -125,3 +125,4 @@ a commit of this repository. Read the first two entries first.
 - [A restore named only five tenants of each switch, and lost their network files (A9)](restore-hid-tenants.md)
 - [`trace` and `probe` followed another endpoint (A11)](trace-other-endpoint.md)
 - [`trace` said "Delivered", and `switch show` "active", over a dead link (K17)](trace-over-dead-link.md)
+- [A revoked certificate was let in at every start (A1)](revoked-certificate-at-a-start.md)

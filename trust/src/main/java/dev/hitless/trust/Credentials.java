@@ -11,6 +11,7 @@ import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Set;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.ManagerFactoryParameters;
@@ -91,6 +92,11 @@ public final class Credentials {
 
   public SerialNumber serial() {
     return SerialNumber.of(keys.certificate());
+  }
+
+  /** Of every certificate that this process has had. An open connection may still use any. */
+  public Set<SerialNumber> serialsHeld() {
+    return keys.held();
   }
 
   public Instant expiry() {

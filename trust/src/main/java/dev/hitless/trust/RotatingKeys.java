@@ -9,6 +9,8 @@ import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ final class RotatingKeys extends X509ExtendedKeyManager {
   private record Pair(String alias, List<X509Certificate> chain, PrivateKey key) {}
 
   private final Reloading<Pair> files;
+  private final Set<SerialNumber> held = ConcurrentHashMap.newKeySet();
   private Pair current;
   private Pair previous;
 
@@ -29,9 +32,19 @@ final class RotatingKeys extends X509ExtendedKeyManager {
     Path keyFile = PemFiles.keyFile(folder, identity.name());
     files =
         new Reloading<>(
-            List.of(certificateFile, keyFile), () -> load(certificateFile, keyFile, identity));
+            List.of(certificateFile, keyFile),
+            () -> noted(load(certificateFile, keyFile, identity)));
     current = files.get();
     previous = current;
+  }
+
+  private Pair noted(Pair pair) {
+    held.add(SerialNumber.of(pair.chain.getFirst()));
+    return pair;
+  }
+
+  Set<SerialNumber> held() {
+    return Set.copyOf(held);
   }
 
   X509Certificate certificate() {

@@ -1,7 +1,6 @@
 package dev.hitless.controller.link;
 
 import dev.hitless.controller.reach.Routes;
-import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Orders;
@@ -58,7 +57,7 @@ public final class AgentStreams {
     return service(
         stream -> {
           Relay header = MembersPort.relayHeader().orElse(Relay.getDefaultInstance());
-          var relay = new ControllerId(MembersPort.caller().name());
+          MembersPort.Caller relay = MembersPort.caller();
           BooleanSupplier isMember = () -> peers.isMember(relay, header.getAddedAt());
           return header.getViaCount() > 0 && isMember.getAsBoolean()
               ? onlyWhile(isMember, takeRelayed(stream, header))

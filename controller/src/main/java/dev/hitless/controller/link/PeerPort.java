@@ -10,6 +10,7 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.protocol.HostAndPort;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.peer.Heartbeat;
 import dev.hitless.wire.peer.PeerMessage;
 import dev.hitless.wire.peer.PeerMessages;
@@ -17,6 +18,11 @@ import dev.hitless.wire.peer.PeerStreamGrpc;
 import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -33,6 +39,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +67,7 @@ public final class PeerPort implements AutoCloseable {
   private final Decider decider;
   private final HealthLane health;
   private final Credentials credentials;
+  private final BiPredicate<String, SerialNumber> isCertificateOf;
   private final SslContext dialing;
   private final Map<ControllerId, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Incoming> incoming = ConcurrentHashMap.newKeySet();
@@ -71,7 +79,12 @@ public final class PeerPort implements AutoCloseable {
   // Confined to the deciding thread.
   private final Map<Peer, PeerMessages.Builder> batches = new HashMap<>();
 
-  public PeerPort(Decider decider, HealthLane health, Credentials credentials) {
+  public PeerPort(
+      Decider decider,
+      HealthLane health,
+      Credentials credentials,
+      BiPredicate<String, SerialNumber> isCertificateOf) {
+    this.isCertificateOf = isCertificateOf;
     this.health = health;
     this.decider = decider;
     this.credentials = credentials;
@@ -94,8 +107,20 @@ public final class PeerPort implements AutoCloseable {
             Identity.Kind.CONTROLLER,
             THREADS,
             service,
-            queries,
+            () -> ServerInterceptors.intercept(queries, new MembersOnly()),
             relayed.fromPeers());
+  }
+
+  private final class MembersOnly implements ServerInterceptor {
+    @Override
+    public <Q, A> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+      if (isGenuine(MembersPort.caller())) {
+        return next.startCall(call, headers);
+      }
+      call.close(Status.PERMISSION_DENIED.withDescription("only a member may ask"), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
   }
 
   /** Takes the members as the log has them. On the thread that calls {@link #check}. */
@@ -168,9 +193,15 @@ public final class PeerPort implements AutoCloseable {
    * A controller that has been removed still has its certificate, and is not listened to, even once
    * another has its name.
    */
-  boolean isMember(ControllerId id, long itsAddedAt) {
-    return peers.containsKey(id)
-        && itsAddedAt >= addedAt.getOrDefault(id.value(), Member.AFTER_ALL);
+  boolean isMember(MembersPort.Caller caller, long itsAddedAt) {
+    return peers.containsKey(new ControllerId(caller.name()))
+        && itsAddedAt >= addedAt.getOrDefault(caller.name(), Member.AFTER_ALL)
+        && isGenuine(caller);
+  }
+
+  private boolean isGenuine(MembersPort.Caller caller) {
+    return addedAt.containsKey(caller.name())
+        && isCertificateOf.test(caller.name(), caller.certificate());
   }
 
   long ownAddedAt() {
@@ -224,7 +255,8 @@ public final class PeerPort implements AutoCloseable {
 
   /** A stream that another controller has dialled. */
   private final class Incoming implements StreamObserver<PeerMessages> {
-    private final ControllerId from = new ControllerId(MembersPort.caller().name());
+    private final MembersPort.Caller caller = MembersPort.caller();
+    private final ControllerId from = new ControllerId(caller.name());
     private final Inflow inflow;
     private final Outflow<PeerMessages> back;
 
@@ -238,7 +270,7 @@ public final class PeerPort implements AutoCloseable {
 
     @Override
     public void onNext(PeerMessages batch) {
-      if (!isMember(from, batch.getAddedAt())) {
+      if (!isMember(caller, batch.getAddedAt())) {
         inflow.skip();
       } else if (batch.getMessagesCount() == 1 && batch.getMessages(0).hasHeartbeat()) {
         health.onHeartbeat(from, batch.getMessages(0).getHeartbeat());

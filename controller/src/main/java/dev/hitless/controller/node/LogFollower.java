@@ -13,6 +13,7 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.trust.RevocationList;
 import dev.hitless.trust.Revocations;
 import dev.hitless.wire.ledger.ForcedStart;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -83,13 +84,16 @@ final class LogFollower implements ReplicatedState {
 
   /**
    * An old disk may hold tokens that have since been revoked, so none counts until caught up. It
-   * may also lack revoked certificates, but the ports for agents and peers open only then.
+   * may also lack revoked certificates, so its list counts only if no newer one is known.
    */
   private void followSettings() {
     Ledger ledger = decider.core().ledger();
     adminRevision = ledger.adminRevision();
+    var revoked =
+        new RevocationList(adminRevision, RevokedCertificates.serialsIn(ledger.settings()));
+    revocations.consider(revoked);
     if (isCaughtUp) {
-      revocations.follow(RevokedCertificates.serialsIn(ledger.settings()));
+      revocations.follow(revoked);
       tokens.follow(ledger.settings());
       announce(QuarantineText.alarms(ledger.quarantines()));
     }

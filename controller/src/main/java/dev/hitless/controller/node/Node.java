@@ -96,6 +96,7 @@ public final class Node implements AutoCloseable {
     health = new Health(settings.name(), lane::verdict);
     scrapes = new Scrapes(settings.name(), decider);
     audit = new AuditLog(settings.dataDirectory().resolve("audit"), name);
+    credentials.revocations().keepIn(settings.dataDirectory().resolve("revoked-certificates"));
     var tokens = new Tokens(new AdminToken(settings.certificates()));
     var agents = new AgentPort(decider, credentials.revocations(), scrapes.meters());
     follower = new LogFollower(decider, tokens, credentials.revocations(), health, logger);
@@ -119,7 +120,7 @@ public final class Node implements AutoCloseable {
             desk,
             log,
             agents,
-            new PeerPort(decider, lane, credentials),
+            new PeerPort(decider, lane, credentials, log::isCertificateOf),
             new OwnPart(desk, log, audit, times, turnedAway),
             credentials,
             health,

@@ -1,7 +1,7 @@
 package dev.hitless.controller.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.rehearsal.StandIn;
@@ -12,9 +12,9 @@ import dev.hitless.wire.api.GetAuditRequest;
 import dev.hitless.wire.peer.PeerQueriesGrpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,16 +64,16 @@ class CertificateRevocationTest {
         cluster.dial(cluster.listening(0).peers(), Identity.controller("gone"));
     var peer = PeerQueriesGrpc.newBlockingStub(channel);
     var request = GetAuditRequest.newBuilder().setLimit(1).build();
-    peer.getAudit(request);
+    Supplier<Status.Code> outcome =
+        () -> Status.fromThrowable(catchThrowable(() -> peer.getAudit(request))).getCode();
+    // It is no member, so it gets an answer and no more.
+    assertThat(outcome.get()).isEqualTo(Status.Code.PERMISSION_DENIED);
 
     revoke(serialOf("gone")).ok();
 
-    assertThatThrownBy(() -> peer.getAudit(request)).isInstanceOf(StatusRuntimeException.class);
+    assertThat(outcome.get()).isNotEqualTo(Status.Code.PERMISSION_DENIED);
     cluster.api(0).send("DELETE", REVOKED + "/" + serialOf("gone"), "").ok();
-    await()
-        .atMost(TestCluster.PATIENCE)
-        .ignoreExceptions()
-        .untilAsserted(() -> peer.getAudit(request));
+    await().atMost(TestCluster.PATIENCE).until(outcome::get, Status.Code.PERMISSION_DENIED::equals);
   }
 
   @Test

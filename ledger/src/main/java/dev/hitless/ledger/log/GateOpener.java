@@ -74,7 +74,12 @@ final class GateOpener implements Runnable {
     known.addAll(Roster.names(raft.outgoingVoters()));
     known.remove(raft.name());
     boolean electionsOver = System.nanoTime() - electionsOverNanos >= 0;
+    var revoked = rollCall.callers.revoked();
     var answers = rollCall.askAll(known).get().values();
+    if (!revoked.equals(rollCall.callers.revoked())) {
+      // One of these answers may have come under a certificate that another says is revoked.
+      return;
+    }
     for (var answer : answers) {
       answer.getVotersList().forEach(this::meet);
       answer.getOutgoingVotersList().forEach(this::meet);

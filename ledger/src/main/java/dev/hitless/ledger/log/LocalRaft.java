@@ -94,6 +94,12 @@ final class LocalRaft {
     return members(division.getRaftConf().getCurrentPeers(RaftPeerRole.LISTENER));
   }
 
+  /** As a voter, an outgoing voter or a listener. */
+  boolean hasMember(String name) {
+    var id = RaftPeerId.valueOf(name);
+    return division.getRaftConf().getPeer(id, RaftPeerRole.FOLLOWER, RaftPeerRole.LISTENER) != null;
+  }
+
   /** Completes once the parcel is committed. Fails if this member is not, or stops, leading. */
   CompletableFuture<Void> append(Parcel parcel) {
     var request =

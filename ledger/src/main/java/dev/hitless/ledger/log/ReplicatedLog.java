@@ -4,6 +4,7 @@ import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.trust.PrivateFiles;
+import dev.hitless.trust.SerialNumber;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -122,6 +123,14 @@ public final class ReplicatedLog implements AutoCloseable {
    */
   public void tolerateSilence(Duration silence) {
     parts.standing.tolerateSilence(silence);
+  }
+
+  /**
+   * Whether the process at that member's ledger address says that it has this certificate. It does
+   * not block, and so says no for a moment after a renewal.
+   */
+  public boolean isCertificateOf(String member, SerialNumber serial) {
+    return parts.rollCall.callers.isCertificateOf(member, serial);
   }
 
   /** Asks every member how it stands. Takes half a second if one doesn't answer. */

@@ -78,7 +78,7 @@ final class Replication {
                 .build());
     var label = new FolderLabel(settings.directory(), alarm);
     labelFolder = () -> label.writeIfMissing(state.cluster());
-    rollCall = new RollCall(raft, standing, transport, label);
+    rollCall = new RollCall(raft, standing, transport, label, settings.tls());
     doorkeeper = new Doorkeeper(raft, folder, standing, alarm);
     syncTimer = new SyncTimer(raft);
     handover = new Handover(raft, rollCall, standing, settings.tuning());

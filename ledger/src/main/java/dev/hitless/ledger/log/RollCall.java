@@ -9,6 +9,7 @@ import dev.hitless.ledger.gate.Voters;
 import dev.hitless.ledger.log.transport.Transport;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.protocol.Release;
+import dev.hitless.trust.Credentials;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
 import dev.hitless.wire.replication.RollCallAnswer.GatePhase;
@@ -28,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class RollCall {
   private static final Duration DEADLINE = Duration.ofMillis(500);
 
+  final Callers callers;
   private final LocalRaft raft;
   private final Standing standing;
   private final Transport transport;
@@ -35,12 +37,19 @@ final class RollCall {
   private final RollCallRequest request;
   private final Set<String> ofOtherClusters = ConcurrentHashMap.newKeySet();
 
-  RollCall(LocalRaft raft, Standing standing, Transport transport, FolderLabel label) {
+  RollCall(
+      LocalRaft raft,
+      Standing standing,
+      Transport transport,
+      FolderLabel label,
+      Optional<Credentials> credentials) {
     this.label = label;
     this.raft = raft;
     this.standing = standing;
     this.transport = transport;
-    transport.serve(Calls.ROLL_CALL, _ -> CompletableFuture.completedFuture(own()));
+    callers = new Callers(raft, standing, transport, credentials, this::ask);
+    transport.serve(
+        Calls.ROLL_CALL, asked -> CompletableFuture.completedFuture(callers.addTo(own(), asked)));
     request =
         RollCallRequest.newBuilder()
             .setName(raft.name())
@@ -101,7 +110,8 @@ final class RollCall {
             (answer, _) ->
                 Optional.ofNullable(answer)
                     .filter(a -> a.getName().equals(member))
-                    .filter(this::isOfThisCluster));
+                    .filter(this::isOfThisCluster))
+        .whenComplete((answer, _) -> answer.ifPresent(callers::onAnswer));
   }
 
   private boolean isOfThisCluster(RollCallAnswer answer) {
@@ -133,7 +143,7 @@ final class RollCall {
   }
 
   private CompletableFuture<RollCallAnswer> call(String member) {
-    return transport.call(member, Calls.ROLL_CALL, request, DEADLINE);
+    return transport.call(member, Calls.ROLL_CALL, callers.addTo(request), DEADLINE);
   }
 
   /** The answers by name. */

@@ -5,10 +5,12 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** The connection to one other member, which is made again as soon as that can work. */
 final class Link {
@@ -20,11 +22,13 @@ final class Link {
 
   private final String address;
   private final ManagedChannel channel;
+  private final Predicate<Peer> isBelieved;
   private volatile long dialledNanos = System.nanoTime();
   private volatile long repliedNanos = dialledNanos;
   private volatile boolean everReplied;
 
-  Link(String address, ManagedChannel channel) {
+  Link(String address, ManagedChannel channel, Predicate<Peer> isBelieved) {
+    this.isBelieved = isBelieved;
     this.address = address;
     this.channel = channel;
   }
@@ -40,12 +44,20 @@ final class Link {
   <Q, R> CompletableFuture<R> call(Call<Q, R> call, Q request, Duration deadline) {
     var reply = new CompletableFuture<R>();
     var options = CallOptions.DEFAULT.withDeadlineAfter(deadline.toNanos(), TimeUnit.NANOSECONDS);
+    var sent = channel.newCall(call.method, options);
     ClientCalls.asyncUnaryCall(
-        channel.newCall(call.method, options),
+        sent,
         request,
         new StreamObserver<>() {
           @Override
           public void onNext(R value) {
+            if (!Peer.of(sent.getAttributes()).map(isBelieved::test).orElse(true)) {
+              // A new connection may bring a renewed certificate.
+              channel.enterIdle();
+              reply.completeExceptionally(
+                  new IOException("the certificate at " + address + " is revoked, or another's"));
+              return;
+            }
             repliedNanos = System.nanoTime();
             everReplied = true;
             reply.complete(value);

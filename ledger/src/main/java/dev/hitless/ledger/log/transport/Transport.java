@@ -6,7 +6,10 @@ import dev.hitless.trust.Identity;
 import dev.hitless.trust.Revocations;
 import dev.hitless.trust.limit.CertifiedConnection;
 import dev.hitless.trust.limit.ConnectionBudgets;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.netty.GrpcSslContexts;
@@ -32,6 +35,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
@@ -47,6 +52,8 @@ public final class Transport implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 1_000;
   private static final int MAX_CONNECTIONS_PER_MEMBER = 64;
   private static final int NETWORK_THREADS = 3;
+  private static final Status NO_MEMBER =
+      Status.PERMISSION_DENIED.withDescription("the certificate is not known to be a member's");
 
   /** Held here because java.util.logging forgets the level of a logger that nobody holds. */
   private static final Logger GRPC_LOG = Logger.getLogger("io.grpc");
@@ -83,6 +90,7 @@ public final class Transport implements AutoCloseable {
       ServerServiceDefinition.builder(Call.SERVICE);
   private final Map<String, Address> addresses = new HashMap<>();
   private final Map<String, Link> links = new HashMap<>();
+  private BiPredicate<Call<?, ?>, Peer> mayCall = (_, _) -> false;
   private @Nullable Server server;
   private boolean closed;
 
@@ -100,9 +108,22 @@ public final class Transport implements AutoCloseable {
 
   /** Must come before {@link #listen}. */
   public <Q, R> void serve(Call<Q, R> call, Handler<Q, R> handler) {
+    ServerCallHandler<Q, R> unary =
+        ServerCalls.asyncUnaryCall((request, observer) -> answer(handler, request, observer));
     service.addMethod(
         call.method,
-        ServerCalls.asyncUnaryCall((request, observer) -> answer(handler, request, observer)));
+        (incoming, headers) -> {
+          if (Peer.of(incoming.getAttributes()).map(who -> mayCall.test(call, who)).orElse(true)) {
+            return unary.startCall(incoming, headers);
+          }
+          incoming.close(NO_MEMBER, new Metadata());
+          return new ServerCall.Listener<>() {};
+        });
+  }
+
+  /** Under TLS, no other call is served. Must come before {@link #listen}. */
+  public void admit(BiPredicate<Call<?, ?>, Peer> allowed) {
+    mayCall = allowed;
   }
 
   private static <Q, R> void answer(Handler<Q, R> handler, Q request, StreamObserver<R> observer) {
@@ -169,7 +190,7 @@ public final class Transport implements AutoCloseable {
   public <Q, R> CompletableFuture<R> callAt(
       String address, Call<Q, R> call, Q request, Duration deadline) {
     try {
-      Link link = dial(address);
+      Link link = dial(address, _ -> true);
       return link.call(call, request, deadline).whenComplete((_, _) -> link.close());
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
@@ -190,13 +211,18 @@ public final class Transport implements AutoCloseable {
       if (link != null) {
         link.close();
       }
-      link = dial(address.hostAndPort());
+      link = dial(address.hostAndPort(), peer -> peer.name().equals(member) && !isRevoked(peer));
       links.put(member, link);
     }
     return link;
   }
 
-  private Link dial(String address) throws IOException {
+  /** A handshake sees only new connections, and not even those if they resume a session. */
+  private boolean isRevoked(Peer peer) {
+    return tls.orElseThrow().revocations().list().serials().contains(peer.certificate());
+  }
+
+  private Link dial(String address, Predicate<Peer> isBelieved) throws IOException {
     try {
       var builder =
           NettyChannelBuilder.forTarget(HostAndPort.asGrpcTarget(address))
@@ -208,7 +234,7 @@ public final class Transport implements AutoCloseable {
               .proxyDetector(_ -> null)
               .maxInboundMessageSize(LARGEST_MESSAGE_BYTES);
       tls.ifPresentOrElse(contexts -> builder.sslContext(contexts.client()), builder::usePlaintext);
-      return new Link(address, builder.build());
+      return new Link(address, builder.build(), isBelieved);
     } catch (IllegalArgumentException e) {
       throw new IOException(address + " is not an address of the form host:port", e);
     }
