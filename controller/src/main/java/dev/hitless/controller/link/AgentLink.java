@@ -1,5 +1,6 @@
 package dev.hitless.controller.link;
 
+import com.google.protobuf.BytesValue;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.StreamId;
 import dev.hitless.policy.SwitchId;
@@ -13,11 +14,14 @@ import dev.hitless.wire.agent.TurnAway;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -25,17 +29,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /** One stream from an agent, whose certificate names its switch. Any thread may call. */
-public final class AgentLink implements StreamObserver<Reports> {
+public final class AgentLink implements StreamObserver<BytesValue> {
   /** Orders from here up are the API's own questions, and their answers bypass the core. */
   private static final long FIRST_QUESTION = 1L << 62;
 
   /** Many times what it takes to fill a switch. */
   private static final long MOST_QUEUED_BYTES = 32 << 20;
 
-  /** Of reports that wait for the deciding thread. An empty one takes two bytes to send. */
+  /** Of reports that wait for the deciding thread. */
   private static final long MAX_WAITING_BYTES = 16 << 20;
 
-  private static final int BYTES_PER_REPORT = 100;
   private static final int MOST_SILENT_CHECKS = 3;
   private static final int MAX_RELAYS = 8;
 
@@ -49,6 +52,7 @@ public final class AgentLink implements StreamObserver<Reports> {
   private final Inflow inflow;
   private final Outflow<Orders> outflow;
   private final AtomicLong waitingBytes = new AtomicLong();
+  private final AtomicLong unanswered = new AtomicLong();
   private final AtomicLong lastQuestion = new AtomicLong(FIRST_QUESTION);
   private final Map<Long, CompletableFuture<Optional<Report>>> questions =
       new ConcurrentHashMap<>();
@@ -131,18 +135,29 @@ public final class AgentLink implements StreamObserver<Reports> {
   }
 
   void send(Orders orders) {
+    unanswered.addAndGet(orders.getOrdersList().stream().filter(each -> each.getId() != 0).count());
     if (!outflow.send(orders)) {
       end(Status.RESOURCE_EXHAUSTED.withDescription("the agent doesn't keep up"));
     }
   }
 
   @Override
-  public synchronized void onNext(Reports reports) {
-    long bytes = reports.getSerializedSize() + (long) BYTES_PER_REPORT * reports.getReportsCount();
-    if (waitingBytes.get() + bytes > MAX_WAITING_BYTES) {
-      end(Status.RESOURCE_EXHAUSTED.withDescription("the agent reports more than can be taken in"));
-      return;
+  public void onNext(BytesValue raw) {
+    try {
+      long bytes = RawReports.weigh(raw.getValue());
+      if (waitingBytes.get() + bytes > MAX_WAITING_BYTES) {
+        end(
+            Status.RESOURCE_EXHAUSTED.withDescription(
+                "the agent reports more than can be taken in"));
+      } else {
+        take(RawReports.parse(raw.getValue()), bytes);
+      }
+    } catch (IOException e) {
+      end(Status.INVALID_ARGUMENT.withDescription(e.getMessage()));
     }
+  }
+
+  private synchronized void take(Reports reports, long bytes) {
     if (reports.getReportsCount() == 0) {
       relays =
           reports.getRelaysMap().entrySet().stream()
@@ -151,12 +166,16 @@ public final class AgentLink implements StreamObserver<Reports> {
               .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
     }
     List<Event.AgentSaid> events = new ArrayList<>(reports.getReportsCount());
+    var sinceAnswer = EnumSet.noneOf(Report.KindCase.class);
     for (Report report : reports.getReportsList()) {
       if (ended || !isInTurn(report)) {
         return;
       }
+      if (!isNews(report, sinceAnswer)) {
+        continue;
+      }
       if (report.getId() < FIRST_QUESTION) {
-        events.add(new Event.AgentSaid(id, report));
+        events.add(new Event.AgentSaid(id, RawReports.shortened(report)));
       } else {
         Optional.ofNullable(questions.get(report.getId()))
             .ifPresent(answer -> answer.complete(Optional.of(report)));
@@ -174,6 +193,18 @@ public final class AgentLink implements StreamObserver<Reports> {
     }
   }
 
+  /** An order has one answer, and saying anything else twice in a row adds nothing. */
+  private boolean isNews(Report report, Set<Report.KindCase> sinceAnswer) {
+    if (report.getId() == 0) {
+      return report.hasClaim() || sinceAnswer.add(report.getKindCase());
+    }
+    boolean isDue = unanswered.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
+    if (isDue) {
+      sinceAnswer.clear();
+    }
+    return isDue;
+  }
+
   /**
    * There is one hello. Only claims and the answers to echoes come before it, and each of the two
    * names the certificate's switch.
@@ -188,6 +219,8 @@ public final class AgentLink implements StreamObserver<Reports> {
       end(
           Status.PERMISSION_DENIED.withDescription(
               "the certificate is for %s, not %.80s".formatted(switchId, named)));
+    } else if (opens && (report.hasClaim() || !claimed) && !port.allowsClaim(switchId)) {
+      end(Status.RESOURCE_EXHAUSTED.withDescription("this switch's agents claim it too often"));
     } else if (opens) {
       open(report);
     }

@@ -53,6 +53,7 @@ public final class AgentPort implements AutoCloseable {
   private final Decider decider;
   private final Revocations revocations;
   private final MeterRegistry meters;
+  private final ClaimRate claims = new ClaimRate();
   private final AtomicLong lastStream = new AtomicLong();
   private final Map<StreamId, AgentLink> streams = new ConcurrentHashMap<>();
   private final Map<SwitchId, AgentLink> bySwitch = new ConcurrentHashMap<>();
@@ -108,6 +109,10 @@ public final class AgentPort implements AutoCloseable {
         Orders.newBuilder()
             .addAllOffers(reachable.stream().map(ControllerId::value).toList())
             .build();
+  }
+
+  boolean allowsClaim(SwitchId switchId) {
+    return claims.allows(switchId, System.nanoTime());
   }
 
   Orders signOfLife() {

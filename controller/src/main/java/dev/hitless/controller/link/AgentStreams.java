@@ -1,15 +1,17 @@
 package dev.hitless.controller.link;
 
+import com.google.protobuf.BytesValue;
 import dev.hitless.controller.reach.Routes;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Relay;
-import dev.hitless.wire.agent.Reports;
 import io.grpc.BindableService;
 import io.grpc.Channel;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Optional;
@@ -65,7 +67,7 @@ public final class AgentStreams {
         });
   }
 
-  private StreamObserver<Reports> takeRelayed(
+  private StreamObserver<BytesValue> takeRelayed(
       ServerCallStreamObserver<Orders> stream, Relay header) {
     if (!header.getController().equals(routes.get().self().value())) {
       return passOn(stream, header.toBuilder());
@@ -77,11 +79,11 @@ public final class AgentStreams {
   }
 
   /** A controller that is removed keeps its certificate, and the streams that it had opened. */
-  private static StreamObserver<Reports> onlyWhile(
-      BooleanSupplier isMember, StreamObserver<Reports> taker) {
+  private static StreamObserver<BytesValue> onlyWhile(
+      BooleanSupplier isMember, StreamObserver<BytesValue> taker) {
     return new StreamObserver<>() {
       @Override
-      public void onNext(Reports reports) {
+      public void onNext(BytesValue reports) {
         if (isMember.getAsBoolean()) {
           taker.onNext(reports);
         } else {
@@ -101,7 +103,7 @@ public final class AgentStreams {
     };
   }
 
-  private StreamObserver<Reports> passOn(
+  private StreamObserver<BytesValue> passOn(
       ServerCallStreamObserver<Orders> stream, Relay.Builder header) {
     Routes now = routes.get();
     Optional<Channel> onwards =
@@ -119,12 +121,13 @@ public final class AgentStreams {
   }
 
   private static BindableService service(
-      Function<ServerCallStreamObserver<Orders>, StreamObserver<Reports>> open) {
-    return new AgentStreamGrpc.AgentStreamImplBase() {
-      @Override
-      public StreamObserver<Reports> connect(StreamObserver<Orders> orders) {
-        return open.apply((ServerCallStreamObserver<Orders>) orders);
-      }
-    };
+      Function<ServerCallStreamObserver<Orders>, StreamObserver<BytesValue>> open) {
+    return () ->
+        ServerServiceDefinition.builder(AgentStreamGrpc.SERVICE_NAME)
+            .addMethod(
+                RawReports.CONNECT,
+                ServerCalls.asyncBidiStreamingCall(
+                    orders -> open.apply((ServerCallStreamObserver<Orders>) orders)))
+            .build();
   }
 }

@@ -1,14 +1,16 @@
 package dev.hitless.controller.link;
 
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.Message;
 import dev.hitless.protocol.RelayHeader;
-import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Relay;
-import dev.hitless.wire.agent.Reports;
+import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
 import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -27,25 +29,28 @@ final class StreamRelay {
   private StreamRelay() {}
 
   /** Returns where the agent's reports are to go. */
-  static StreamObserver<Reports> open(
+  static StreamObserver<BytesValue> open(
       ServerCallStreamObserver<Orders> toAgent, Relay header, Channel onwards) {
     var orders = new Outflow<>(toAgent, MAX_QUEUED_BYTES);
     // The onward call is cancelled with this one, whose context it is made in.
     toAgent.setOnCancelHandler(() -> {});
-    StreamObserver<Reports> toController =
-        AgentStreamGrpc.newStub(onwards)
-            .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(RelayHeader.write(header)))
-            .connect(into(orders));
+    StreamObserver<BytesValue> toController =
+        ClientCalls.asyncBidiStreamingCall(
+            ClientInterceptors.intercept(
+                    onwards, MetadataUtils.newAttachHeadersInterceptor(RelayHeader.write(header)))
+                .newCall(RawReports.CONNECT, CallOptions.DEFAULT),
+            into(orders));
     return into(
-        new Outflow<>((ClientCallStreamObserver<Reports>) toController, MAX_QUEUED_REPORT_BYTES));
+        new Outflow<>(
+            (ClientCallStreamObserver<BytesValue>) toController, MAX_QUEUED_REPORT_BYTES));
   }
 
-  static StreamObserver<Reports> refuse(ServerCallStreamObserver<Orders> toAgent, Status why) {
+  static StreamObserver<BytesValue> refuse(ServerCallStreamObserver<Orders> toAgent, Status why) {
     var ended = new Outflow<>(toAgent, 0);
     ended.end(why.asRuntimeException());
     return new StreamObserver<>() {
       @Override
-      public void onNext(Reports reports) {}
+      public void onNext(BytesValue reports) {}
 
       @Override
       public void onError(Throwable failure) {}

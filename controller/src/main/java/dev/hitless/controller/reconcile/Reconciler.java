@@ -16,11 +16,14 @@ import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.SliceList;
 import dev.hitless.wire.agent.Write;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Compares digests: per switch and shard, then per tenant where those differ. It reads back no
@@ -33,10 +36,15 @@ public final class Reconciler {
 
   private static final int MOST_LISTINGS = 16;
 
+  /** Of slices that a switch lists and should not have. The others are found by a later listing. */
+  private static final int MAX_STRAYS_AT_ONCE = 5_000;
+
   private final Surroundings around;
   private final Rollouts rollouts;
   private final LinkedHashMap<SwitchId, List<Integer>> toList = new LinkedHashMap<>();
   private final Set<SwitchId> listing = new HashSet<>();
+  private final Set<SwitchId> withMoreStrays = new TreeSet<>();
+  private final Map<SwitchId, Integer> unansweredRemovals = new HashMap<>();
   private final RepairQueue repairs;
   private final RepairQueue refills;
   private long lastFlushMs;
@@ -89,6 +97,16 @@ public final class Reconciler {
       refills.release(elapsedMs, share, this::start);
       repairs.release(elapsedMs, share, this::start);
     }
+    for (SwitchId id : List.copyOf(withMoreStrays)) {
+      if (repairsUnderWay(id) == 0) {
+        withMoreStrays.remove(id);
+        around.switches().surveyAgain(id);
+      }
+    }
+  }
+
+  private int repairsUnderWay(SwitchId id) {
+    return repairs.sizeOf(id) + unansweredRemovals.getOrDefault(id, 0);
   }
 
   /** A switch that can't be reached is surveyed again when it returns, so it can be skipped. */
@@ -124,6 +142,10 @@ public final class Reconciler {
     Ledger ledger = around.ledger();
     var listed = new HashSet<TenantNumber>();
     int shardCount = ledger.ownership().shardCount();
+    // A switch that keeps listing differences would otherwise be first in line for ever.
+    repairs.sendToBack(id);
+    refills.sendToBack(id);
+    int straysAllowed = MAX_STRAYS_AT_ONCE - repairsUnderWay(id);
     for (int i = 0; i < Math.min(list.getTenantsCount(), list.getDigestsCount()); i++) {
       var number = new TenantNumber(list.getTenants(i));
       if (number.value() > 0 && listed.add(number)) {
@@ -132,6 +154,10 @@ public final class Reconciler {
                 .tenant(number)
                 .map(tenant -> tenant.sliceOn(id).digest(number, ledger.digestKey(id)))
                 .orElse(0L);
+        if (expected == 0 && straysAllowed-- <= 0) {
+          withMoreStrays.add(id);
+          return;
+        }
         if (expected != list.getDigests(i)) {
           repairs.add(id, new Repair(number, false));
         }
@@ -165,12 +191,14 @@ public final class Reconciler {
       rollouts.repair(tenant.get().id(), id, repair.missing());
       return 1 + size.rules() + size.attachments();
     }
+    unansweredRemovals.merge(id, 1, Integer::sum);
     around
         .switches()
         .send(
             id,
             Order.newBuilder().setWrite(Write.newBuilder().setTenant(repair.tenant().value())),
             answer -> {
+              unansweredRemovals.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1);
               if (answer.filter(Report::hasWritten).isEmpty()) {
                 around.switches().surveyAgain(id);
               }

@@ -29,6 +29,18 @@ final class RepairQueue {
     return bySwitch.size();
   }
 
+  int sizeOf(SwitchId id) {
+    var queued = bySwitch.get(id);
+    return queued == null ? 0 : queued.size();
+  }
+
+  void sendToBack(SwitchId id) {
+    var queued = bySwitch.get(id);
+    if (queued != null) {
+      bySwitch.putLast(id, queued);
+    }
+  }
+
   void add(SwitchId id, Repair repair) {
     if (bySwitch.computeIfAbsent(id, _ -> new LinkedHashMap<>()).put(repair.tenant(), repair)
         == null) {

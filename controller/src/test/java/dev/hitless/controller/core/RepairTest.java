@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.Counters;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.LiveSlice;
 import dev.hitless.wire.peer.Stage;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RepairTest extends ThreeSwitches {
@@ -21,6 +24,31 @@ class RepairTest extends ThreeSwitches {
 
     assertSettles();
     assertThat(bench.agent(CORE).slices).hasSize(1);
+  }
+
+  @Test
+  void aSwitchWithVeryManyStraySlicesDoesNotHoldUpAnothersRefill() {
+    Map<Integer, LiveSlice> cluttered = bench.agent(WEST).slices;
+    LiveSlice stray = acme().sliceOn(CORE);
+    IntStream.range(0, 240_000).forEach(i -> cluttered.put(100_000 + i, stray));
+    bench.connect(WEST);
+    bench.runUntil(() -> bench.total(Counters.Name.SLICES_SUSPECTED) > 0);
+    int before = cluttered.size();
+
+    bench.agent(CORE).slices.clear();
+    bench.connect(CORE);
+    bench.runUntil(() -> !bench.agent(CORE).slices.isEmpty());
+
+    assertThat(before - cluttered.size()).as("strays that went first").isLessThan(20_000);
+  }
+
+  @Test
+  void moreStraySlicesThanOneListingTakesAreAllRemoved() {
+    LiveSlice stray = acme().sliceOn(CORE);
+    IntStream.range(0, 40_000).forEach(i -> bench.agent(WEST).slices.put(100_000 + i, stray));
+    bench.connect(WEST);
+    bench.runUntil(() -> bench.agent(WEST).slices.size() == 1);
+    assertSettles();
   }
 
   @Test

@@ -2,15 +2,22 @@ package dev.hitless.controller.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import dev.hitless.controller.rehearsal.StandIn;
+import dev.hitless.trust.Authority;
 import dev.hitless.trust.Identity;
 import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
 import dev.hitless.wire.api.GetAuditRequest;
+import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.peer.PeerQueriesGrpc;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -100,6 +107,60 @@ class HostileInputTest {
     flood.setReports(0, Report.newBuilder().setHello(Hello.newBuilder().setSwitch("spare")));
     stream.write(flood.build());
     assertThat(endOf(stream)).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+  }
+
+  @Test
+  void agentThatClaimsWithoutEndLosesItsStreamsBeforeTheCoreHearsOfIt() throws Exception {
+    var claim = Claim.newBuilder().setSwitch("greedy").setDatapathId(7).setInstance(7);
+    var claims = Collections.nCopies(30_000, Report.newBuilder().setClaim(claim).build());
+    var stream = streamOfNewAgent("greedy");
+    stream.write(Reports.newBuilder().addAllReports(claims).build());
+    assertThat(endOf(stream)).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+  }
+
+  @Test
+  void paddingInAHelloDoesNotReachTheLedger() throws Exception {
+    var field =
+        UnknownFieldSet.Field.newBuilder()
+            .addLengthDelimited(ByteString.copyFrom(new byte[1 << 20]));
+    var padding = UnknownFieldSet.newBuilder().addField(999, field.build()).build();
+    var hello =
+        Hello.newBuilder()
+            .setSwitch("dead")
+            .setClaim(Claim.newBuilder().setDatapathId(7).setInstance(7))
+            .setMark(Mark.newBuilder().setEpoch(1).setPosition(1 << 30).setUnknownFields(padding));
+    var stream = streamOfNewAgent("dead");
+    stream.write(Reports.newBuilder().addReports(Report.newBuilder().setHello(hello)).build());
+    List<Quarantine> recorded =
+        await()
+            .atMost(TestCluster.PATIENCE)
+            .until(
+                () -> {
+                  stream.write(Reports.getDefaultInstance());
+                  return cluster
+                      .node(0)
+                      .parts
+                      .desk()
+                      .read(ledger -> List.copyOf(ledger.quarantines().current().values()));
+                },
+                found -> !found.isEmpty());
+    assertThat(recorded.getFirst().getSerializedSize()).isLessThan(1_000);
+    stream.cancel("done", null);
+  }
+
+  @Test
+  void helloThatIsLargerThanAnySwitchNeedsEndsTheStream() throws Exception {
+    var hello =
+        Hello.newBuilder().setSwitch("spare").addAllLinkPorts(Collections.nCopies(1_000_000, 1));
+    var stream = agentStream();
+    stream.write(Reports.newBuilder().addReports(Report.newBuilder().setHello(hello)).build());
+    assertThat(endOf(stream)).isEqualTo(Status.Code.INVALID_ARGUMENT);
+  }
+
+  private BlockingClientCall<Reports, Orders> streamOfNewAgent(String id) {
+    Authority.in(cluster.certificates()).issueAgents(List.of(id));
+    return AgentStreamGrpc.newBlockingV2Stub(cluster.dial(ports.agents(), Identity.agent(id)))
+        .connect();
   }
 
   private BlockingClientCall<Reports, Orders> agentStream() {
