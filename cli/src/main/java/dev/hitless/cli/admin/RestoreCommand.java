@@ -49,13 +49,26 @@ public final class RestoreCommand extends AdminCommand implements Runnable {
       description = "Go on without these too, even if they answer.")
   private List<String> without = List.of();
 
+  @Option(
+      names = "--keep-token",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "Keep these tokens. The others are revoked, since the ledger may lack revocations.")
+  private List<String> keepTokens = List.of();
+
+  @Option(names = "--keep-all-tokens", description = "Keep every token that the ledger has.")
+  private boolean keepAllTokens;
+
   @Override
   public void run() {
     var request =
         FinishRestoreRequest.newBuilder()
             .setConfirm(confirm)
             .setWithoutUnreachable(withoutUnreachable)
-            .addAllWithoutSwitches(without);
+            .addAllWithoutSwitches(without)
+            .addAllKeepTokens(keepTokens)
+            .setKeepAllTokens(keepAllTokens);
     RestorePlan plan = change(OperatorGrpc.getFinishRestoreMethod(), request.build(), TIMEOUT);
     if (confirm) {
       try {
@@ -91,6 +104,7 @@ public final class RestoreCommand extends AdminCommand implements Runnable {
             .row("The switches' highest", plan.getHighestSwitchEpoch())
             .row("Not heard from", all(plan.getUnreachableSwitchesList()))
             .row("Agents outside the fabric", all(plan.getAgentsOutsideFabricList()))
+            .row("Tokens to revoke", all(plan.getTokensToRevokeList()))
             .row("Switches to rewrite", plan.getRewritesCount());
     Table rewrites =
         Table.of(
@@ -117,6 +131,9 @@ public final class RestoreCommand extends AdminCommand implements Runnable {
       return "\nThe restore is under way. It waits for the switches above, unless told to go on without them.";
     }
     return "\nNothing has changed. To go ahead: hitless restore --confirm"
-        + (plan.getUnreachableSwitchesCount() == 0 ? "" : " --without-unreachable");
+        + (plan.getUnreachableSwitchesCount() == 0 ? "" : " --without-unreachable")
+        + (plan.getTokensToRevokeCount() == 0
+            ? ""
+            : "\nThat revokes the tokens above, unless you add --keep-token or --keep-all-tokens.");
   }
 }

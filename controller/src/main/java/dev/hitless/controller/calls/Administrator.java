@@ -16,6 +16,7 @@ import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.ledger.SwitchesReady;
 import dev.hitless.wire.peer.Answer;
 import java.util.ArrayDeque;
@@ -92,6 +93,11 @@ public final class Administrator {
     startedByForce = true;
   }
 
+  /** Whether a forced start's hold is yet to be recorded. */
+  public boolean owesHold() {
+    return startedByForce;
+  }
+
   public void flush() {
     Queued first = queue.peek();
     if (first != null && around.nowMs() > first.deadlineMs()) {
@@ -126,7 +132,12 @@ public final class Administrator {
 
   /** The operator names only the switches to go on without. How far to skip is decided here. */
   private void accept(Queued queued) {
+    Optional<String> token =
+        queued.change().getAcceptLedger().getRevokeFirstList().stream()
+            .filter(key -> !around.ledger().lacksToken(key))
+            .findFirst();
     switch (acceptance().decide(queued.change().getAcceptLedger().getWithoutList())) {
+      case Acceptance.Skip _ when token.isPresent() -> revokeFor(queued, token.get());
       case Acceptance.Skip(AcceptLedger record) ->
           propose(
               queued.change().toBuilder().setAcceptLedger(record),
@@ -134,6 +145,21 @@ public final class Administrator {
       case Acceptance.UnderWay _ -> reply(queue.remove().id(), Answers.DONE);
       case Acceptance.Refuse(String why) -> refuseFirst(why);
     }
+  }
+
+  /** It is a part of the call, and so is not made once another attempt has the outcome. */
+  private void revokeFor(Queued queued, String tokenKey) {
+    var part = queued.change().toBuilder().setSetting(Setting.newBuilder().setKey(tokenKey));
+    if (part.hasCall()) {
+      part.getCallBuilder().clearState();
+    }
+    propose(
+        part,
+        applied -> {
+          if (applied instanceof Applied.Noted) {
+            onApplied(queued, applied);
+          }
+        });
   }
 
   private Acceptance acceptance() {

@@ -255,6 +255,18 @@ public final class Controller {
     return switches.reaches(switchId);
   }
 
+  /** Whether the cluster is held, or about to be, because the ledger may have lost records. */
+  public boolean mayHaveLostRecords() {
+    return ledger().quarantines().mayHaveLostRecords()
+        || administrator.owesHold()
+        || (switches.quarantines().isHeld() && !ledger().quarantines().isHeld());
+  }
+
+  /** Whether an agent that is yet to be heard may show that it has. */
+  public boolean doubtsLedger() {
+    return switches.doubtsLedger();
+  }
+
   public Clocks clocks() {
     return replica.clocks();
   }

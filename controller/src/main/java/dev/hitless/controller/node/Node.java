@@ -22,6 +22,7 @@ import dev.hitless.controller.service.Health;
 import dev.hitless.controller.service.OperatorApi;
 import dev.hitless.controller.service.OwnPart;
 import dev.hitless.controller.service.Parts;
+import dev.hitless.controller.service.Restoration;
 import dev.hitless.controller.service.TurnedAway;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.log.LogFailure;
@@ -183,6 +184,7 @@ public final class Node implements AutoCloseable {
               throw ProblemException.askElsewhere(why);
             });
     parts.desk().catchUp();
+    Restoration.requireRevocationsKnown(parts.desk());
   }
 
   /** Waits to learn whether the other controllers can take commits without this one. */

@@ -1,5 +1,6 @@
 package dev.hitless.controller.service;
 
+import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Desk;
@@ -34,6 +35,8 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,8 +48,12 @@ import java.util.stream.Stream;
 public final class Restoration {
   /** It is also shown when a folder is filled from a backup. */
   public static final String REVOCATIONS_RETURN =
-      "Tokens and certificates that were revoked since this ledger's state are valid again, and"
-          + " tokens that were created since are gone. Revoke them again now, which works during the hold.";
+      "Tokens and certificates may have been revoked since this ledger's state. So only the first admin"
+          + " token works until the restore is confirmed, which revokes every token that it is not told to"
+          + " keep. Revoke such certificates again before that. Tokens that were created since are gone.";
+
+  private static final Duration DOUBT_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration DOUBT_POLL = Duration.ofMillis(20);
 
   private static final int MAX_ATTEMPTS_TO_RECORD = 5;
   private static final int MAX_KEPT_PLAN_BYTES = 4 << 20;
@@ -58,6 +65,44 @@ public final class Restoration {
 
   Restoration(Parts parts) {
     this.parts = parts;
+  }
+
+  /**
+   * Throws if the ledger's tokens can't be trusted, since it may have lost their revocations. Just
+   * after a start only the agents can show that, so it waits for them as commits do.
+   */
+  public static void requireRevocationsKnown(Desk desk) {
+    long beganNanos = System.nanoTime();
+    while (desk.peek(core -> core.doubtsLedger() && !core.mayHaveLostRecords())) {
+      if (System.nanoTime() - beganNanos > DOUBT_TIMEOUT.toNanos()) {
+        throw ProblemException.askElsewhere("this controller is still waiting for the agents");
+      }
+      Desk.pause(DOUBT_POLL);
+    }
+    if (desk.peek(Controller::mayHaveLostRecords)) {
+      throw ProblemException.askElsewhere(
+          "the cluster is held, and its ledger may have lost revocations. Only the first admin token"
+              + " works until the hold is dealt with: hitless restore. If that token is gone, make one with"
+              + " hitless certs --new-admin-token");
+    }
+  }
+
+  /** Their names, by key. A repeated confirmation leaves alone what the first one kept. */
+  private SortedMap<String, String> tokensToRevoke(FinishRestoreRequest request) {
+    var names = new TreeMap<String, String>();
+    if (!request.getKeepAllTokens()
+        && parts.desk().read(ledger -> ledger.quarantines().mayHaveLostRecords())) {
+      Tokens.in(parts.desk().read(Ledger::settings))
+          .forEach((key, token) -> names.put(key, token.getName()));
+      for (String kept : request.getKeepTokensList()) {
+        if (!names.containsValue(kept)) {
+          throw ProblemException.invalid(
+              "there is no token %.80s to keep. See: hitless token list".formatted(kept));
+        }
+      }
+      names.values().removeAll(Set.copyOf(request.getKeepTokensList()));
+    }
+    return names;
   }
 
   /** Fills an empty folder. Every founder that does this from one backup gets the same state. */
@@ -129,7 +174,10 @@ public final class Restoration {
   }
 
   RestorePlan finish(AdminCall call, FinishRestoreRequest request) {
-    RestorePlan plan = request.getConfirm() ? confirmOnce(call, request) : planIfHeld().build();
+    RestorePlan plan =
+        request.getConfirm()
+            ? confirmOnce(call, request)
+            : planIfHeld(tokensToRevoke(request)).build();
     return plan.toBuilder()
         .setLedgerEpoch((int) parts.desk().read(Ledger::ownership).epoch().value())
         .setConfirmed(
@@ -143,9 +191,10 @@ public final class Restoration {
         call.once(
             RestorePlan.parser(),
             () -> {
-              RestorePlan plan = planIfHeld().build();
+              Map<String, String> tokens = tokensToRevoke(request);
+              RestorePlan plan = planIfHeld(tokens).build();
               own.set(plan);
-              return call.make(acceptance(request, plan), abridged(plan));
+              return call.make(acceptance(request, plan, tokens.keySet()), abridged(plan));
             });
     RestorePlan whole = own.get();
     return whole != null && abridged(whole).equals(first) ? whole : first;
@@ -162,8 +211,9 @@ public final class Restoration {
             .build();
   }
 
-  private static AdminRecord.Builder acceptance(FinishRestoreRequest request, RestorePlan plan) {
-    var accept = AcceptLedger.newBuilder();
+  private static AdminRecord.Builder acceptance(
+      FinishRestoreRequest request, RestorePlan plan, Set<String> tokenKeys) {
+    var accept = AcceptLedger.newBuilder().addAllRevokeFirst(tokenKeys);
     request.getWithoutSwitchesList().forEach(name -> accept.addWithout(new SwitchId(name).value()));
     if (request.getWithoutUnreachable()) {
       accept.addAllWithout(plan.getUnreachableSwitchesList());
@@ -171,12 +221,12 @@ public final class Restoration {
     return AdminRecord.newBuilder().setAcceptLedger(accept);
   }
 
-  private RestorePlan.Builder planIfHeld() {
+  private RestorePlan.Builder planIfHeld(Map<String, String> tokens) {
     if (!parts.desk().read(ledger -> ledger.quarantines().isHeld())) {
       throw new ProblemException(
           Problem.Reason.CONFLICT, "the cluster is not held, so there is no restore to confirm");
     }
-    return plan();
+    return plan().addAllTokensToRevoke(tokens.values().stream().sorted().toList());
   }
 
   private RestorePlan.Builder plan() {

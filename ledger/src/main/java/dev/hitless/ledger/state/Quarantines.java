@@ -72,6 +72,17 @@ public final class Quarantines {
         && state.getHold().getCause() != Hold.Cause.OPERATOR;
   }
 
+  /** Whether it is held since it may have lost records, such as a token's revocation. */
+  public boolean mayHaveLostRecords() {
+    return isHeld()
+        && !isRestoring()
+        && (state.getHold().getCause() != Hold.Cause.OPERATOR
+            || current.values().stream()
+                .anyMatch(
+                    each ->
+                        each.getReason() == Quarantine.Reason.UNKNOWN_MARK && !each.getReviewed()));
+  }
+
   /** That which the last restore skipped to. */
   public Epoch acceptedEpoch() {
     return new Epoch(state.getAcceptedEpoch());

@@ -1,0 +1,129 @@
+package dev.hitless.controller.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.hitless.controller.rehearsal.PrivateCluster;
+import dev.hitless.controller.service.Restoration;
+import dev.hitless.policy.SwitchIdentity;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.wire.agent.Claim;
+import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.Reports;
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The ledger goes back to before a token was revoked. */
+class LostRevocationTest {
+  private static final String NEW_ADMIN = "{'name': 'backup-job', 'role': 'ADMIN'}";
+
+  @TempDir Path folder;
+  private NodeSettings settings;
+  private Rest admin;
+  private Rest leaver;
+  private Rest stayer;
+  private Path backup;
+
+  @BeforeEach
+  void makeTokensAndABackup() throws Exception {
+    settings = PrivateCluster.in(folder, List.of("c1")).getFirst();
+    try (var cluster = new TestCluster(List.of(settings), _ -> {})) {
+      admin = cluster.api(0);
+      leaver = admin.as(cluster.issueToken("leaver", "ADMIN"));
+      stayer = admin.as(cluster.issueToken("stayer", "VIEWER"));
+      String made = admin.send("POST", "/v1/backups", "{}").ok().get("directory").asText();
+      backup = Files.move(Path.of(made), folder.resolve("backup"));
+    }
+  }
+
+  @Test
+  void afterARestoreOnlyTheTokensThatAreKeptEverWork() throws Exception {
+    Files.move(settings.dataDirectory(), folder.resolve("lost"));
+    Restoration.seed(backup, settings.ledgerDirectory());
+    try (var _ = start()) {
+      assertThat(leaver.sendOnce("POST", "/v1/tokens", NEW_ADMIN).problem(503, "UNKNOWN"))
+          .contains("first admin token");
+      stayer.sendOnce("GET", "/v1/tenants", "").problem(503, "UNKNOWN");
+      assertThat(restore("").ok().get("tokensToRevoke")).hasSize(2);
+      restore("'confirm': true, 'withoutUnreachable': true, 'keepTokens': ['stayr']")
+          .problem(400, "INVALID");
+      restore("'confirm': true").problem(409, "CONFLICT");
+      assertThat(admin.get("/v1/tokens").text()).contains("leaver", "stayer");
+
+      restore("'confirm': true, 'withoutUnreachable': true, 'keepTokens': ['stayer']").ok();
+
+      stayer.get("/v1/tenants").ok();
+      leaver.send("POST", "/v1/tokens", NEW_ADMIN).problem(401, "UNAUTHENTICATED");
+    }
+  }
+
+  /** The disk looks well until the switches say what they have seen. */
+  @Test
+  void onOldDisksATokenWaitsForTheAgentsAndIsThenRefused() throws Exception {
+    try (var node = start()) {
+      boolean worked = leaver.sendOnce("GET", "/v1/tokens", "").status() == 200;
+      assertThat(worked && node.parts.desk().peek(core -> core.doubtsLedger()))
+          .as("it worked while the agents were awaited")
+          .isFalse();
+
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .pollInterval(Duration.ofSeconds(1))
+          .until(
+              () -> {
+                List<ManagedChannel> agents = List.of(sayAhead("leaf-1"), sayAhead("leaf-2"));
+                boolean held = admin.get("/v1/cluster").ok().has("hold");
+                agents.forEach(ManagedChannel::shutdown);
+                return held;
+              });
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () -> leaver.sendOnce("GET", "/v1/tokens", "").text().contains("first admin token"));
+
+      admin.send("POST", "/v1/cluster/resume", "{}").ok();
+      leaver.get("/v1/tokens").ok();
+    }
+  }
+
+  private ManagedChannel sayAhead(String id) throws Exception {
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(settings.listening().agents())
+            .sslContext(
+                Credentials.load(settings.certificates(), Identity.agent(id))
+                    .forDialingControllers())
+            .build();
+    long number = SwitchIdentity.instanceFrom(id.hashCode());
+    var hello =
+        Hello.newBuilder()
+            .setSwitch(id)
+            .setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number))
+            .setMark(Mark.newBuilder().setEpoch(1).setPosition(1 << 30));
+    AgentStreamGrpc.newBlockingV2Stub(channel)
+        .connect()
+        .write(Reports.newBuilder().addReports(Report.newBuilder().setHello(hello)).build());
+    return channel;
+  }
+
+  private Rest.Reply restore(String fields) {
+    return admin.send("POST", "/v1/restore", "{" + fields + "}");
+  }
+
+  private Node start() throws Exception {
+    var node = new Node(settings, _ -> {});
+    node.joinWhenCaughtUp();
+    await().atMost(TestCluster.PATIENCE).until(node::isReady);
+    return node;
+  }
+}
