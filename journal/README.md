@@ -128,3 +128,4 @@ a commit of this repository. Read the first two entries first.
 - [A revoked certificate was let in at every start (A1)](revoked-certificate-at-a-start.md)
 - [One switch's key froze every controller, or filled its heap (A3, A6)](one-agent-froze-the-controllers.md)
 - [A restore brought a revoked token back, and it made another (K11)](restore-revived-tokens.md)
+- [The first admin token's commits outlived it, and alarms showed another tenant's rules (A11)](first-admin-token-and-alarms.md)

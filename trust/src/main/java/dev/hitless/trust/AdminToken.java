@@ -1,5 +1,6 @@
 package dev.hitless.trust;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -11,6 +12,8 @@ import java.util.List;
  * Controllers need only {@code admin.sha256}, and deleting that file revokes the token.
  */
 public final class AdminToken {
+  private static final String DELETED = "revoked";
+
   private final Reloading<String> hash;
 
   /** Follows the folder's {@code admin.sha256} as it is replaced or deleted. */
@@ -20,6 +23,11 @@ public final class AdminToken {
 
   public boolean hasHash(String candidate) {
     return hash.get().equals(candidate);
+  }
+
+  /** What the file holds. Empty once it is deleted. */
+  public Optional<String> hash() {
+    return Optional.of(hash.get()).filter(each -> !each.equals(DELETED));
   }
 
   public static void create(Path folder) {
@@ -48,7 +56,7 @@ public final class AdminToken {
     try {
       return Files.readString(hashFile(folder)).strip();
     } catch (NoSuchFileException _) {
-      return "revoked";
+      return DELETED;
     } catch (IOException e) {
       throw new TrustException("can't read " + hashFile(folder), e);
     }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.event;
 
+import java.util.Optional;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Order;
@@ -45,7 +46,12 @@ public sealed interface Effect {
   }
 
   /** Something that an operator must look at. */
-  record Alarm(String message) implements Effect {}
+  record Alarm(String message, Optional<TenantId> tenant) implements Effect {
+    /** One that every token may read. */
+    public Alarm(String message) {
+      this(message, Optional.empty());
+    }
+  }
 
   /** For the log: why this controller proposes to move shards. */
   record Moving(String why) implements Effect {}

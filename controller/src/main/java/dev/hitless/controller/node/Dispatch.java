@@ -79,9 +79,9 @@ final class Dispatch implements Decider.Outside {
       case Effect.Timed step -> parts.times().record(step);
       case Effect.Moving(String why) -> logger.info("moving shards, because {}", why);
       case Effect.RolledBack rollback -> audit.changed(entryFor(rollback));
-      case Effect.Alarm(String message) -> {
-        logger.error("{}", message);
-        parts.health().raise(message);
+      case Effect.Alarm alarm -> {
+        logger.error("{}", alarm.message());
+        parts.health().raise(alarm);
         alarms.increment();
       }
     }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.node;
 
+import dev.hitless.controller.service.FirstAdminWatch;
 import dev.hitless.controller.access.AuditLog;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.api.ApiServer;
@@ -65,6 +66,7 @@ public final class Node implements AutoCloseable {
   final Parts parts;
   private final Gateway gateway;
   private final ApiServer api;
+  private final Thread firstAdminWatch;
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer-", 1).daemon().factory());
   private boolean joined;
@@ -98,7 +100,8 @@ public final class Node implements AutoCloseable {
     scrapes = new Scrapes(settings.name(), decider);
     audit = new AuditLog(settings.dataDirectory().resolve("audit"), name);
     credentials.revocations().keepIn(settings.dataDirectory().resolve("revoked-certificates"));
-    var tokens = new Tokens(new AdminToken(settings.certificates()));
+    var firstAdmin = new AdminToken(settings.certificates());
+    var tokens = new Tokens(firstAdmin);
     var agents = new AgentPort(decider, credentials.revocations(), scrapes.meters());
     follower = new LogFollower(decider, tokens, credentials.revocations(), health, logger);
     newcomerPorts =
@@ -127,6 +130,8 @@ public final class Node implements AutoCloseable {
             health,
             times,
             backups);
+    firstAdminWatch =
+        Thread.ofVirtual().name("first-admin").unstarted(guarded(new FirstAdminWatch(firstAdmin, parts)::run));
     health.startingUp(this::waitingFor);
     gateway = new Gateway(health::whyNotServing, tokens, this::catchUp, audit, scrapes.meters());
     addGauges(scrapes, parts, credentials, audit);
@@ -233,6 +238,7 @@ public final class Node implements AutoCloseable {
     }
     decider.connect(new Dispatch(decider, workers, parts, audit, scrapes.meters(), logger));
     lane.start(parts.log(), parts.peers()::broadcast, onFatal);
+    firstAdminWatch.start();
     health.started();
     joined = true;
     logger.info("serving on port {}", settings.listening().api().getPort());
@@ -288,6 +294,7 @@ public final class Node implements AutoCloseable {
     closed = true;
     health.leave();
     health.close();
+    firstAdminWatch.interrupt();
     lane.close();
     decider.disconnect();
     parts.desk().abandonAll();

@@ -1,5 +1,6 @@
 package dev.hitless.controller.service;
 
+import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.ControllerAddresses;
@@ -38,7 +39,12 @@ final class Cluster {
     colleagues = new Colleagues(parts.peers());
   }
 
+  /** For an admin. */
   ClusterStatus status() {
+    return status(Principal.FIRST_ADMIN);
+  }
+
+  ClusterStatus status(Principal reader) {
     var rollCall = parts.log().members();
     Ownership map = parts.desk().read(Ledger::ownership);
     LogStatus log = parts.log().status();
@@ -49,7 +55,7 @@ final class Cluster {
             .setAnsweredBy(parts.self().value())
             .setLevel(map.level())
             .setTerm((int) log.term())
-            .addAllAlarms(parts.health().alarms())
+            .addAllAlarms(parts.health().alarms(reader))
             .addAllAlarms(parts.own().turnedAway().alarms());
     parts
         .desk()

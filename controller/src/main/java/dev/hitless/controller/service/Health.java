@@ -1,5 +1,7 @@
 package dev.hitless.controller.service;
 
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.health.Assessment;
 import dev.hitless.controller.health.Symptom;
 import dev.hitless.controller.health.Verdict;
@@ -41,7 +43,7 @@ public final class Health {
   private volatile int level;
   private volatile boolean closed;
   private volatile List<String> restrictions = List.of();
-  private final Deque<String> alarms = new ArrayDeque<>();
+  private final Deque<Effect.Alarm> alarms = new ArrayDeque<>();
 
   public Health(ControllerId self, Supplier<Verdict> verdict) {
     this.self = self;
@@ -88,8 +90,9 @@ public final class Health {
     return restrictions;
   }
 
-  public synchronized void raise(String alarm) {
-    alarms.add(Instant.now().truncatedTo(ChronoUnit.SECONDS) + ": " + alarm);
+  public synchronized void raise(Effect.Alarm alarm) {
+    Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    alarms.add(new Effect.Alarm(now + ": " + alarm.message(), alarm.tenant()));
     if (alarms.size() > KEPT_ALARMS) {
       alarms.remove();
     }
@@ -122,9 +125,9 @@ public final class Health {
 
   /**
    * The restrictions, the controllers that are sick, and the latest others since this controller
-   * started.
+   * started. One about a tenant is only for those who may read that tenant.
    */
-  public synchronized List<String> alarms() {
+  public synchronized List<String> alarms(Principal reader) {
     var all = new ArrayList<>(restrictions);
     verdict
         .get()
@@ -135,7 +138,9 @@ public final class Health {
                     .symptom()
                     .filter(Symptom::isFault)
                     .ifPresent(symptom -> all.add(id + " " + symptom.description())));
-    all.addAll(alarms);
+    alarms.stream()
+        .filter(alarm -> alarm.tenant().map(id -> reader.sees(id.value())).orElse(true))
+        .forEach(alarm -> all.add(alarm.message()));
     return all;
   }
 

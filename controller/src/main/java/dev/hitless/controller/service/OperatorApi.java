@@ -90,7 +90,7 @@ public final class OperatorApi {
     var restoration = new Restoration(parts);
     var overview = new Overview(parts);
     add(OperatorGrpc.getPingMethod(), NONE, (_, _) -> pong());
-    add(OperatorGrpc.getGetClusterMethod(), READ, (_, _) -> cluster.status());
+    add(OperatorGrpc.getGetClusterMethod(), READ, (caller, _) -> cluster.status(caller));
     add(OperatorGrpc.getGetActivityMethod(), READ, (caller, _) -> overview.activity(caller));
     add(OperatorGrpc.getGetAuditMethod(), INSPECT, (_, request) -> overview.audit(request));
     addChange(OperatorGrpc.getAddControllerMethod(), ADMINISTER, cluster::add);

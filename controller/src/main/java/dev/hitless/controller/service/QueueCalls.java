@@ -115,7 +115,7 @@ record QueueCalls(Desk desk, Colleagues colleagues) {
     return ids.build();
   }
 
-  private Cancellation tryToCancel(Principal caller, QueuedCommit commit) {
+  Cancellation tryToCancel(Principal caller, QueuedCommit commit) {
     try {
       return cancel(caller, commit.getTenant(), commit.getRequestId());
     } catch (ProblemException unknown) {

@@ -334,7 +334,7 @@ final class Bench {
       }
       case Effect.Reply(CallId id, Answer answer) -> assertThat(answers.put(id, answer)).isNull();
       case Effect.Compute job -> compute(from, job);
-      case Effect.Alarm(String message) -> alarms.add(message);
+      case Effect.Alarm(String message, _) -> alarms.add(message);
       case Effect.RolledBack rollback -> rollbacks.add(rollback);
       default -> {}
     }

@@ -1,5 +1,9 @@
 package dev.hitless.controller.node;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.Callable;
+import dev.hitless.trust.AdminToken;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -99,6 +103,28 @@ class RevocationTest {
     revoke("patient");
     assertThat(admin.get(lookUp).problem(422, "CANCELLED")).contains("revoked");
     assertThat(answer.join().status()).isIn(401, 422);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstAdminTokensWaitingCommitIsCancelledToo(boolean replaced, @TempDir Path folder) throws Exception {
+    try (var own = new TestCluster(folder, "c1")) {
+      Rest keeper = own.api(0).as(own.issueToken("keeper", "ADMIN"));
+      String change =
+          "{'requestId': 'r', 'timeoutMs': 3600000, 'put': {'rules': [{'switch': 'dead', 'priority': 1,"
+              + " 'action': {'drop': true}}]}}";
+      Thread.startVirtualThread(() -> own.api(0).send("POST", "/v1/tenants/shop/commits", change));
+      Callable<String> lookUp = () -> keeper.sendOnce("GET", "/v1/tenants/shop/commits/r", "").text();
+      await().atMost(TestCluster.PATIENCE).until(lookUp, text -> text.contains("waits for"));
+
+      if (replaced) {
+        AdminToken.create(own.certificates());
+      } else {
+        Files.delete(own.certificates().resolve("admin.sha256"));
+      }
+
+      await().atMost(TestCluster.PATIENCE).until(lookUp, text -> text.contains("CANCELLED"));
+    }
   }
 
   /** Its deciding thread is held, so it neither applies the revocation nor knows that it lags. */
