@@ -129,3 +129,6 @@ a commit of this repository. Read the first two entries first.
 - [One switch's key froze every controller, or filled its heap (A3, A6)](one-agent-froze-the-controllers.md)
 - [A restore brought a revoked token back, and it made another (K11)](restore-revived-tokens.md)
 - [The first admin token's commits outlived it, and alarms showed another tenant's rules (A11)](first-admin-token-and-alarms.md)
+- [An operator could erase the audit trail, and it had gaps (A10, K28)](audit-trail-erased.md)
+- [A renewal dropped a controller's host names (K29)](renewal-dropped-host-names.md)
+- [An agent's certificate ended with no warning (K15)](agent-certificate-ended.md)

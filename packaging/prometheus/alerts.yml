@@ -136,6 +136,13 @@ groups:
         annotations:
           summary: "A controller's certificate expires within 30 days."
           runbook: docs/runbook.md#hitlesscertificateexpiring
+      - alert: HitlessAgentCertificateExpiring
+        expr: min(hitless_agent_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "An agent's certificate expires within 30 days."
+          runbook: docs/runbook.md#hitlessagentcertificateexpiring
       - alert: HitlessAuditEntriesLost
         expr: delta(hitless_audit_lost[15m]) > 0
         labels: {severity: warning}

@@ -1,11 +1,11 @@
 package dev.hitless.trust;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The token that makes all others. Its secret is in {@code admin.token}, which is for the operator.

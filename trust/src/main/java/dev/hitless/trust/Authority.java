@@ -87,6 +87,26 @@ public final class Authority {
     issue(Identity.controller(name), all);
   }
 
+  /** The hosts that its present certificate was issued for, besides those that all have. */
+  List<String> hostsOf(String controller) {
+    Path file = PemFiles.certificateFile(folder, controller);
+    if (!Files.exists(file)) {
+      return List.of();
+    }
+    try {
+      var names = PemFiles.readCertificates(file).getFirst().getSubjectAlternativeNames();
+      List<GeneralName> usual =
+          Stream.concat(Stream.of(controller), LOOPBACK.stream()).map(Authority::hostName).toList();
+      return Stream.ofNullable(names)
+          .flatMap(Collection::stream)
+          .map(name -> String.valueOf(name.get(1)))
+          .filter(host -> !usual.contains(hostName(host)))
+          .toList();
+    } catch (GeneralSecurityException e) {
+      throw new TrustException("can't read the hosts in " + file, e);
+    }
+  }
+
   public void issueAgents(Collection<String> switchIds) {
     switchIds.parallelStream().distinct().forEach(id -> issue(Identity.agent(id), List.of()));
   }

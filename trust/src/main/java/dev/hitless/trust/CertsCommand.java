@@ -36,7 +36,8 @@ public final class CertsCommand implements Callable<Integer> {
       names = "--host",
       split = ",",
       paramLabel = "HOST",
-      description = "Names or addresses, besides loopback, by which clients reach them.")
+      description =
+          "Names or addresses, besides loopback, by which clients reach them. If left out, each keeps those that it has.")
   private List<String> hosts = new ArrayList<>();
 
   @Option(names = "--agent", split = ",", paramLabel = "SWITCH", description = "Switches' agents.")
@@ -71,6 +72,20 @@ public final class CertsCommand implements Callable<Integer> {
     return lines;
   }
 
+  private void issueController(Authority authority, String name) {
+    List<String> before = authority.hostsOf(name);
+    authority.issueController(name, hosts.isEmpty() ? before : hosts);
+    List<String> after = authority.hostsOf(name);
+    List<String> dropped = before.stream().filter(host -> !after.contains(host)).toList();
+    if (!dropped.isEmpty()) {
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "The new certificate of %s is no longer good for %s.%n",
+              name, String.join(", ", dropped));
+    }
+  }
+
   private void issue() {
     if (days < 1) {
       throw new IllegalArgumentException("--days must be at least 1");
@@ -78,7 +93,7 @@ public final class CertsCommand implements Callable<Integer> {
     boolean founded = !Files.exists(Authority.certificateFile(folder));
     Authority authority = Authority.in(folder, Duration.ofDays(days));
     List<String> replaced = serialsOfExisting();
-    controllers.forEach(name -> authority.issueController(name, hosts));
+    controllers.forEach(name -> issueController(authority, name));
     authority.issueAgents(agents);
     if (newAdminToken) {
       AdminToken.create(folder);

@@ -9,6 +9,7 @@ import java.security.cert.CRLReason;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateRevokedException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -17,12 +18,18 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Trusts the holders of one kind of identity from the authorities now in {@code ca.pem}. Host names
  * are not checked: members are known by their identities, and may be reached through any relay.
  */
 final class KindTrust extends X509ExtendedTrustManager {
+  private static final Logger LOG = LoggerFactory.getLogger(KindTrust.class);
+  private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(10);
+
+  private long quietUntilNanos = System.nanoTime();
   private final Reloading<X509TrustManager> authorities;
   private final Identity.Kind kind;
   private final Revocations revocations;
@@ -49,6 +56,17 @@ final class KindTrust extends X509ExtendedTrustManager {
     }
   }
 
+  /** Anybody can show such a certificate, so it is said only now and then. */
+  private synchronized void logIfExpired(X509Certificate leaf) {
+    if (Expiry.of(leaf).isBefore(Instant.now()) && System.nanoTime() - quietUntilNanos >= 0) {
+      quietUntilNanos = System.nanoTime() + COMPLAINT_INTERVAL.toNanos();
+      LOG.warn(
+          "refusing {}, whose certificate expired at {}. Renew it with hitless certs",
+          Identity.of(leaf).map(Identity::toString).orElse("a stranger"),
+          Expiry.of(leaf));
+    }
+  }
+
   private void requireAcceptable(X509Certificate leaf) throws CertificateException {
     if (Identity.of(leaf).filter(identity -> identity.kind() == kind).isEmpty()) {
       throw new CertificateException(leaf.getSubjectX500Principal() + " is no " + kind);
@@ -61,6 +79,7 @@ final class KindTrust extends X509ExtendedTrustManager {
 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
+    logIfExpired(chain[0]);
     authorities.get().checkClientTrusted(chain, type);
     requireAcceptable(chain[0]);
   }

@@ -11,16 +11,19 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The changes and denials that this controller has answered, on its own disk within a moment.
- * Denials are kept apart, so that a flood of them can't push the changes out.
+ * The calls that this controller has answered, on its own disk within a moment. Each kind has files
+ * of its own, so that a flood of one can't push another out.
  */
 public final class AuditLog implements AutoCloseable {
   public static final Comparator<AuditEntry> NEWEST_FIRST =
@@ -31,6 +34,9 @@ public final class AuditLog implements AutoCloseable {
   private static final long FILE_BYTES = 64 << 20;
   private static final long WRITE_PERIOD_MS = 200;
 
+  /** A disk that hangs must not keep an administrator from dealing with it. */
+  private static final long SYNC_TIMEOUT_MS = 2_000;
+
   private record Trail(AuditFile file, BlockingQueue<AuditEntry> waiting) {
     Trail(Path file) {
       this(new AuditFile(file, FILE_BYTES), new ArrayBlockingQueue<>(MOST_WAITING));
@@ -38,7 +44,9 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private final String controller;
+  private final Trail administration;
   private final Trail changes;
+  private final Trail attempts;
   private final Trail denials;
   private final LongAdder lost = new LongAdder();
   private final ScheduledExecutorService writer =
@@ -48,9 +56,29 @@ public final class AuditLog implements AutoCloseable {
   public AuditLog(Path directory, String controller) throws IOException {
     PrivateFiles.createFolder(directory);
     this.controller = controller;
+    administration = new Trail(directory.resolve("administration.jsonl"));
+    attempts = new Trail(directory.resolve("attempts.jsonl"));
     changes = new Trail(directory.resolve("changes.jsonl"));
     denials = new Trail(directory.resolve("denials.jsonl"));
     writer.scheduleWithFixedDelay(this::write, 0, WRITE_PERIOD_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** An administrator's call. Returns once the entry is on the disk. */
+  public void administered(AuditEntry.Builder entry) {
+    add(administration, entry);
+    try {
+      writer.submit(this::write).get(SYNC_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
+      LOG.warn(
+          "answering {} before its audit entry is on the disk: {}", entry.getCall(), e.toString());
+    }
+  }
+
+  /** A dry run, or a change of a tenant that was allowed and is known to have changed nothing. */
+  public void attempted(AuditEntry.Builder entry) {
+    add(attempts, entry);
   }
 
   public void changed(AuditEntry.Builder entry) {
@@ -76,16 +104,22 @@ public final class AuditLog implements AutoCloseable {
   public synchronized List<AuditEntry> latest(int limit) {
     write();
     try {
-      var entries = new ArrayList<>(changes.file.latest(limit));
-      entries.addAll(denials.file.latest(limit));
+      var entries = new ArrayList<AuditEntry>();
+      for (Trail trail : trails()) {
+        entries.addAll(trail.file.latest(limit));
+      }
       return entries.stream().sorted(NEWEST_FIRST).limit(limit).toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  private List<Trail> trails() {
+    return List.of(administration, changes, attempts, denials);
+  }
+
   private synchronized void write() {
-    for (Trail trail : List.of(changes, denials)) {
+    for (Trail trail : trails()) {
       var entries = new ArrayList<AuditEntry>();
       try {
         if (trail.waiting.drainTo(entries) > 0) {

@@ -10,6 +10,7 @@ import dev.hitless.controller.access.Permission;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.trust.Secrets;
 import dev.hitless.wire.api.AuditEntry;
 import dev.hitless.wire.api.Cancellation;
 import dev.hitless.wire.api.Cancellations;
@@ -154,17 +155,33 @@ public final class Gateway {
       LOG.error("{} failed", endpoint.name(), e);
       answer = ProblemException.askElsewhere("this controller failed; see its log").problem();
     }
-    boolean change =
-        endpoint.permission().changes()
-            && !(request instanceof CommitRequest commit && commit.getValidateOnly());
+    boolean change = endpoint.permission().changes();
     if (change && authorised) {
-      audit.changed(entry(endpoint, caller, request, answer));
+      record(endpoint, request, answer, entry(endpoint, caller, request, answer));
     } else if (answer instanceof Problem problem
         && !call.ending().isDone()
         && (isDenial(problem) || (change && problem.getReason() == Reason.INVALID))) {
       audit.denied(entry(endpoint, caller, request, answer));
     }
     return answer;
+  }
+
+  private void record(
+      Endpoint<?, ?> endpoint, Message request, Message answer, AuditEntry.Builder entry) {
+    if (endpoint.permission().isForAdmins()) {
+      audit.administered(entry);
+    } else if (request instanceof CommitRequest commit && commit.getValidateOnly()) {
+      audit.attempted(
+          entry.setDetail(answer instanceof Problem ? "dry run: " + entry.getDetail() : "dry run"));
+    } else if (answer instanceof Problem problem && changedNothing(problem)) {
+      audit.attempted(entry);
+    } else {
+      audit.changed(entry);
+    }
+  }
+
+  private static boolean changedNothing(Problem problem) {
+    return problem.getReason() != Reason.UNKNOWN && problem.getReason() != Reason.UNAUTHENTICATED;
   }
 
   /** A commit may wait long, and its rules take many times more memory parsed than packed. */
@@ -284,10 +301,7 @@ public final class Gateway {
           case CommitStatus status -> "version " + status.getVersion();
           case Cancellation one -> one.getResult() + ": " + one.getMessage();
           case Cancellations many -> describe(many, text(request, "token"));
-          default ->
-              request.getSerializedSize() > LONGEST_AUDIT_TEXT
-                  ? ""
-                  : new String(JsonWriter.write(request), UTF_8);
+          default -> summary(request);
         };
     return AuditEntry.newBuilder()
         .setActor(caller.principal().name())
@@ -296,6 +310,25 @@ public final class Gateway {
         .setSubject(shortened(subject.toString()))
         .setOutcome(outcome(answer))
         .setDetail(shortened(detail.strip()));
+  }
+
+  /** A long request is given by its size, its hash, the lengths of its lists and its beginning. */
+  private static String summary(Message request) {
+    String json = new String(JsonWriter.write(request), UTF_8);
+    if (json.length() <= LONGEST_AUDIT_TEXT) {
+      return json;
+    }
+    var lists = new StringJoiner(", ");
+    request
+        .getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (value instanceof List<?> list) {
+                lists.add(list.size() + " " + field.getJsonName());
+              }
+            });
+    return "%d characters with SHA-256 %s (%s): %s"
+        .formatted(json.length(), Secrets.hash(json), lists, shortened(json));
   }
 
   private static String describe(Cancellations many, String token) {

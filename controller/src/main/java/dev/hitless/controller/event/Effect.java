@@ -1,6 +1,5 @@
 package dev.hitless.controller.event;
 
-import java.util.Optional;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Order;
@@ -8,6 +7,7 @@ import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.PeerMessage;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Something that the core wants done. None of it needs to succeed, and none may block the core. */

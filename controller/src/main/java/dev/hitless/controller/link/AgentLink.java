@@ -16,6 +16,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -96,6 +97,11 @@ public final class AgentLink implements StreamObserver<BytesValue> {
 
   public SerialNumber certificate() {
     return caller.certificate();
+  }
+
+  /** Of its certificate, unless the stream is relayed. */
+  public Optional<Instant> expiry() {
+    return caller.expiry();
   }
 
   public String address() {

@@ -74,7 +74,10 @@ public final class AgentStreams {
     }
     var agent =
         new MembersPort.Caller(
-            header.getSwitch(), SerialNumber.parse(header.getCertificate()), header.getAddress());
+            header.getSwitch(),
+            SerialNumber.parse(header.getCertificate()),
+            header.getAddress(),
+            Optional.empty());
     return agents.open(stream, agent, header.getViaList());
   }
 

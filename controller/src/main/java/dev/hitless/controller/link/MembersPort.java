@@ -3,6 +3,7 @@ package dev.hitless.controller.link;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import dev.hitless.protocol.RelayHeader;
 import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Expiry;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.trust.limit.CertifiedConnection;
@@ -23,6 +24,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -37,8 +39,12 @@ import java.util.concurrent.TimeUnit;
  * otherwise delay the controllers' heartbeats.
  */
 final class MembersPort implements AutoCloseable {
-  /** Who has made a call: the name in its certificate, that certificate, and from where. */
-  record Caller(String name, SerialNumber certificate, String address) {}
+  /**
+   * Who has made a call: the name in its certificate, that certificate, and from where.
+   *
+   * @param expiry of that certificate. Only the controller that has the connection knows it
+   */
+  record Caller(String name, SerialNumber certificate, String address, Optional<Instant> expiry) {}
 
   static final int MOST_MESSAGE_BYTES = 64 << 20;
 
@@ -139,7 +145,8 @@ final class MembersPort implements AutoCloseable {
           new Caller(
               Identity.ofPeer(session).orElseThrow().name(),
               SerialNumber.ofPeer(session),
-              String.valueOf(from.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)).replaceFirst(".*/", ""));
+              String.valueOf(from.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)).replaceFirst(".*/", ""),
+              Optional.of(Expiry.ofPeer(session)));
       return Contexts.interceptCall(
           Context.current().withValues(CALLER, caller, HEADERS, headers), call, headers, next);
     }

@@ -1,6 +1,5 @@
 package dev.hitless.controller.node;
 
-import dev.hitless.controller.service.FirstAdminWatch;
 import dev.hitless.controller.access.AuditLog;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.api.ApiServer;
@@ -19,6 +18,8 @@ import dev.hitless.controller.link.PeerPort;
 import dev.hitless.controller.metrics.CommitTimes;
 import dev.hitless.controller.metrics.HealthMeters;
 import dev.hitless.controller.metrics.Scrapes;
+import dev.hitless.controller.service.AgentCertificates;
+import dev.hitless.controller.service.FirstAdminWatch;
 import dev.hitless.controller.service.Health;
 import dev.hitless.controller.service.OperatorApi;
 import dev.hitless.controller.service.OwnPart;
@@ -131,7 +132,9 @@ public final class Node implements AutoCloseable {
             times,
             backups);
     firstAdminWatch =
-        Thread.ofVirtual().name("first-admin").unstarted(guarded(new FirstAdminWatch(firstAdmin, parts)::run));
+        Thread.ofVirtual()
+            .name("first-admin")
+            .unstarted(guarded(new FirstAdminWatch(firstAdmin, parts)::run));
     health.startingUp(this::waitingFor);
     gateway = new Gateway(health::whyNotServing, tokens, this::catchUp, audit, scrapes.meters());
     addGauges(scrapes, parts, credentials, audit);
@@ -171,6 +174,11 @@ public final class Node implements AutoCloseable {
         "certificate.expiry.timestamp.seconds",
         "When its certificate expires",
         () -> own.expiry().getEpochSecond());
+    var agents = new AgentCertificates(parts.agents());
+    scrapes.gauge(
+        "agent.certificate.expiry.timestamp.seconds",
+        "When the first certificate of a connected agent expires",
+        () -> agents.firstExpiry().map(end -> (double) end.getEpochSecond()).orElse(Double.NaN));
   }
 
   private String waitingFor() {

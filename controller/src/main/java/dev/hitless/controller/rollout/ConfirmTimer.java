@@ -81,7 +81,11 @@ final class ConfirmTimer {
       return;
     } else if (outcome.hasRefusal() && rollback.isGivenUpAt(requestId, outcome.getRefusal())) {
       String why = outcome.getRefusal().getMessage();
-      around.out().emit(new Effect.Alarm(tenant.id() + " could not be rolled back: " + why, Optional.of(tenant.id())));
+      around
+          .out()
+          .emit(
+              new Effect.Alarm(
+                  tenant.id() + " could not be rolled back: " + why, Optional.of(tenant.id())));
     } else if (outcome.hasVersion() && rollback.isAttemptedBy(requestId)) {
       around.out().emit(new Effect.RolledBack(tenant.id(), requestId, outcome.getVersion()));
     }

@@ -56,6 +56,7 @@ final class Cluster {
             .setLevel(map.level())
             .setTerm((int) log.term())
             .addAllAlarms(parts.health().alarms(reader))
+            .addAllAlarms(new AgentCertificates(parts.agents()).alarms())
             .addAllAlarms(parts.own().turnedAway().alarms());
     parts
         .desk()

@@ -23,7 +23,11 @@ public final class FirstAdminWatch implements Runnable {
   private static final int LOOKS = 100;
 
   private static final Principal CANCELLER =
-      new Principal("the revocation of its token", Principal.FIRST_ADMIN.role(), Principal.FIRST_ADMIN.tenants(), "");
+      new Principal(
+          "the revocation of its token",
+          Principal.FIRST_ADMIN.role(),
+          Principal.FIRST_ADMIN.tenants(),
+          "");
 
   private final AdminToken token;
   private final QueueCalls queue;
@@ -70,7 +74,8 @@ public final class FirstAdminWatch implements Runnable {
 
   /** False if some outcome is not known. */
   private boolean cancelOlder() {
-    var request = QueueRequest.newBuilder().setToken(Principal.FIRST_ADMIN.name()).setPageSize(PAGE_SIZE);
+    var request =
+        QueueRequest.newBuilder().setToken(Principal.FIRST_ADMIN.name()).setPageSize(PAGE_SIZE);
     boolean known = true;
     QueuePage page;
     do {
@@ -79,7 +84,9 @@ public final class FirstAdminWatch implements Runnable {
       known &=
           page.getCommitsList().stream()
               .filter(commit -> isOfTheOldToken(commit, sinceMs))
-              .gather(Gatherers.mapConcurrent(PAGE_SIZE, commit -> queue.tryToCancel(CANCELLER, commit)))
+              .gather(
+                  Gatherers.mapConcurrent(
+                      PAGE_SIZE, commit -> queue.tryToCancel(CANCELLER, commit)))
               .toList()
               .stream()
               .noneMatch(result -> result.getResult() == Cancellation.Result.UNKNOWN);

@@ -1,7 +1,7 @@
 package dev.hitless.controller.service;
 
-import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.health.Assessment;
 import dev.hitless.controller.health.Symptom;
 import dev.hitless.controller.health.Verdict;

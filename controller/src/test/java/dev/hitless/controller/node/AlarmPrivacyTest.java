@@ -12,7 +12,8 @@ class AlarmPrivacyTest {
   void anAlarmAboutATenantIsShownOnlyToThoseWhoMayReadIt(@TempDir Path folder) throws Exception {
     try (var cluster = new TestCluster(folder, "c1")) {
       Rest admin = cluster.api(0);
-      String rule = "{'switch': 'leaf-1', 'priority': 1, 'match': {'ipDst': '10.77.7.7'}, 'action': {'output': 49}}";
+      String rule =
+          "{'switch': 'leaf-1', 'priority': 1, 'match': {'ipDst': '10.77.7.7'}, 'action': {'output': 49}}";
       // The drain must come within the window, and a busy machine may need a second try.
       await()
           .atMost(TestCluster.PATIENCE.multipliedBy(2))
@@ -24,12 +25,20 @@ class AlarmPrivacyTest {
                 admin.send("POST", "/v1/fabric/edits", "{'drainSwitches': ['leaf-2']}").ok();
                 await()
                     .atMost(TestCluster.PATIENCE)
-                    .until(() -> showsTheRule(admin, "/v1/cluster") || showsTheRule(admin, "/v1/tenants/bank"));
+                    .until(
+                        () ->
+                            showsTheRule(admin, "/v1/cluster")
+                                || showsTheRule(admin, "/v1/tenants/bank"));
                 return showsTheRule(admin, "/v1/cluster");
               });
 
-      assertThat(showsTheRule(admin.as(cluster.issueToken("own", "OPERATOR", "bank")), "/v1/cluster")).isTrue();
-      assertThat(showsTheRule(admin.as(cluster.issueToken("other", "OPERATOR", "shop")), "/v1/cluster")).isFalse();
+      assertThat(
+              showsTheRule(admin.as(cluster.issueToken("own", "OPERATOR", "bank")), "/v1/cluster"))
+          .isTrue();
+      assertThat(
+              showsTheRule(
+                  admin.as(cluster.issueToken("other", "OPERATOR", "shop")), "/v1/cluster"))
+          .isFalse();
     }
   }
 

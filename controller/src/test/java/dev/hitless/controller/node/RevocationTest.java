@@ -1,14 +1,11 @@
 package dev.hitless.controller.node;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.Callable;
-import dev.hitless.trust.AdminToken;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.rehearsal.PrivateCluster;
+import dev.hitless.trust.AdminToken;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CreateTokenRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -17,6 +14,7 @@ import io.grpc.Status;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
@@ -25,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once a revocation is answered the token does nothing, by any call or at any controller. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -107,14 +107,16 @@ class RevocationTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void firstAdminTokensWaitingCommitIsCancelledToo(boolean replaced, @TempDir Path folder) throws Exception {
+  void firstAdminTokensWaitingCommitIsCancelledToo(boolean replaced, @TempDir Path folder)
+      throws Exception {
     try (var own = new TestCluster(folder, "c1")) {
       Rest keeper = own.api(0).as(own.issueToken("keeper", "ADMIN"));
       String change =
           "{'requestId': 'r', 'timeoutMs': 3600000, 'put': {'rules': [{'switch': 'dead', 'priority': 1,"
               + " 'action': {'drop': true}}]}}";
       Thread.startVirtualThread(() -> own.api(0).send("POST", "/v1/tenants/shop/commits", change));
-      Callable<String> lookUp = () -> keeper.sendOnce("GET", "/v1/tenants/shop/commits/r", "").text();
+      Callable<String> lookUp =
+          () -> keeper.sendOnce("GET", "/v1/tenants/shop/commits/r", "").text();
       await().atMost(TestCluster.PATIENCE).until(lookUp, text -> text.contains("waits for"));
 
       if (replaced) {

@@ -221,7 +221,8 @@ public final class ControllerProcess {
       case Effect.TellPeer tell -> tell(tell);
       case Effect.Compute job -> compute(job);
       case Effect.Reply(var id, var answer) -> reply(id, answer);
-      case Effect.Alarm(String message, _) -> engine.note(node, () -> "raises an alarm: " + message);
+      case Effect.Alarm(String message, _) ->
+          engine.note(node, () -> "raises an alarm: " + message);
       case Effect.AgentTurnedAway(_, TurnAway why) -> engine.coverage().add(why.getReason(), 1);
       case Effect.AgentAccepted _ -> {}
       case Effect.Timed _, Effect.Moving _, Effect.RolledBack _ -> {}

@@ -1,5 +1,6 @@
 package dev.hitless.trust.limit;
 
+import dev.hitless.trust.Expiry;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.Revocations;
 import dev.hitless.trust.SerialNumber;
@@ -10,11 +11,14 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslHandler;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSession;
 
 /**
  * A connection with mutual TLS. After its handshake it counts for the certificate's holder, and it
- * ends when that certificate is revoked.
+ * ends when that certificate is revoked or expires.
  */
 public final class CertifiedConnection extends Connection {
   private final Revocations revocations;
@@ -55,8 +59,11 @@ public final class CertifiedConnection extends Connection {
   /** A resumed session shows its certificate to no trust manager, so this looks once more. */
   private void admit(Channel channel, SSLSession session) {
     Runnable end = this::abort;
-    if (revocations.watch(SerialNumber.ofPeer(session), end)) {
+    Duration left = Duration.between(Instant.now(), Expiry.ofPeer(session));
+    if (revocations.watch(SerialNumber.ofPeer(session), end) && left.isPositive()) {
       Identity.ofPeer(session).ifPresent(this::identify);
+      var expiry = channel.eventLoop().schedule(end, left.toMillis(), TimeUnit.MILLISECONDS);
+      channel.closeFuture().addListener(_ -> expiry.cancel(false));
     } else {
       abort();
     }
