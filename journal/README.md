@@ -132,3 +132,6 @@ a commit of this repository. Read the first two entries first.
 - [An operator could erase the audit trail, and it had gaps (A10, K28)](audit-trail-erased.md)
 - [A renewal dropped a controller's host names (K29)](renewal-dropped-host-names.md)
 - [An agent's certificate ended with no warning (K15)](agent-certificate-ended.md)
+- [A commit was begun long after its `timeoutMs` (U2, K24)](time-out-starts-late.md)
+- [A commit that was decided in time can take effect late (C7)](decided-in-time-lands-late.md)
+- [A 503 came seconds after `timeoutMs` (U8)](token-check-outlasts-the-call.md)

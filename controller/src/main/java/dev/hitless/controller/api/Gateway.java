@@ -41,6 +41,11 @@ public final class Gateway {
   private static final int LONGEST_AUDIT_TEXT = 1000;
   private static final int MAX_RETRY_AFTER_MS = 1000;
 
+  private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(10);
+
+  /** A repeat with a very short time-out should still get its first outcome. */
+  private static final long MIN_PATIENCE_MS = 1000;
+
   /** Each read takes some of the deciding thread's time, which commits need. */
   private static final int MAX_READS_AT_WORK_PER_TOKEN = 128;
 
@@ -107,7 +112,8 @@ public final class Gateway {
     var unread = new AtomicReference<>(request);
     Supplier<Message> parser = () -> requireNonNull(unread.getAndSet(null)).get();
     Supplier<Message> answer = () -> run(endpoint, caller, call, parser);
-    Runnable serve = () -> reply(endpoint, call, front, RequestId.within(call.headers(), answer));
+    Runnable serve =
+        Arrival.now(() -> reply(endpoint, call, front, RequestId.within(call.headers(), answer)));
     working.incrementAndGet();
     call.work(workOf(endpoint), () -> largeAnswers.within(caller.secretHash(), serve))
         .thenRun(working::decrementAndGet);
@@ -135,7 +141,7 @@ public final class Gateway {
     try {
       request = largeAnswers.resultWithin(caller.secretHash(), () -> parse(call, parser));
       if (endpoint.needsCluster()) {
-        tokens.requireValid(caller);
+        tokens.requireValid(caller, patienceFor(request));
       } else {
         tokens.requireNotRevoked(caller);
       }
@@ -184,6 +190,15 @@ public final class Gateway {
     return problem.getReason() != Reason.UNKNOWN && problem.getReason() != Reason.UNAUTHENTICATED;
   }
 
+  /** How long a call may wait before the core has it. */
+  private static Duration patienceFor(Message request) {
+    if (!(request instanceof CommitRequest commit) || commit.getTimeoutMs() == 0) {
+      return Arrival.leftOf(DEFAULT_PATIENCE);
+    }
+    long askedMs = Integer.toUnsignedLong(commit.getTimeoutMs());
+    return Arrival.leftOf(Duration.ofMillis(Math.max(askedMs, MIN_PATIENCE_MS)));
+  }
+
   /** A commit may wait long, and its rules take many times more memory parsed than packed. */
   private static Message withoutChange(Message request) {
     return request instanceof CommitRequest commit
@@ -194,7 +209,7 @@ public final class Gateway {
   private Message finish(
       Endpoint<?, ?> endpoint, Caller caller, Message request, Supplier<? extends Message> rest) {
     if (request instanceof CommitRequest commit && commit.getValidateOnly()) {
-      Runnable endTurn = dryRuns.await(caller.secretHash());
+      Runnable endTurn = dryRuns.await(caller.secretHash(), patienceFor(request));
       try {
         return rest.get();
       } finally {

@@ -52,10 +52,10 @@ final class TokenCheck {
   }
 
   /** May block. Throws unless the token can't have been answered as revoked by now. */
-  void requireValid(Gateway.Caller caller) {
+  void requireValid(Gateway.Caller caller, Duration patience) {
     if (caller.principal().isInLedger()) {
       if (isOlder(currentAtNanos, Tokens.MAX_AGE)) {
-        Desk.await(catchUp(), CATCH_UP_TIMEOUT);
+        Desk.await(catchUp(), patience);
       } else if (isOlder(askedAtNanos, Tokens.MAX_AGE.dividedBy(4))) {
         catchUp();
       }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.api;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -18,13 +19,17 @@ final class Turns {
 
   /** Blocks. Returns what ends the turn, or throws the answer for the client. */
   Runnable await(String holder) {
+    return await(holder, OpenCall.TRANSFER_TIMEOUT);
+  }
+
+  Runnable await(String holder, Duration patience) {
     Semaphore turns =
         byHolder.merge(
                 holder,
                 new Queue(new Semaphore(maxAtOnce, true), 1),
                 (old, _) -> new Queue(old.turns, old.calls + 1))
             .turns;
-    if (!acquire(turns)) {
+    if (!acquire(turns, patience)) {
       leave(holder);
       throw ProblemException.askLater("too many other calls are ahead of this one");
     }
@@ -34,9 +39,9 @@ final class Turns {
     };
   }
 
-  private static boolean acquire(Semaphore turns) {
+  private static boolean acquire(Semaphore turns, Duration patience) {
     try {
-      return turns.tryAcquire(OpenCall.TRANSFER_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      return turns.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException _) {
       return false;
     }

@@ -51,13 +51,13 @@ public final class Reception {
     int sendings;
     boolean changeWithheld;
 
-    Open(Call call, long nowMs, Runnable onEvicted) {
+    Open(Call call, long arrivedMs, long nowMs, Runnable onEvicted) {
       this.room = new Shares.Claim(call, call.getSerializedSize(), onEvicted);
       this.call = call;
       this.tenant = new TenantId(call.getTenant());
       this.takenMs = nowMs;
       this.firstSentMs = nowMs;
-      this.deadlineMs = nowMs + Integer.toUnsignedLong(call.getTimeoutMs());
+      this.deadlineMs = Math.min(arrivedMs, nowMs) + Integer.toUnsignedLong(call.getTimeoutMs());
     }
   }
 
@@ -76,8 +76,8 @@ public final class Reception {
     return calls.size();
   }
 
-  public void take(CallId id, Call call) {
-    var open = new Open(call, around.nowMs(), () -> shed(id));
+  public void take(CallId id, Call call, long arrivedMs) {
+    var open = new Open(call, arrivedMs, around.nowMs(), () -> shed(id));
     calls.put(id, open);
     open.room.moveTo(shares);
     if (!open.room.isEvicted()) {
@@ -185,6 +185,7 @@ public final class Reception {
     Call.Builder call =
         open.call.toBuilder()
             .setTimeoutMs(leftMs)
+            .setDeadlineMs(open.deadlineMs)
             .setTimeoutUsedMs(open.call.getTimeoutMs() - leftMs);
     if (!whole) {
       call.setById(true).clearChange().getProvenanceBuilder().clearSource();

@@ -117,7 +117,8 @@ public final class Controller {
       case Event.AgentSaid(StreamId stream, Report report) -> onReport(stream, report);
       case Event.AgentLost(StreamId stream) -> claimants.onLost(stream);
       case Event.PeerSaid(ControllerId from, PeerMessage message) -> onMessage(from, message);
-      case Event.Called(CallId id, Call call) -> reception.take(id, call);
+      case Event.Called(CallId id, Call call, long arrivedMs) ->
+          reception.take(id, call, arrivedMs);
       case Event.Computed(long id, Object result) -> workers.onComputed(id, result);
       case Event.Administered(CallId id, AdminRecord change) -> administrator.take(id, change);
       case Event.StartedByForce _ -> administrator.onStartedByForce();

@@ -142,7 +142,11 @@ public final class Decider implements Executor, AutoCloseable {
   }
 
   private long nowMs() {
-    return STOPWATCH_START_MS + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    return stopwatchMs(System.nanoTime());
+  }
+
+  long stopwatchMs(long nanoTime) {
+    return STOPWATCH_START_MS + TimeUnit.NANOSECONDS.toMillis(nanoTime - startNanos);
   }
 
   /** Stops the core deciding. The log's tasks still run, so that the log can be closed. */

@@ -26,7 +26,7 @@ import java.util.function.Function;
 public final class Desk {
   private static final Duration READ_PATIENCE = Duration.ofSeconds(5);
 
-  /** A call's time starts when the core takes it, and only from there on is its room shared out. */
+  /** A call's room is shared out only once the core has taken it. */
   private static final long MAX_BACKLOG_MS = 2_000;
 
   private final Decider decider;
@@ -44,6 +44,11 @@ public final class Desk {
     if (decider.oldestEventMs() > MAX_BACKLOG_MS) {
       throw ProblemException.askLater("this controller is seconds behind with its work");
     }
+  }
+
+  /** That reading of {@link System#nanoTime} on the core's stopwatch. */
+  public long stopwatchMs(long nanoTime) {
+    return decider.stopwatchMs(nanoTime);
   }
 
   /** Sends an event that the core answers. */

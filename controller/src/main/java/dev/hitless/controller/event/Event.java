@@ -49,7 +49,12 @@ public sealed interface Event {
   record PeerSaid(ControllerId from, PeerMessage message) implements Event {}
 
   /** A request about a tenant, whose id is well formed. Answered exactly once. */
-  record Called(CallId id, Call call) implements Event {}
+  record Called(CallId id, Call call, long arrivedMs) implements Event {
+    /** One that arrives as the core takes it. */
+    public Called(CallId id, Call call) {
+      this(id, call, Long.MAX_VALUE);
+    }
+  }
 
   /** What an {@link Effect.Compute} returned, or the exception that it threw. */
   record Computed(long id, Object result) implements Event {}

@@ -3,11 +3,13 @@ package dev.hitless.controller.reach;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Outbox;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.ClockReading;
 import dev.hitless.wire.peer.Stopwatch;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class Clocks {
   }
 
   private static final class Peer {
+    final PeerStopwatch stopwatch = new PeerStopwatch();
     Stopwatch echo = Stopwatch.getDefaultInstance();
     @Nullable Range offset;
     long measuredMs;
@@ -79,6 +82,7 @@ public final class Clocks {
   public void onReading(ControllerId from, ClockReading reading) {
     Peer peer = peers.computeIfAbsent(from, _ -> new Peer());
     peer.echo = reading.getSent();
+    peer.stopwatch.onReading(reading, incarnation, out.nowMs());
     if (reading.getEcho().getIncarnation() != incarnation) {
       return;
     }
@@ -171,6 +175,27 @@ public final class Clocks {
   /** The best guess of the time, for people to read. Decide nothing by it. */
   public long wallMs() {
     return out.nowMs() + ownOffsetMs + agreed.map(range -> range.leadOver(ownOffsetMs)).orElse(0L);
+  }
+
+  /** That call with only the time that is left of it, after its way here and its wait so far. */
+  public Call withTimeLeft(Caller from, Call call) {
+    OptionalLong deadlineMs = latestOwnMs(from, call.getDeadlineMs());
+    if (call.getDeadlineMs() == 0 || deadlineMs.isEmpty()) {
+      return call;
+    }
+    int leftMs = Math.clamp(deadlineMs.getAsLong() - out.nowMs(), 0, call.getTimeoutMs());
+    return call.toBuilder()
+        .setTimeoutMs(leftMs)
+        .setTimeoutUsedMs(call.getTimeoutUsedMs() + call.getTimeoutMs() - leftMs)
+        .build();
+  }
+
+  private OptionalLong latestOwnMs(Caller from, long itsMs) {
+    Peer peer = peers.get(from.controller());
+    if (peer != null) {
+      return peer.stopwatch.latestOwnMs(from.incarnation(), itsMs, out.nowMs());
+    }
+    return from.incarnation() == incarnation ? OptionalLong.of(itsMs) : OptionalLong.empty();
   }
 
   /** A time on this controller's stopwatch as agreed time, rounded up; 0 if no majority agrees. */

@@ -64,7 +64,7 @@ public final class Rollouts {
     if (!around.replica().owns(id)) {
       parked.add(new Parked(caller, call, around.nowMs() + PARKED_MS));
     } else if (call.getKind() == Call.Kind.COMMIT) {
-      change(id, rollout -> rollout.calls().commit(caller, call));
+      change(id, rollout -> rollout.calls().commit(caller, withTimeLeft(caller, call)));
     } else if (call.getKind() == Call.Kind.CANCEL) {
       change(id, rollout -> rollout.calls().cancel(caller, call));
     } else if (call.getKind() == Call.Kind.AWAIT
@@ -78,10 +78,14 @@ public final class Rollouts {
 
   private void read(TenantId id, Caller caller, Call call) {
     if (call.getKind() == Call.Kind.VALIDATE) {
-      dryRuns.take(caller, call);
+      dryRuns.take(caller, withTimeLeft(caller, call));
     } else if (around.replica().owns(id)) {
-      change(id, rollout -> rollout.calls().describe(caller, call));
+      change(id, rollout -> rollout.calls().describe(caller, withTimeLeft(caller, call)));
     }
+  }
+
+  private Call withTimeLeft(Caller caller, Call call) {
+    return around.replica().clocks().withTimeLeft(caller, call);
   }
 
   public void onAdvanced(Applied.Advanced advanced) {

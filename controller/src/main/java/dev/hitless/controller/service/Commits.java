@@ -1,6 +1,7 @@
 package dev.hitless.controller.service;
 
 import dev.hitless.controller.access.Principal;
+import dev.hitless.controller.api.Arrival;
 import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
@@ -85,7 +86,9 @@ final class Commits {
       if (call.getKind() == Call.Kind.COMMIT || call.getKind() == Call.Kind.VALIDATE) {
         desk.requireKeepingUp();
       }
-      return desk.ask(id -> new Event.Called(id, call), LATENESS.plusMillis(call.getTimeoutMs()));
+      long arrivedMs = desk.stopwatchMs(Arrival.nanos());
+      return desk.ask(
+          id -> new Event.Called(id, call, arrivedMs), LATENESS.plusMillis(call.getTimeoutMs()));
     } catch (ProblemException unknown) {
       throw about(call, unknown.problem().toBuilder());
     }

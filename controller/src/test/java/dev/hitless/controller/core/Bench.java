@@ -222,7 +222,7 @@ final class Bench {
 
   CallId call(ControllerId at, Call.Builder call) {
     var id = new CallId(++lastId);
-    tell(at, new Event.Called(id, call.build()));
+    tell(at, new Event.Called(id, call.build(), nowMs));
     return id;
   }
 

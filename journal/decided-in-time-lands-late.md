@@ -1,0 +1,14 @@
+# A commit that was decided in time can take effect late (C7)
+
+**How it shows.** The commit record is proposed just as the ledger loses its majority. The client gets a 503, and the commit takes effect when the majority returns.
+
+**Why no fix is possible.** Some record must be the one that commits, and it is committed when it is on a majority of the disks. Take two runs. In one it gets
+there just before the deadline, and the owner answers 200 and dies. In the other it is held up on its way, and gets there a minute later. The survivors hold the
+same log in both. They must keep the commit in the first run, by promise 2, so they keep it in the second.
+
+A later record that says "that was in time" only moves the question to that record. A follower that refused the record by its own clock would
+diverge from one that had taken it, which Raft can't allow.
+
+**What holds.** No commit is [begun or decided](time-out-starts-late.md) after its deadline. A lookup or a cancellation says what became of it.
+
+**The test.** `KnownDeadlineBugsTest.aCommitRecordThatIsHeldUpPastTheTimeoutHasNoEffect` is expected to fail.
