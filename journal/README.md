@@ -135,3 +135,4 @@ a commit of this repository. Read the first two entries first.
 - [A commit was begun long after its `timeoutMs` (U2, K24)](time-out-starts-late.md)
 - [A commit that was decided in time can take effect late (C7)](decided-in-time-lands-late.md)
 - [A 503 came seconds after `timeoutMs` (U8)](token-check-outlasts-the-call.md)
+- [Network files let through what they seemed to deny (K8)](network-file-holes.md)

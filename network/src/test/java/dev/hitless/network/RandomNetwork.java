@@ -100,11 +100,15 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
   }
 
   Optional<Host> receiver(Host source, Packet packet) {
-    return hosts.stream()
-        .filter(host -> host.address().contains(packet.ipDst()))
-        .max(Comparator.comparingInt(host -> host.address().length()))
-        .filter(target -> !target.equals(source) && source.address().contains(packet.ipSrc()))
+    return holderOf(packet.ipDst())
+        .filter(target -> !target.equals(source) && holderOf(packet.ipSrc()).equals(Optional.of(source)))
         .filter(target -> allows(source, target, packet));
+  }
+
+  private Optional<Host> holderOf(int address) {
+    return hosts.stream()
+        .filter(host -> host.address().contains(address))
+        .max(Comparator.comparingInt(host -> host.address().length()));
   }
 
   /** Whether the file allows this packet, or one that differs only in its ports. */
@@ -129,9 +133,13 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
   }
 
   private boolean allows(Host source, Host target, Packet packet) {
+    boolean portDenied =
+        lines.stream()
+            .filter(line -> !line.allow() && line.port() != 0)
+            .anyMatch(line -> line.covers(source, target, packet.ipProto(), packet.dstPort()));
     for (Line line : lines) {
       if (line.covers(source, target, packet.ipProto(), packet.dstPort())
-          || (line.replies() && line.covers(target, source, packet.ipProto(), packet.srcPort()))) {
+          || (line.replies() && !(line.allow() && portDenied) && line.covers(target, source, packet.ipProto(), packet.srcPort()))) {
         return line.allow();
       }
     }

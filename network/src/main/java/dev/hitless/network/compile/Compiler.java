@@ -1,6 +1,7 @@
 package dev.hitless.network.compile;
 
 import static dev.hitless.policy.Match.ANY;
+import static java.util.Objects.requireNonNull;
 
 import dev.hitless.network.compile.Filter.Verdict;
 import dev.hitless.network.compile.Routes.Hop;
@@ -18,6 +19,7 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -25,11 +27,12 @@ import java.util.Optional;
  * forwarded, to the waypoint if there is one and then by its destination.
  */
 public final class Compiler {
-  // The bands of priority. Within the first and last, a longer destination prefix ranks higher.
+  // The bands of priority. Within TO_DESTINATION and FILTER, a longer destination prefix ranks higher.
   private static final int TO_DESTINATION = 100;
   private static final int TO_WAYPOINT = 500;
   private static final int DENY_THE_REST = 900;
   private static final int FILTER = 1000;
+  private static final int FORGED_SOURCE = 2000;
 
   private final Network network;
   private final Routes routes;
@@ -57,17 +60,8 @@ public final class Compiler {
     policy.put(source.switchId(), source.attachment());
     policy.put(
         source.switchId(), new Rule(DENY_THE_REST, from(source.attachment().port()), Action.DROP));
-    List<Clause> clauses =
-        network.clauses().stream().filter(each -> each.from().contains(source.name())).toList();
-    var filters = new LinkedHashMap<Endpoint, Filter>();
-    for (Endpoint target : network.endpoints()) {
-      filters.put(
-          target,
-          Filter.of(
-              clauses.stream()
-                  .filter(each -> !target.equals(source) && each.to().contains(target.name()))
-                  .toList()));
-    }
+    Map<Endpoint, Filter> filters = filtersFrom(source);
+    requireSameRightsOnItsPort(source, filters);
     List<Prefix> open =
         filters.entrySet().stream()
             .filter(each -> each.getValue().allowsAnything())
@@ -87,6 +81,58 @@ public final class Compiler {
             judge(source, target, new Verdict(Service.ALL, false), Action.DROP);
           }
         });
+    if (!open.isEmpty()) {
+      dropForgedSources(source);
+    }
+  }
+
+  private Map<Endpoint, Filter> filtersFrom(Endpoint source) {
+    List<Clause> clauses =
+        network.clauses().stream().filter(each -> each.from().contains(source.name())).toList();
+    var filters = new LinkedHashMap<Endpoint, Filter>();
+    for (Endpoint target : network.endpoints()) {
+      filters.put(
+          target,
+          Filter.of(
+              clauses.stream()
+                  .filter(each -> !target.equals(source) && each.to().contains(target.name()))
+                  .toList()));
+    }
+    return filters;
+  }
+
+  /** Rules can't see VLANs, so a host can send under any address of its tenant on its port. */
+  private void requireSameRightsOnItsPort(Endpoint source, Map<Endpoint, Filter> filters) {
+    for (Endpoint other : network.endpoints().subList(0, network.endpoints().indexOf(source))) {
+      if (other.switchId().equals(source.switchId())
+          && other.attachment().port() == source.attachment().port()
+          && other.attachment().vlan() != source.attachment().vlan()) {
+        filtersFrom(other)
+            .forEach(
+                (target, theirs) -> {
+                  if (!target.equals(source)
+                      && !target.equals(other)
+                      && !theirs.isSameAs(requireNonNull(filters.get(target)))) {
+                    throw source
+                        .line()
+                        .error(
+                            "%s shares its port with %s (line %d), so each could send under the other's address, and they may not send the same to %s. Move one to another port",
+                            source.name(), other.name(), other.line().number(), target.name());
+                  }
+                });
+      }
+    }
+  }
+
+  /** A gateway's wide prefix doesn't include the endpoints inside it, which are on other ports. */
+  private void dropForgedSources(Endpoint source) {
+    for (Endpoint inner : network.endpoints()) {
+      if (liesInside(inner.address(), List.of(source.address()))) {
+        var match =
+            new Match(source.attachment().port(), inner.address(), Prefix.ANY, ANY, ANY, ANY, ANY);
+        policy.put(source.switchId(), new Rule(FORGED_SOURCE, match, Action.DROP));
+      }
+    }
   }
 
   private static boolean liesInside(Prefix inner, List<Prefix> outer) {

@@ -29,12 +29,7 @@ record Filter(List<Verdict> verdicts) {
   static Filter of(List<Clause> clauses) {
     var verdicts = new ArrayList<Verdict>();
     for (Service kind : kindsOfTraffic(clauses)) {
-      boolean wanted =
-          clauses.stream()
-              .filter(clause -> clause.service().covers(kind))
-              .findFirst()
-              .map(Clause::allow)
-              .orElse(false);
+      boolean wanted = decide(clauses.stream().filter(each -> each.service().covers(kind)).toList());
       if (wanted != allows(verdicts, kind)) {
         verdicts.add(new Verdict(kind, wanted));
       }
@@ -42,8 +37,23 @@ record Filter(List<Verdict> verdicts) {
     return new Filter(verdicts);
   }
 
+  /** The first clause decides. But a sender chooses its source port, so no reply opens a port that is denied by number. */
+  private static boolean decide(List<Clause> covering) {
+    boolean portDenied =
+        covering.stream().anyMatch(each -> !each.allow() && each.service().dstPort() != ANY);
+    return covering.stream()
+        .filter(each -> !(portDenied && each.allow() && each.reply()))
+        .findFirst()
+        .map(Clause::allow)
+        .orElse(false);
+  }
+
   boolean allowsAnything() {
     return !verdicts.isEmpty();
+  }
+
+  boolean isSameAs(Filter other) {
+    return Set.copyOf(verdicts).equals(Set.copyOf(other.verdicts));
   }
 
   boolean decidesEverything() {

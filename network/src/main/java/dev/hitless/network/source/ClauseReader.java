@@ -33,9 +33,9 @@ final class ClauseReader {
     boolean replies = rule.find("replies").map(Value::flag).orElse(false);
     var clauses = new ArrayList<Clause>();
     for (Service service : services(rule)) {
-      clauses.add(new Clause(allow, from, to, service));
+      clauses.add(new Clause(allow, from, to, service, false));
       if (replies) {
-        clauses.add(new Clause(allow, to, from, service.replies()));
+        clauses.add(new Clause(allow, to, from, service.replies(), true));
       }
     }
     return clauses;

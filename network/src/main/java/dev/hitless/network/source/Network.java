@@ -24,8 +24,13 @@ public record Network(
   public record Endpoint(
       String name, SwitchId switchId, Attachment attachment, Prefix address, Line line) {}
 
-  /** Allows or denies one service in one direction, between endpoints given by name. */
-  public record Clause(boolean allow, Set<String> from, Set<String> to, Service service) {}
+  /**
+   * Allows or denies one service in one direction, between endpoints given by name.
+   *
+   * @param reply whether it is the other direction of what the file wrote
+   */
+  public record Clause(
+      boolean allow, Set<String> from, Set<String> to, Service service, boolean reply) {}
 
   /** A switch as the file names it, which the fabric may not have. */
   public record NamedSwitch(SwitchId id, Line line) {}

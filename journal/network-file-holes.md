@@ -1,0 +1,16 @@
+# Network files let through what they seemed to deny (K8)
+
+**How it showed.** With no fault and no token: a SYN from the internet's port 443 reached a port that the file denied; a host took the rights of
+another VLAN on its port by using its address; and a gateway with `0.0.0.0/0` sent under an inner endpoint's address.
+
+**The causes.** A reply was a clause like any other, so it outranked a later `deny`. Rules can't see VLANs. The longest prefix decided only the destination.
+
+**The fix.** No reply opens a port that a `deny` names. A file whose VLANs on one port may not send the same is refused, with the line. An
+endpoint's port drops the addresses of the endpoints inside it. Letting every `deny` outrank replies was rejected: a last line that denies everything would end all replies.
+
+**The test.** `FilterHolesTest`. The model of `CompilerTest` has the first and the last.
+
+**The cost.** A gateway takes one more rule for each endpoint inside it. Some files that compiled are refused. A tenant gets the fix when its file is next applied.
+
+**What is left.** A reply still reaches every port of the client that no `deny` names. For TCP that needs a match on the flags, which has not been
+tried yet (`FilterHolesTest.aReplyCannotOpenAConnection` is expected to fail). For UDP it needs state.
