@@ -9,5 +9,6 @@ next. The copies stayed, so neither could start again.
 log and the reserve. It is copied under the name `NAME.unfinished`, and such folders are deleted at each start, before the room is checked.
 
 **The test.** `BadDiskTest.aBackupThatWouldLeaveNoRoomForTheNextSnapshotIsRefused` and `onlyUnfinishedBackupsAreDropped`.
+The case that first showed it is now refused, and stops nobody.
 
 **The cost.** A backup needs twice the size of the store and 96 MiB to be free. With `backups/` on a disk of its own it needs only its size.

@@ -8,5 +8,6 @@
 damaged too, the controller stops as for any damage, and the client asks another. If only the copy is, the call is refused.
 
 **The test.** `BadDiskTest.aDamagedStoreIsNotReportedAsBackedUp`.
+The case that first showed it now gets no 200.
 
 **The cost.** A backup reads the store twice. A backup can now be what stops a controller whose damage had gone unnoticed.

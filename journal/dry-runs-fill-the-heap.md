@@ -8,5 +8,6 @@
 builds a large plan only in a turn of `LargeAnswers`. Without that second bound the differences would pile up there instead.
 
 **The test.** `LargeChangeTest.onlyAFewOfATokensDryRunsHaveADraftAtATime`.
+In the case that first showed it no controller ended. 2 of 258 commits of others failed, on three shared cores; why was not looked into.
 
 **The cost.** A token's fifth dry run waits for one of its first four, also if it is another tenant's.

@@ -8,5 +8,6 @@ budget for blocked calls, which was full.
 **The fix.** The wait is a judgement of its own, `Admission.Unheard`. It becomes an obstacle only when the echo is a second overdue.
 
 **The test.** `SilentSwitchTest.commitsThatWaitForADeadSwitchShutOutNoneThatWaitsOnlyForAnEcho`.
+In the case that first showed it, the deny went through at once.
 
 **The cost.** None that is known.

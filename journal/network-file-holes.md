@@ -13,4 +13,4 @@ endpoint's port drops the addresses of the endpoints inside it. Letting every `d
 **The cost.** A gateway takes one more rule for each endpoint inside it. Some files that compiled are refused. A tenant gets the fix when its file is next applied.
 
 **What is left.** A reply still reaches every port of the client that no `deny` names. For TCP that needs a match on the flags, which has not been
-tried yet (`FilterHolesTest.aReplyCannotOpenAConnection` is expected to fail). For UDP it needs state.
+tried yet (`FilterHolesTest.repliesOpenNoServiceOfTheClient` is expected to fail). For UDP it needs state.

@@ -7,5 +7,6 @@
 **The fix.** That time is 2 s at most.
 
 **The test.** `WindowTest.wavesThatAStallOfTheLedgerDelayedHoldUpNobodyForLong`.
+In the case that first showed it, the commit took 1 s.
 
 **The cost.** On a machine so starved that a prepare takes over 2 s, more waves are let out at once than before.

@@ -10,3 +10,4 @@
 
 **What is left.** A controller whose owner doesn't answer still waits 2 s past the deadline, for the record of the refusal. A token that the controller has
 never seen is looked up before the body is read. Commits that were let in can still time out on starved machines. None of these has been tried yet.
+`KnownDeadlineBugsTest.aCommitIsAnsweredByItsTimeoutThoughItsOwnerIsSilent` shows the first.

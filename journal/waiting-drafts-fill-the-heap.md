@@ -11,5 +11,6 @@ had ended, which kept its change until its turn at a worker.
 Keeping only the difference was not built: a `replace` of a few bytes has a difference as large as its tenant.
 
 **The test.** `LargeChangeTest.theDraftsOfSmallCommitsThatWaitCountTowardsTheirTenantsShare`, and `WorkersTest.whatIsNoLongerWantedIsLetGoBeforeItsTurn`.
+In the case that first showed it, the owner had 154 MiB live, and none of 1,995 commits of others failed.
 
 **The cost.** Fewer commits of a large tenant may wait for a switch: about 140 that touch 20,000 rules, and 7 that touch 400,000. The others get a 503.

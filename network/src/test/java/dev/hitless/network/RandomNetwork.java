@@ -101,7 +101,9 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
 
   Optional<Host> receiver(Host source, Packet packet) {
     return holderOf(packet.ipDst())
-        .filter(target -> !target.equals(source) && holderOf(packet.ipSrc()).equals(Optional.of(source)))
+        .filter(
+            target ->
+                !target.equals(source) && holderOf(packet.ipSrc()).equals(Optional.of(source)))
         .filter(target -> allows(source, target, packet));
   }
 
@@ -139,7 +141,9 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
             .anyMatch(line -> line.covers(source, target, packet.ipProto(), packet.dstPort()));
     for (Line line : lines) {
       if (line.covers(source, target, packet.ipProto(), packet.dstPort())
-          || (line.replies() && !(line.allow() && portDenied) && line.covers(target, source, packet.ipProto(), packet.srcPort()))) {
+          || (line.replies()
+              && !(line.allow() && portDenied)
+              && line.covers(target, source, packet.ipProto(), packet.srcPort()))) {
         return line.allow();
       }
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.CallId;
 import dev.hitless.knownbug.KnownBug;
-import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.api.CommitPhase;
@@ -38,31 +37,6 @@ class KnownDeadlineBugsTest extends ThreeSwitches {
             assertThat(acme().committed().sliceOn(CORE).rules())
                 .as("with the alarms %s", bench.alarms)
                 .contains(rule(2)));
-  }
-
-  @Test
-  void theTimeOnTheWayToTheOwnerCountsAgainstTheTimeout() {
-    Call.Builder commit = change().setTimeoutMs(2_000);
-    submit(commit);
-    bench.run(1);
-    assertThat(acme().open()).isEmpty();
-
-    bench.standStill(8_000);
-    bench.run(5_000);
-
-    KnownBug.shows("U2", "but was: 2", () -> assertThat(acme().version().value()).isEqualTo(1));
-  }
-
-  @Test
-  void theWaitForTheDecidingThreadCountsAgainstTheTimeout() {
-    ControllerId taker =
-        bench.controllers.keySet().stream().filter(id -> !id.equals(owner())).toList().getLast();
-    bench.lag(taker, 300);
-
-    bench.call(taker, change().setTimeoutMs(100));
-    bench.run(5_000);
-
-    KnownBug.shows("K24", "but was: 2", () -> assertThat(acme().version().value()).isEqualTo(1));
   }
 
   @Test

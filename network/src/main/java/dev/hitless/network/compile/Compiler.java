@@ -27,7 +27,8 @@ import java.util.Optional;
  * forwarded, to the waypoint if there is one and then by its destination.
  */
 public final class Compiler {
-  // The bands of priority. Within TO_DESTINATION and FILTER, a longer destination prefix ranks higher.
+  // The bands of priority. Within TO_DESTINATION and FILTER, a longer destination prefix ranks
+  // higher.
   private static final int TO_DESTINATION = 100;
   private static final int TO_WAYPOINT = 500;
   private static final int DENY_THE_REST = 900;

@@ -29,7 +29,8 @@ record Filter(List<Verdict> verdicts) {
   static Filter of(List<Clause> clauses) {
     var verdicts = new ArrayList<Verdict>();
     for (Service kind : kindsOfTraffic(clauses)) {
-      boolean wanted = decide(clauses.stream().filter(each -> each.service().covers(kind)).toList());
+      boolean wanted =
+          decide(clauses.stream().filter(each -> each.service().covers(kind)).toList());
       if (wanted != allows(verdicts, kind)) {
         verdicts.add(new Verdict(kind, wanted));
       }
@@ -37,7 +38,10 @@ record Filter(List<Verdict> verdicts) {
     return new Filter(verdicts);
   }
 
-  /** The first clause decides. But a sender chooses its source port, so no reply opens a port that is denied by number. */
+  /**
+   * The first clause decides. But a sender chooses its source port, so no reply opens a port that
+   * is denied by number.
+   */
   private static boolean decide(List<Clause> covering) {
     boolean portDenied =
         covering.stream().anyMatch(each -> !each.allow() && each.service().dstPort() != ANY);

@@ -10,8 +10,8 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs by which a packet gets past a network file that seems to deny it. */
-class KnownFilterBugsTest {
+/** Ways for a packet to get past a network file that seems to deny it. */
+class FilterHolesTest {
   private static final int WEB = 0x0a000105;
   private static final int GUEST = 0x0a000109;
   private static final int DB = 0x0a000207;
@@ -35,13 +35,9 @@ class KnownFilterBugsTest {
     Policy policy = Clos.compile(NETWORK, Clos.WHOLE);
     assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 1024, WEB, 22))).isFalse();
 
-    KnownBug.shows(
-        "K8",
-        "reaches web's port 22",
-        () ->
-            assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 22)))
-                .as("the internet's port 443 reaches web's port 22")
-                .isFalse());
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 22)))
+        .as("the internet's port 443 reaches web's port 22")
+        .isFalse();
   }
 
   @Test
@@ -66,13 +62,9 @@ class KnownFilterBugsTest {
             "endpoints:\n  guest: {switch: leaf-1, port: 1, vlan: 11, address: 10.0.1.9}\n");
     assertThat(isAcceptedAndLetsGuestIn(shared, tcp(GUEST, 1024, DB, 5432))).isFalse();
 
-    KnownBug.shows(
-        "K8",
-        "under web's address",
-        () ->
-            assertThat(isAcceptedAndLetsGuestIn(shared, tcp(WEB, 1024, DB, 5432)))
-                .as("guest reaches db under web's address")
-                .isFalse());
+    assertThat(isAcceptedAndLetsGuestIn(shared, tcp(WEB, 1024, DB, 5432)))
+        .as("guest reaches db under web's address")
+        .isFalse();
   }
 
   @Test
@@ -80,13 +72,16 @@ class KnownFilterBugsTest {
     Policy policy = Clos.compile(NETWORK, Clos.WHOLE);
     assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 40_000))).isTrue();
 
-    KnownBug.shows(
-        "K8",
-        "under db's address",
-        () ->
-            assertThat(arrives(policy, "leaf-3", 10, tcp(DB, 443, WEB, 40_000)))
-                .as("the internet reaches web under db's address")
-                .isFalse());
+    assertThat(arrives(policy, "leaf-3", 10, tcp(DB, 443, WEB, 40_000)))
+        .as("the internet reaches web under db's address")
+        .isFalse();
+  }
+
+  @Test
+  void aLastLineThatDeniesEverythingLeavesRepliesAlone() {
+    Policy policy = Clos.compile(NETWORK + "- deny: {from: any, to: any}\n", Clos.WHOLE);
+
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 40_000))).isTrue();
   }
 
   private static boolean isAcceptedAndLetsGuestIn(String yaml, Packet packet) {
