@@ -100,8 +100,29 @@ class KnownCablingBugsIT implements PlaneListener {
         "K4", "spine-2 vlan 10", () -> assertThat(send("leaf-1", 10)).isEqualTo(NOWHERE));
   }
 
+  /** The cables are still swapped. */
   @Test
   @Order(2)
+  void swappedCablesPutNoRefusedCommitIntoEffect() {
+    int tenant = commit("refused", delivering(sendingUp("leaf-1", 49, 16), "spine-1", 16));
+    Items.Builder doomed = delivering(Items.newBuilder(), "spine-2", 17);
+    doomed.addRulesBuilder().setSwitch("leaf-2").setPriority(1).getActionBuilder().setDrop(true);
+    parts.switches().pause(List.of("leaf-2"));
+    var outcome = lab.client().commit(request("refused", doomed).setTimeoutMs(5_000).build());
+    eventually().until(() -> outcome.isDone() || !lab.rules("spine-2", tenant).isEmpty());
+    parts.agents().kill(List.of("spine-2"));
+    assertThat(outcome.join()).isInstanceOf(Outcome.Refused.class);
+    parts.switches().resume(List.of("leaf-2"));
+
+    tryToCommit("refused", Items.newBuilder());
+    String arrival = send("leaf-1", 16);
+
+    lab.revive("spine-2");
+    KnownBug.mayShow("K4", "spine-2 vlan 17", () -> assertThat(arrival).isEqualTo(NOWHERE));
+  }
+
+  @Test
+  @Order(3)
   void aHostOnThePortOfALinkCannotForgeATenantsTag() {
     int tenant = commit("shop", delivering(Items.newBuilder(), "spine-1", 11));
     plane.execute(new Command.OnPort(Command.PortVerb.UNLINK, "spine-1", 1)).join();
@@ -116,7 +137,7 @@ class KnownCablingBugsIT implements PlaneListener {
   }
 
   @Test
-  @Order(3)
+  @Order(4)
   void traceClaimsNoDeliveryOverADeadLink() {
     commit("cut", delivering(sendingUp("leaf-2", 49, 12), "spine-1", 12));
     eventually().until(() -> send("leaf-2", 12).equals("spine-1 vlan 12"));
@@ -130,7 +151,7 @@ class KnownCablingBugsIT implements PlaneListener {
   }
 
   @Test
-  @Order(3)
+  @Order(5)
   void aPacketThatWaitsInALinkForTwoSecondsIsNotDroppedByACommit() throws InterruptedException {
     commit("slow", delivering(sendingUp("leaf-2", 50, 15), "spine-2", 15));
     eventually().until(() -> send("leaf-2", 15).equals("spine-2 vlan 15"));
@@ -151,7 +172,7 @@ class KnownCablingBugsIT implements PlaneListener {
   }
 
   @Test
-  @Order(4)
+  @Order(6)
   void swappedAgentsOfNewSwitchesGiveNoPacketToAnotherTenant() throws IOException {
     for (String tenant : List.of("bank", "other", "slow")) {
       lab.committed(request(tenant, Items.newBuilder()).setReplace(true));
@@ -188,7 +209,7 @@ class KnownCablingBugsIT implements PlaneListener {
   }
 
   @Test
-  @Order(5)
+  @Order(7)
   void aDenyIsNotInForceWhileOnlyABlankCloneHasIt() throws IOException {
     commit("acme", delivering(attaching(Items.newBuilder(), "leaf-2", HOSTS, 14), "leaf-2", 14));
     assertThat(send("leaf-2", 14)).isEqualTo("leaf-2 vlan 14");
