@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.rehearsal.PrivateCluster;
+import dev.hitless.knownbug.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +63,24 @@ class AuditTrailTest {
       }
       assertThat(written).contains("prompt-" + i);
     }
+  }
+
+  @Test
+  void aCommitsEntryIsWrittenBeforeItsAnswer() throws IOException {
+    Path changes = files.resolve("changes.jsonl");
+    int unwritten = 0;
+    for (int i = 0; i < 20; i++) {
+      String id = "answered-%02d".formatted(i);
+      admin.commit("prompt", "{'requestId': '%s'}".formatted(id)).ok();
+      unwritten += Files.exists(changes) && Files.readString(changes).contains(id) ? 0 : 1;
+    }
+    int atRisk = unwritten;
+
+    assertThat(admin.get("/v1/audit").text()).contains("answered-19");
+    KnownBug.mayShow(
+        "K28",
+        "a crash would lose",
+        () -> assertThat(atRisk).as("entries that a crash would lose").isZero());
   }
 
   @Test
