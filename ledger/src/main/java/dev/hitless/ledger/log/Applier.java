@@ -35,6 +35,7 @@ final class Applier extends BaseStateMachine {
 
   private final Shelf shelf;
   private final LogFolder folder;
+  private final SnapshotReceiver receiver;
   private final StateDriver driver;
   private final Packer packer;
   private final Standing standing;
@@ -51,6 +52,7 @@ final class Applier extends BaseStateMachine {
   Applier(
       Shelf shelf,
       LogFolder folder,
+      SnapshotReceiver receiver,
       StateDriver driver,
       Packer packer,
       Standing standing,
@@ -58,6 +60,7 @@ final class Applier extends BaseStateMachine {
       Alarm alarm) {
     this.shelf = shelf;
     this.folder = folder;
+    this.receiver = receiver;
     this.driver = driver;
     this.packer = packer;
     this.standing = standing;
@@ -77,7 +80,7 @@ final class Applier extends BaseStateMachine {
   /** Ratis calls this just before it puts a received snapshot in place. */
   @Override
   public void pause() {
-    alarm.guard("receiving a snapshot", shelf::beginReceipt);
+    alarm.guard("receiving a snapshot", receiver::beforeInstalling);
     state = LifeCycle.State.PAUSED;
   }
 
@@ -86,7 +89,7 @@ final class Applier extends BaseStateMachine {
     alarm.guard(
         "installing a snapshot",
         () -> {
-          shelf.endReceipt();
+          receiver.beforeLoading();
           load();
         });
   }

@@ -15,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -28,6 +29,8 @@ final class Doorkeeper {
   private final LocalRaft raft;
   private final LogFolder folder;
   private final Standing standing;
+  private final Candidacy candidacy;
+  private final SnapshotReceiver receiver;
   private final Alarm alarm;
 
   /**
@@ -39,10 +42,18 @@ final class Doorkeeper {
   /** The term, and that of the last entry, when the folder was last synced. Under that lock. */
   private List<Long> syncedTerms = List.of();
 
-  Doorkeeper(LocalRaft raft, LogFolder folder, Standing standing, Alarm alarm) {
+  Doorkeeper(
+      LocalRaft raft,
+      LogFolder folder,
+      Standing standing,
+      Candidacy candidacy,
+      SnapshotReceiver receiver,
+      Alarm alarm) {
     this.raft = raft;
     this.folder = folder;
     this.standing = standing;
+    this.candidacy = candidacy;
+    this.receiver = receiver;
     this.alarm = alarm;
   }
 
@@ -68,7 +79,7 @@ final class Doorkeeper {
     } else {
       synchronized (writing) {
         requireTakingPart();
-        reply = onDisk(() -> raft.server().appendEntries(withSafeCommit(request)));
+        reply = onDisk(() -> appendEntries(withoutHeldEntries(withSafeCommit(request))));
         syncNames();
       }
     }
@@ -76,6 +87,53 @@ final class Doorkeeper {
       stopIfDiverged(TermIndex.valueOf(request.getPreviousLog()));
     }
     return reply;
+  }
+
+  private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    List<LogEntryProto> entries = request.getEntriesList();
+    List<LogEntryProto> lists =
+        entries.stream().filter(LogEntryProto::hasConfigurationEntry).toList();
+    boolean replaces =
+        !entries.isEmpty() && entries.getFirst().getIndex() <= raft.lastPosition().index();
+    if (lists.isEmpty() && !replaces) {
+      return raft.server().appendEntries(request);
+    }
+    return candidacy.whileHeld(
+        () -> {
+          AppendEntriesReplyProto reply = raft.server().appendEntries(request);
+          if (replaces && reply.getResult() == AppendResult.SUCCESS) {
+            // With the lists of the entries that it cuts away, Ratis forgets those of the new ones.
+            synchronized (raft.division()) {
+              for (LogEntryProto list : lists) {
+                new RatisInternals(raft.division()).addMembers(list);
+              }
+            }
+          }
+          return reply;
+        });
+  }
+
+  /** For entries that come twice, Ratis forgets the lists of members in those that follow them. */
+  private AppendEntriesRequestProto withoutHeldEntries(AppendEntriesRequestProto request) {
+    List<LogEntryProto> entries = request.getEntriesList();
+    if (entries.getFirst().getIndex() <= raft.commitIndex()) {
+      // Ratis refuses these, and tells the leader where to go on.
+      return request;
+    }
+    int held = 0;
+    while (held < entries.size()
+        && raft.division().getRaftLog().contains(TermIndex.valueOf(entries.get(held)))) {
+      held++;
+    }
+    if (held == 0) {
+      return request;
+    }
+    return request.toBuilder()
+        .setPreviousLog(TermIndex.valueOf(entries.get(held - 1)).toProto())
+        .clearEntries()
+        .addAllEntries(entries.subList(held, entries.size()))
+        .build();
   }
 
   /**
@@ -122,18 +180,17 @@ final class Doorkeeper {
   }
 
   private RequestVoteReplyProto decide(RequestVoteRequestProto request) throws IOException {
-    Optional<RequestVoteReplyProto> asListener = new ListenerVote(raft).answer(request);
-    return asListener.isPresent() ? asListener.get() : raft.server().requestVote(request);
+    Optional<RequestVoteReplyProto> own = new UnlistedVote(raft, standing).answer(request);
+    return own.isPresent() ? own.get() : raft.server().requestVote(request);
   }
 
-  private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
-      throws IOException {
+  InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
     if (!gateFor(request.getServerRequest()).mayFollow(request.getLeaderTerm())) {
       throw new IOException(raft.name() + " knows of a later term");
     }
     synchronized (writing) {
       requireTakingPart();
-      InstallSnapshotReplyProto reply = raft.server().installSnapshot(request);
+      InstallSnapshotReplyProto reply = candidacy.whileHeld(() -> receiver.receive(raft, request));
       if (request.getSnapshotChunk().getDone()) {
         // The entries that follow are of no use without the snapshot.
         folder.syncWithParents();
@@ -183,7 +240,7 @@ final class Doorkeeper {
     }
   }
 
-  private interface Step<R> {
+  interface Step<R> {
     R take() throws IOException;
   }
 

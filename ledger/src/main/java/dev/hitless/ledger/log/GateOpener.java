@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 
 /** Feeds the start gate with roll calls until it is open. */
 final class GateOpener implements Runnable {
@@ -22,6 +23,7 @@ final class GateOpener implements Runnable {
   private final LocalRaft raft;
   private final Transport transport;
   private final Runnable labelFolder;
+  private final KnownVoters voters;
   private final long electionsOverNanos;
   private final Set<String> known = new HashSet<>();
 
@@ -37,6 +39,7 @@ final class GateOpener implements Runnable {
     this.standing = standing;
     this.raft = raft;
     this.transport = transport;
+    voters = new KnownVoters(settings.members());
     known.addAll(Roster.names(settings.members()));
     // A candidate counts votes for one election time-out; the second is a margin.
     electionsOverNanos =
@@ -84,9 +87,9 @@ final class GateOpener implements Runnable {
       answer.getVotersList().forEach(this::meet);
       answer.getOutgoingVotersList().forEach(this::meet);
     }
-    Answer own = RollCall.forGate(rollCall.own());
-    List<Answer> others = answers.stream().map(RollCall::forGate).toList();
-    standing.onRollCall(own, others, electionsOver);
+    var heard = Stream.concat(Stream.of(rollCall.own()), answers.stream()).toList();
+    List<Answer> all = voters.correct(heard).stream().map(RollCall::forGate).toList();
+    standing.onRollCall(all.getFirst(), all.subList(1, all.size()), electionsOver);
   }
 
   /** An old disk doesn't know the voters that were added since. */

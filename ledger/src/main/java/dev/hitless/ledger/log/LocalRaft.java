@@ -27,6 +27,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 
 /** This member's Ratis server, in the log's own terms. Any thread, once the server has started. */
@@ -35,6 +36,7 @@ final class LocalRaft {
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong callIds = new AtomicLong();
+  private volatile LogPosition received = LogPosition.EMPTY;
 
   LocalRaft(RaftServer server) throws IOException {
     this.server = server;
@@ -73,7 +75,21 @@ final class LocalRaft {
     return division.getRaftLog().getLastCommittedIndex();
   }
 
+  /** Ratis drops the log at once, but learns of the snapshot only when it has been loaded. */
+  void onSnapshotReceived(TermIndex end) {
+    received = position(end);
+  }
+
+  boolean isLoading() {
+    return division.getStateMachine().getLifeCycleState() != LifeCycle.State.RUNNING;
+  }
+
   LogPosition lastPosition() {
+    LogPosition loaded = lastLoadedPosition();
+    return loaded.index() < received.index() ? received : loaded;
+  }
+
+  private LogPosition lastLoadedPosition() {
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
     SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
     if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {

@@ -29,7 +29,7 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  /** A newcomer that started as a voter would shut itself down at its first election time-out. */
+  /** A newcomer that started as a voter would stand, and count in a cold start. */
   static RaftGroup group(LogSettings settings) {
     List<RaftPeer> peers =
         settings.members().stream()

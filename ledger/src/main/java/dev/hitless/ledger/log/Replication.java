@@ -33,14 +33,16 @@ final class Replication {
   final Handover handover;
   final SyncTimer syncTimer;
   final Membership membership;
+  final Candidacy candidacy;
+  final SnapshotReceiver receiver;
+  final Doorkeeper doorkeeper;
+  final Transport transport;
+  final Shelf shelf;
   int port;
 
   private final LogSettings settings;
 
-  private final Shelf shelf;
-  private final Doorkeeper doorkeeper;
   private final Applier applier;
-  private final Transport transport;
   private final Runnable labelFolder;
   private final List<Thread> threads = new ArrayList<>();
 
@@ -60,7 +62,8 @@ final class Replication {
     shelf = new Shelf(settings.directory());
     snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
     driver = new StateDriver(decidingThread, state, packer, standing, snapshotter, alarm);
-    applier = new Applier(shelf, folder, driver, packer, standing, snapshotter, alarm);
+    receiver = new SnapshotReceiver(shelf, folder);
+    applier = new Applier(shelf, folder, receiver, driver, packer, standing, snapshotter, alarm);
     transport = new Transport(name, tls(settings));
     settings
         .members()
@@ -79,7 +82,8 @@ final class Replication {
     var label = new FolderLabel(settings.directory(), alarm);
     labelFolder = () -> label.writeIfMissing(state.cluster());
     rollCall = new RollCall(raft, standing, transport, label, settings.tls());
-    doorkeeper = new Doorkeeper(raft, folder, standing, alarm);
+    candidacy = new Candidacy(raft, rollCall, standing, alarm, settings.tuning());
+    doorkeeper = new Doorkeeper(raft, folder, standing, candidacy, receiver, alarm);
     syncTimer = new SyncTimer(raft);
     handover = new Handover(raft, rollCall, standing, settings.tuning());
     var newcomerCheck = new NewcomerCheck(name, transport, otherPorts);
@@ -115,6 +119,7 @@ final class Replication {
     }
     spawn("proposer", proposer);
     spawn("gate", new GateOpener(settings, rollCall, standing, raft, transport, labelFolder));
+    spawn("candidacy", candidacy);
     spawn("watchdog", new Watchdog(settings, raft, driver, snapshotter, alarm));
     spawn("sync-timer", syncTimer);
     spawn("succession", new Succession(raft, rollCall, standing, settings.tuning()));
@@ -129,7 +134,7 @@ final class Replication {
     Watchdog.requireRoom(settings);
     TornTail.dropIn(RatisSettings.logFolder(settings));
     folder.syncLeftovers();
-    raft.server().start();
+    candidacy.startRatis();
     folder.syncWithParents();
     long firstEntry = raft.division().getRaftLog().getStartIndex();
     if (firstEntry > shelf.latestIndex() + 1) {
@@ -137,16 +142,16 @@ final class Replication {
     }
   }
 
-  /** Ratis elects a lone voter without asking anybody, so the start gate can't hold it back. */
+  /** The gate would wait for ever if it is the list that is wrong, and not say why. */
   private void refuseOutgrownDisk() throws LogFailure {
     List<String> named = Roster.names(settings.members());
-    if (named.size() > 1
+    if (!Roster.names(raft.roster().all()).containsAll(named)
         && raft.outgoingVoters().isEmpty()
         && Roster.names(raft.voters()).equals(List.of(settings.name()))) {
       throw abandon(
           """
           the disk in %s says that %s is the only voter, but its members are given as %s. If the \
-          cluster has more voters by now, this disk is old: move it aside. If not, give only %2$s as a member."""
+          cluster has more voters by now, this disk is old: move it aside. If not, give only %2$s and its listeners as members."""
               .formatted(settings.directory(), settings.name(), named),
           null);
     }

@@ -58,16 +58,14 @@ final class RollCall {
   }
 
   RollCallAnswer own() {
+    // First, so that the voters are never older than the log that they go with.
+    LogPosition last = raft.lastPosition();
     List<MemberAddress> voters = raft.voters().stream().map(Member::toWire).toList();
     List<MemberAddress> outgoing = raft.outgoingVoters().stream().map(Member::toWire).toList();
     Answer answer =
         standing
             .gate()
-            .answer(
-                raft.term(),
-                raft.leads(),
-                raft.lastPosition(),
-                new Voters(names(voters), names(outgoing)));
+            .answer(raft.term(), raft.leads(), last, new Voters(names(voters), names(outgoing)));
     return RollCallAnswer.newBuilder()
         .setName(answer.member())
         .setClusterId(label.cluster().value())

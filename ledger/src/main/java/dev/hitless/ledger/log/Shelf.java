@@ -70,8 +70,13 @@ final class Shelf implements StateMachineStorage {
     receiving = false;
   }
 
-  private void findLatest() throws IOException {
+  /** Deletes the part of a snapshot that has been received. */
+  void dropIncoming() throws IOException {
     Folders.delete(incoming);
+  }
+
+  private void findLatest() throws IOException {
+    dropIncoming();
     for (Path folder : Folders.list(snapshots)) {
       Matcher name = SNAPSHOT_NAME.matcher(folder.getFileName().toString());
       if (name.matches()) {

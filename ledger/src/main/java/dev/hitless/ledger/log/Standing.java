@@ -116,6 +116,11 @@ final class Standing {
     return toleratesSilenceSince(heardNanos);
   }
 
+  /** Within the shortest election time-out, which is eight heartbeats. */
+  boolean hearsLeader() {
+    return System.nanoTime() - heardNanos < 8 * heartbeat.toNanos();
+  }
+
   boolean missesLeader() {
     return gate.phase() == Phase.OPEN && System.nanoTime() - heardNanos > 2 * heartbeat.toNanos();
   }

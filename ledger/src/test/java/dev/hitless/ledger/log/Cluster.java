@@ -85,16 +85,20 @@ final class Cluster implements AutoCloseable {
 
   /** A name that is no founder's starts as joining. */
   Node start(String name) throws LogFailure {
+    List<String> named = Stream.concat(founders.stream(), laterMembers.stream()).toList();
+    return start(name, named, !founders.contains(name));
+  }
+
+  Node start(String name, List<String> named, boolean joining) throws LogFailure {
     List<Member> members = new ArrayList<>();
-    for (String other : Stream.concat(founders.stream(), laterMembers.stream()).toList()) {
+    for (String other : named) {
       long addedAt = moved.contains(other) ? Member.AFTER_ALL : Member.FOUNDING;
       members.add(new Member(other, relay(name, other).address(), "details of " + other, addedAt));
     }
-    if (!founders.contains(name)) {
+    if (!named.contains(name)) {
       members.add(newcomer(name));
     }
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    boolean joining = !founders.contains(name);
     var tls = credentials.apply(name);
     var node = new Node(new LogSettings(name, disk(name), anyPort, members, joining, tls, tuning));
     running.put(name, node);

@@ -54,10 +54,11 @@ class DoorkeeperTest {
     eventually("Ratis runs", () -> raft.division().getInfo().isFollower());
     var open = new Standing("a", LogTuning.DEFAULT.heartbeat(), () -> true);
     open.updateGate(StartGate::onCaughtUp);
-    return new Doorkeeper(raft, member.log.parts.folder, open, member.log.parts.alarm);
+    Replication parts = member.log.parts;
+    return new Doorkeeper(raft, parts.folder, open, parts.candidacy, parts.receiver, parts.alarm);
   }
 
-  private static AppendEntriesRequestProto.Builder from(String leader, long term) {
+  static AppendEntriesRequestProto.Builder from(String leader, long term) {
     var request = AppendEntriesRequestProto.newBuilder().setLeaderTerm(term);
     request
         .getServerRequestBuilder()

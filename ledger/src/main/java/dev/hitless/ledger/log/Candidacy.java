@@ -1,0 +1,117 @@
+package dev.hitless.ledger.log;
+
+import dev.hitless.ledger.gate.Phase;
+import dev.hitless.ledger.gate.StartGate;
+import dev.hitless.wire.replication.RollCallAnswer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Holds back the elections in which Ratis would ask nobody, so that {@link GatedRpc} can't stop
+ * them. If its list of members makes this one the only voter, Ratis elects it, and if the list
+ * lacks it, Ratis shuts it down. But a member that copies the log passes through every list that
+ * the cluster has had.
+ */
+final class Candidacy implements Runnable {
+  private final LocalRaft raft;
+  private final RatisInternals ratis;
+  private final RollCall rollCall;
+  private final Standing standing;
+  private final Alarm alarm;
+  private final Duration interval;
+
+  // Under the division's lock.
+  private boolean listIsChanging;
+  private boolean wasVoter;
+
+  Candidacy(LocalRaft raft, RollCall rollCall, Standing standing, Alarm alarm, LogTuning tuning) {
+    this.raft = raft;
+    this.rollCall = rollCall;
+    this.standing = standing;
+    this.alarm = alarm;
+    ratis = new RatisInternals(raft.division());
+    interval = tuning.heartbeat();
+  }
+
+  /**
+   * Every member runs as a follower, whatever its list says. It must answer ballots, and be able to
+   * stand as soon as its log makes it a voter, even if no leader is left to wake it.
+   */
+  void startRatis() throws IOException {
+    ratis.holdElections(true);
+    raft.server().start();
+    synchronized (raft.division()) {
+      ratis.runAsFollower();
+    }
+  }
+
+  /** For what may change the list of members. One at a time. */
+  <R> R whileHeld(Doorkeeper.Step<R> step) throws IOException {
+    setListIsChanging(true);
+    try {
+      return step.take();
+    } finally {
+      setListIsChanging(false);
+    }
+  }
+
+  private void setListIsChanging(boolean changing) throws IOException {
+    synchronized (raft.division()) {
+      listIsChanging = changing;
+      holdOrRelease();
+    }
+  }
+
+  @Override
+  public void run() {
+    try {
+      while (!alarm.isStopped()) {
+        alarm.guard("deciding whether to stand", this::review);
+        Thread.sleep(interval);
+      }
+    } catch (InterruptedException _) {
+      // The log is closing.
+    }
+  }
+
+  private void review() throws IOException {
+    boolean mayBeRemoved = false;
+    synchronized (raft.division()) {
+      holdOrRelease();
+      if (ratis.isHeldCandidate()) {
+        // The gate's term, as a candidate that asks it learns from a refusal.
+        ratis.follow(Math.max(raft.term(), standing.gate().termFloor()));
+        mayBeRemoved = wasVoter && raft.roster().find(raft.name()).isEmpty();
+      }
+    }
+    if (mayBeRemoved && rollCall.askAll(voters()).join().values().stream().anyMatch(this::omits)) {
+      alarm.raise(
+          "the ledger has shut down, because %s was removed from the cluster"
+              .formatted(raft.name()),
+          null);
+    }
+  }
+
+  private void holdOrRelease() throws IOException {
+    StartGate gate = standing.gate();
+    List<String> voters = voters();
+    boolean votes = voters.contains(raft.name());
+    wasVoter |= votes && gate.phase() == Phase.OPEN;
+    // Ratis also elects a lone voter that is half way through adding the second.
+    boolean asksOthers = voters.size() > 1 && raft.outgoingVoters().size() != 1;
+    boolean mayStand = votes && (asksOthers || gate.mayBack(raft.term() + 1, raft.lastPosition()));
+    ratis.holdElections(listIsChanging || !mayStand);
+  }
+
+  /** The entry that removes this member may never be committed, so it takes a leader's word. */
+  private boolean omits(RollCallAnswer answer) {
+    return answer.getLeads()
+        && answer.getTerm() >= raft.term()
+        && !RollCall.forGate(answer).voters().all().contains(raft.name());
+  }
+
+  private List<String> voters() {
+    return Roster.names(raft.voters());
+  }
+}

@@ -1,0 +1,135 @@
+package dev.hitless.ledger.log;
+
+import static dev.hitless.ledger.log.Cluster.eventually;
+import static dev.hitless.ledger.log.Cluster.staysTrue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.ledger.gate.Phase;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Members whose own list of members is not the cluster's. */
+class OutdatedMembersTest {
+  @TempDir Path root;
+
+  @Test
+  void aRefilledFounderDoesNotElectItselfOnTheFirstPartOfTheLog() throws Exception {
+    try (var cluster = new Cluster(root, "a").startAll()) {
+      pad(cluster.node("a"));
+      add(cluster, "b", true);
+      add(cluster, "c", true);
+      cluster.node("a").commit("with three");
+      cluster.nodes().forEach(Node::read);
+      cluster.crash("a");
+      cluster.emptyDisk("a");
+      cluster.node("b").read();
+
+      cluster.laterMembers = List.of("b", "c");
+      cluster.laterMembers.forEach(other -> cluster.relay(other, "a").cutAfter(4_000_000));
+      Node founder = cluster.start("a");
+      eventually("it has the founding list", () -> voters(founder).equals(List.of("a")));
+      cluster.laterMembers.forEach(cluster::crash);
+
+      staysTrue("it doesn't lead", () -> !founder.log.parts.raft.leads());
+      eventually("it waits", () -> founder.log.status().waitingFor().startsWith("b, c"));
+      cluster.heal();
+      cluster.start("b");
+      cluster.start("c");
+      assertThat(founder.read()).contains("with three");
+    }
+  }
+
+  @Test
+  void aNameThatReturnsAsAListenerOutlastsTheLeadersSilence() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      pad(cluster.node("a"));
+      cluster.node("a").log.remove("c").join();
+      cluster.crash("c");
+      cluster.emptyDisk("c");
+      Node returned = cluster.start("c", List.of("a", "b"), true);
+      cluster.node("a").log.add(cluster.newcomer("c"), false).join();
+
+      cluster.relay("c", "c").setCut(true);
+      staysTrue("it runs", () -> !returned.failure.isDone());
+      cluster.heal();
+
+      returned.commit("after");
+    }
+  }
+
+  @Test
+  void aVoterThatMissedAChangeVotesForTheNewcomer() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      cluster.crash("c");
+      add(cluster, "d", true);
+      cluster.node("a").log.remove("b").join();
+      cluster.crash("b");
+      cluster.node("d").commit("without c");
+      cluster.crash("a");
+
+      cluster.start("c", List.of("a", "c", "d"), false).log.overrideGate();
+
+      assertThat(cluster.node("c").read()).contains("without c");
+    }
+  }
+
+  @Test
+  void aNewcomerThatRestartsInItsPromotionStillVotes() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      add(cluster, "d", false);
+      Node leader = cluster.leader();
+      List<Node> others = cluster.others(leader);
+      cluster.crash(others.get(1).name);
+
+      // The leader takes up the new members before it sends them to anybody.
+      LocalRaft raft = leader.log.parts.raft;
+      var promotion = leader.log.add(cluster.newcomer("d"), true);
+      while (raft.voters().size() < 4 && !promotion.isDone()) {
+        Thread.onSpinWait();
+      }
+      cluster.relay("d", "d").setCut(true);
+      eventually("the leader steps down", () -> !raft.leads());
+      cluster.crash("d");
+      cluster.start("d").log.overrideGate();
+      cluster.heal();
+
+      others.getFirst().commit("with three voters of four");
+    }
+  }
+
+  @Test
+  void aLoneVoterRestartsOnceItsListenerHasAnswered() throws Exception {
+    try (var cluster = new Cluster(root, "a").startAll()) {
+      add(cluster, "b", false);
+      cluster.node("a").commit("before");
+      cluster.stop("b");
+      cluster.stop("a");
+      cluster.laterMembers = List.of("b");
+
+      Node voter = cluster.start("a");
+      staysTrue("it waits, for b may vote by now", () -> voter.phase() == Phase.SHUT);
+      cluster.start("b");
+
+      assertThat(voter.read()).contains("before");
+    }
+  }
+
+  private static void add(Cluster cluster, String name, boolean voter) throws LogFailure {
+    cluster.start(name);
+    cluster.node("a").log.add(cluster.newcomer(name), voter).join();
+  }
+
+  /** Enough for a member that copies the log to get it in several batches. */
+  private static void pad(Node writer) {
+    for (int record = 0; record < 14; record++) {
+      writer.log.append(Notebook.record("filler", 900_000));
+      writer.read();
+    }
+  }
+
+  private static List<String> voters(Node node) {
+    return Roster.names(node.log.status().voters());
+  }
+}
