@@ -131,8 +131,10 @@ final class Replication {
   }
 
   private void openDisk() throws IOException {
-    Watchdog.requireRoom(settings);
     TornTail.dropIn(RatisSettings.logFolder(settings));
+    shelf.recover();
+    Watchdog.requireRoom(settings);
+    LogSegments.mend(RatisSettings.logFolder(settings), shelf.latestIndex());
     folder.syncLeftovers();
     candidacy.startRatis();
     folder.syncWithParents();

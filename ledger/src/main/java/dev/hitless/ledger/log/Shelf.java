@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Shelf implements StateMachineStorage {
   private static final Pattern SNAPSHOT_NAME = Pattern.compile("(\\d{19})-(\\d+)");
   private static final String LIVE_PREFIX = "live-";
+  private static final String MOVED_ASIDE = "snapshots.tmp";
 
   private record Snapshot(Path folder, SnapshotInfo info) {}
 
@@ -45,12 +47,31 @@ final class Shelf implements StateMachineStorage {
     draft = directory.resolve("draft");
   }
 
+  /**
+   * Before Ratis starts, and so before it has locked the folder. Ratis moves the snapshots aside
+   * before it puts a received one in their place, and the process may have ended in between.
+   */
+  synchronized void recover() throws IOException {
+    for (Path entry : Folders.list(directory)) {
+      if (entry.getFileName().toString().startsWith(MOVED_ASIDE)
+          && Folders.list(snapshots).isEmpty()) {
+        Files.move(entry, snapshots, StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+    if (Files.exists(snapshots)) {
+      // The log that it replaces may go next.
+      Folders.syncAll(snapshots);
+      Folders.sync(directory);
+    }
+    findLatest();
+  }
+
   /** Clears away what an earlier process left half done, and finds the latest snapshot. */
   synchronized void open() throws IOException {
     Files.createDirectories(snapshots);
     for (Path entry : Folders.list(directory)) {
       String name = entry.getFileName().toString();
-      if (name.startsWith(LIVE_PREFIX) || name.startsWith("snapshots.tmp")) {
+      if (name.startsWith(LIVE_PREFIX) || name.startsWith(MOVED_ASIDE)) {
         Folders.delete(entry);
       }
     }

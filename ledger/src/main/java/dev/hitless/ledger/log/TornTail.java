@@ -61,6 +61,24 @@ final class TornTail {
     }
   }
 
+  /**
+   * The whole entries that a segment begins with, and where they end. Zeros if it has no header.
+   */
+  record Extent(int entries, int bytes) {}
+
+  static Extent extentOf(Path file) throws IOException {
+    var tail = new TornTail(Files.readAllBytes(file));
+    if (!Arrays.equals(Arrays.copyOf(tail.segment, HEADER.length), HEADER)) {
+      return new Extent(0, 0);
+    }
+    int entries = 0;
+    int at = HEADER.length;
+    for (; tail.isWholeEntry(at); entries++) {
+      at = (int) tail.endOfEntry(at);
+    }
+    return new Extent(entries, at);
+  }
+
   private void dropFrom(Path file) throws IOException {
     if (!Arrays.equals(Arrays.copyOf(segment, HEADER.length), HEADER)) {
       return;
