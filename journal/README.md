@@ -136,3 +136,8 @@ a commit of this repository. Read the first two entries first.
 - [A commit that was decided in time can take effect late (C7)](decided-in-time-lands-late.md)
 - [A 503 came seconds after `timeoutMs` (U8)](token-check-outlasts-the-call.md)
 - [Network files let through what they seemed to deny (K8)](network-file-holes.md)
+- [A late snapshot chunk gave two leaders (L1)](late-chunk.md)
+- [A refilled founder elected itself, and a name that returned exited (L2, L9)](founder-elects-itself.md)
+- [A voter that missed a change of members refused the only candidate (L6, L7)](unlisted-candidate.md)
+- [A controller whose snapshot was ahead of its log never caught up (L5)](snapshot-ahead-of-the-log.md)
+- [A segment that was cut but not renamed kept every controller from starting (K26)](cut-but-not-renamed.md)

@@ -57,5 +57,6 @@ enough, since a segment that is cut away and begun again has the same name, so a
 - It drops *all* that wasn't synced. Of an append it leaves up to seven bytes, which is never a whole record, and
   [stopped a controller from starting](torn-log.md) at first. It never keeps a later part without an earlier.
 - Ratis truncates a closed segment, and then renames it. From reading, a loss of power between that and our sync of the directory
-  leaves a log that Ratis refuses. That controller would say that its disk is damaged, and be refilled from the others. We haven't provoked it.
+  leaves a log that Ratis refuses. That controller would say that its disk is damaged, and be refilled from the others. It has
+  [since been provoked, and mended](cut-but-not-renamed.md).
 - The record grows with all that is synced until the next loss of power, so only a workload with `powerLoss` gets these disks.

@@ -1,0 +1,14 @@
+# A voter that missed a change of members refused the only candidate (L6, L7)
+
+**How it showed.** c3 was away while c2 was replaced by c4, and then c1 was lost. c3 and c4 elected nobody, even by force. Likewise a newcomer
+that restarted in the middle of its promotion refused all ballots, and three voters of four committed nothing.
+
+**The cause.** Ratis refuses a candidate that its own list lacks, and doesn't begin to run if the list lacks the member itself.
+
+**The fix.** Every member runs as a follower in Ratis from its start, listeners too, and `Candidacy` keeps those that don't vote from standing.
+`UnlistedVote` answers whenever the list lacks either side. It refuses a stranger while it hears a leader, so a removed member raises no term.
+
+**The tests.** `OutdatedMembersTest.aVoterThatMissedAChangeVotesForTheNewcomer` and `aNewcomerThatRestartsInItsPromotionStillVotes`. Both timed out
+without the fix.
+
+**The cost.** None that we know of.
