@@ -14,4 +14,4 @@ The member that returns is then an ordinary one with a conflicting log: it is pu
 **Cost.** A cold start takes one or two more election time-outs. `term` in the API is the low 32 bits. No format changes.
 
 **Limits.** Two starts from the same disks get the same terms if a clock was set back to within a few milliseconds of the first. A cold start
-whose clock is behind the stored term skips nothing. A lone voter elects itself without the gate, and so skips only in a restore.
+whose clock is behind the stored term skips nothing. A lone voter skips only in a restore or a forced start.

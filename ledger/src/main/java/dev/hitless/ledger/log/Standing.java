@@ -61,14 +61,15 @@ final class Standing {
 
   /** A start in which all disks may be old skips {@link Terms}, and a forced one begins an era. */
   synchronized void onRollCall(Answer own, List<Answer> others, boolean electionsOver) {
-    // Nobody can have another history of a lone voter, which may be elected already.
+    // Nobody can have another history of a lone voter, unless it is forced to go without a
+    // listener.
     boolean alone = own.voters().all().equals(Set.of(own.member()));
     updateGate(
         before -> skippingTerms(before.onRollCall(own, others, electionsOver), others, alone));
   }
 
   private StartGate skippingTerms(StartGate next, List<Answer> others, boolean alone) {
-    if (next.phase() != Phase.COLD_START || startedByForce || alone) {
+    if (next.phase() != Phase.COLD_START || startedByForce) {
       return next;
     }
     long nowMs = System.currentTimeMillis();
@@ -79,7 +80,7 @@ final class Standing {
     // One that is further has skipped already, or has run all along, and its term is in the floor.
     boolean isFirst =
         gate.phase() == Phase.SHUT && others.stream().allMatch(each -> each.phase() == Phase.SHUT);
-    return isFirst && !next.bestLog().equals(LogPosition.EMPTY)
+    return isFirst && !alone && !next.bestLog().equals(LogPosition.EMPTY)
         ? next.skippingTo(Terms.skippedTo(nowMs, next.termFloor()))
         : next;
   }

@@ -113,6 +113,12 @@ class OutdatedMembersTest {
       cluster.start("b");
 
       assertThat(voter.read()).contains("before");
+
+      cluster.stop("b");
+      cluster.stop("a");
+      cluster.start("a").log.overrideGate();
+      assertThat(cluster.node("a").read()).contains("before");
+      assertThat(cluster.node("a").log.wasStartedByForce()).isTrue();
     }
   }
 
