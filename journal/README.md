@@ -141,3 +141,5 @@ a commit of this repository. Read the first two entries first.
 - [A voter that missed a change of members refused the only candidate (L6, L7)](unlisted-candidate.md)
 - [A controller whose snapshot was ahead of its log never caught up (L5)](snapshot-ahead-of-the-log.md)
 - [A segment that was cut but not renamed kept every controller from starting (K26)](cut-but-not-renamed.md)
+- [An add under way undid a remove that was answered (K22)](add-undoes-remove.md)
+- [Disks from before the cluster grew started without the newer voters](old-disks-of-five.md)

@@ -5,8 +5,9 @@ import static java.util.Comparator.comparing;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
-import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Who votes, by the best log that this member has heard of since it started. The gate takes the
@@ -42,17 +43,23 @@ final class KnownVoters {
         .toList();
   }
 
-  /** A lone voter has nobody else to tell it that its disk is old, and its listeners now vote. */
-  private List<MemberAddress> silentButMayVote(Collection<RollCallAnswer> answers) {
-    boolean lone = best.getVotersCount() == 1 && best.getOutgoingVotersCount() == 0;
-    if (!lone || answers.stream().anyMatch(KnownVoters::settlesIt)) {
+  /**
+   * Even the best log may be from before they were made voters. A lone voter must hear from all of
+   * them. Beside more voters it takes two to hide a commit.
+   */
+  private List<MemberAddress> silentButMayVote(List<RollCallAnswer> answers) {
+    if (answers.stream().anyMatch(KnownVoters::settlesIt)) {
       return List.of();
     }
-    return named.stream()
-        .filter(member -> answers.stream().noneMatch(a -> a.getName().equals(member.name())))
-        .filter(member -> !best.getVoters(0).getName().equals(member.name()))
-        .map(Member::toWire)
-        .toList();
+    Set<String> known = new HashSet<>(RollCall.forGate(best).voters().all());
+    boolean lone = known.size() == 1;
+    for (RollCallAnswer answer : answers) {
+      known.add(answer.getName());
+      known.addAll(lone ? List.of() : answer.getNonVotersList());
+    }
+    List<MemberAddress> silent =
+        named.stream().filter(each -> !known.contains(each.name())).map(Member::toWire).toList();
+    return lone || silent.size() > 1 ? silent : List.of();
   }
 
   private static boolean settlesIt(RollCallAnswer answer) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -161,19 +162,32 @@ final class LocalRaft {
   }
 
   /** Fails if the members are no longer those that the change was worked out from. */
-  CompletableFuture<Void> changeMembers(Roster from, Roster to) {
+  CompletableFuture<Void> changeMembers(Roster from, Roster to, Removals removals) {
+    // No data stream is ever used, which leaves its address free.
+    List<RaftPeer> voters =
+        peers(to.voters(), RaftPeerRole.FOLLOWER).stream()
+            .map(peer -> RaftPeer.newBuilder(peer).setDataStreamAddress(removals.toNote()).build())
+            .toList();
     var arguments =
         SetConfigurationRequest.Arguments.newBuilder()
             .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
             .setServersInCurrentConf(peers(from.voters(), RaftPeerRole.FOLLOWER))
             .setListenersInCurrentConf(peers(from.listeners(), RaftPeerRole.LISTENER))
-            .setServersInNewConf(peers(to.voters(), RaftPeerRole.FOLLOWER))
+            .setServersInNewConf(voters)
             .setListenersInNewConf(peers(to.listeners(), RaftPeerRole.LISTENER))
             .build();
     var request =
         new SetConfigurationRequest(
             client, server.getId(), RatisSettings.GROUP, callIds.incrementAndGet(), arguments);
     return succeed(() -> server.setConfigurationAsync(request));
+  }
+
+  Removals removals() {
+    return Removals.parse(
+        division.getRaftConf().getCurrentPeers(RaftPeerRole.FOLLOWER).stream()
+            .map(peer -> Objects.requireNonNullElse(peer.getDataStreamAddress(), ""))
+            .findAny()
+            .orElse(""));
   }
 
   Roster roster() {

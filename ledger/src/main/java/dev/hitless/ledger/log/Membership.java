@@ -27,6 +27,8 @@ final class Membership {
   /** A busy member may miss one. */
   private static final int ROLL_CALLS = 6;
 
+  private static final String JUST_REMOVED = " has just been removed. Add it again";
+
   private final LocalRaft raft;
   private final RollCall rollCall;
   private final Handover handover;
@@ -48,12 +50,13 @@ final class Membership {
   }
 
   void add(Member member, boolean voter) throws InterruptedException {
+    long knownRemoval = raft.removals().indexOf(member.name());
     boolean checked = checkIfNew(member);
-    ask(member, Role.LISTENER, checked);
-    awaitCaughtUp(member.name());
+    ask(member, Role.LISTENER, checked, knownRemoval);
+    awaitCaughtUp(member.name(), knownRemoval);
     if (voter) {
       try {
-        ask(member, Role.VOTER, true);
+        ask(member, Role.VOTER, true, knownRemoval);
       } catch (MembershipRefused refused) {
         throw checked
             ? MembershipRefused.unfinished(
@@ -64,10 +67,11 @@ final class Membership {
   }
 
   void remove(String name) throws InterruptedException {
+    long knownRemoval = raft.removals().indexOf(name);
     if (raft.roster().roleOf(name) == Role.NONE) {
       throw new MembershipRefused(name + " is not a member");
     }
-    ask(new Member(name, "", ""), Role.NONE, false);
+    ask(new Member(name, "", ""), Role.NONE, false, knownRemoval);
   }
 
   /** False for a member that is asked for again, as by a retry or to make it a voter. */
@@ -86,9 +90,12 @@ final class Membership {
     return raft.roster().roleOf(member.name()) != Role.NONE;
   }
 
-  private void awaitCaughtUp(String name) throws InterruptedException {
+  private void awaitCaughtUp(String name, long knownRemoval) throws InterruptedException {
     long start = System.nanoTime();
     while (rollCall.ask(name).join().filter(RollCallAnswer::getServing).isEmpty()) {
+      if (raft.removals().indexOf(name) > knownRemoval) {
+        throw MembershipRefused.unfinished(name + JUST_REMOVED);
+      }
       if (System.nanoTime() - start > CATCH_UP_LIMIT.toNanos()) {
         throw MembershipRefused.unfinished(
             name + " is a listener now, but has not caught up. Add it again later");
@@ -97,12 +104,14 @@ final class Membership {
     }
   }
 
-  private void ask(Member member, Role role, boolean checked) throws InterruptedException {
+  private void ask(Member member, Role role, boolean checked, long knownRemoval)
+      throws InterruptedException {
     var change =
         RoleChange.newBuilder()
             .setMember(member.toWire())
             .setRole(role)
             .setChecked(checked)
+            .setKnownRemoval(knownRemoval)
             .build();
     long start = System.nanoTime();
     String obstacle = "there is no leader";
@@ -144,13 +153,17 @@ final class Membership {
                   .formatted(member.name(), member.address(), member.details())));
     }
     Role had = current.roleOf(member.name());
+    Removals removals = raft.removals();
+    Optional<String> overtaken = overtaken(change, had, removals);
+    if (overtaken.isPresent()) {
+      return CompletableFuture.completedFuture(result(member.name() + overtaken.get()));
+    }
     if (had == change.getRole() || (had == Role.VOTER && change.getRole() == Role.LISTENER)) {
       // Asked again after a lost reply. The step may be in the log and not committed yet.
-      return raft.changeMembers(current, current).thenApply(_ -> result(""));
+      return raft.changeMembers(current, current, removals).thenApply(_ -> result(""));
     }
     if (had == Role.NONE && !change.getChecked()) {
-      return CompletableFuture.completedFuture(
-          result(member.name() + " has just been removed. Add it again"));
+      return CompletableFuture.completedFuture(result(member.name() + JUST_REMOVED));
     }
     Roster next = current.with(member, change.getRole());
     Optional<String> objection = current.objectionTo(next, healthy(next));
@@ -168,12 +181,30 @@ final class Membership {
     }
     // No leader can start in Ratis while a member is a listener before a change and a voter after.
     Roster between = current.with(member, Role.NONE);
+    Removals noted =
+        change.getRole() == Role.NONE
+            ? removals.with(member.name(), raft.lastPosition().index() + 1)
+            : removals;
     CompletableFuture<Void> changed =
         had == Role.LISTENER && change.getRole() == Role.VOTER
-            ? raft.changeMembers(current, between)
-                .thenComposeAsync(_ -> raft.changeMembers(between, next))
-            : raft.changeMembers(current, next);
+            ? raft.changeMembers(current, between, noted)
+                .thenComposeAsync(_ -> raft.changeMembers(between, next, noted))
+            : raft.changeMembers(current, next, noted);
     return changed.thenApply(_ -> result(""));
+  }
+
+  /** A promotion removes its listener too, but only an operator's removal is noted. */
+  private static Optional<String> overtaken(RoleChange change, Role had, Removals removals) {
+    if (!change.hasKnownRemoval()) {
+      return Optional.empty();
+    }
+    boolean removed = removals.indexOf(change.getMember().getName()) > change.getKnownRemoval();
+    if (change.getRole() != Role.NONE) {
+      return removed ? Optional.of(JUST_REMOVED) : Optional.empty();
+    }
+    return had == Role.NONE && !removed
+        ? Optional.of(" is not a member. If it is being made a voter, remove it after that")
+        : Optional.empty();
   }
 
   private Set<String> healthy(Roster roster) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.hitless.ledger.gate.Phase;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -156,6 +158,31 @@ class MembershipTest {
               tuple("details of b", true),
               tuple("details of c", true),
               tuple("details of d", false));
+    }
+  }
+
+  @Test
+  void anAddUnderWayDoesNotUndoARemoval() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Node asking = cluster.node("a");
+      Node newcomer = cluster.start("d");
+      eventually("its state is loaded", () -> newcomer.notebook.restores() == 1);
+      var loading = new CompletableFuture<Void>();
+      newcomer.decider.execute(loading::join);
+      CompletableFuture<Void> adding;
+      try {
+        adding = asking.log.add(cluster.newcomer("d"), true);
+        eventually("it has all that it needs to serve", () -> newcomer.phase() == Phase.OPEN);
+        eventually("it is a listener", () -> !asking.log.status().listeners().isEmpty());
+        asking.commit("after the first step");
+        eventually("that step is over", () -> asking.log.parts.raft.outgoingVoters().isEmpty());
+        asking.log.remove("d").join();
+      } finally {
+        loading.complete(null);
+      }
+
+      assertThatThrownBy(adding::join).hasMessageContaining("d has just been removed");
+      assertThat(Roster.names(asking.log.parts.raft.roster().all())).containsExactly("a", "b", "c");
     }
   }
 

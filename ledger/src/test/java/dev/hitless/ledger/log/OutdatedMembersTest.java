@@ -122,6 +122,46 @@ class OutdatedMembersTest {
     }
   }
 
+  @Test
+  void disksFromBeforeTheClusterGrewWaitForTheNewerVoters() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      for (String name : List.of("a", "b", "c")) {
+        cluster.crash(name);
+        cluster.copyDisk(name);
+      }
+      cluster.startAll().crash("c");
+      add(cluster, "d", true);
+      add(cluster, "e", true);
+      cluster.node("d").commit("with five");
+      cluster.nodes().forEach(Node::read);
+      cluster.nodes().forEach(node -> cluster.crash(node.name));
+      cluster.rollBackDisk("a");
+      cluster.rollBackDisk("b");
+      cluster.laterMembers = List.of("d", "e");
+
+      List<Node> founders = List.of(cluster.start("a"), cluster.start("b"), cluster.start("c"));
+      staysTrue("they wait", () -> founders.stream().allMatch(n -> n.phase() == Phase.SHUT));
+      cluster.start("d");
+      cluster.start("e");
+
+      assertThat(cluster.node("c").read()).contains("with five");
+    }
+  }
+
+  @Test
+  void aColdStartWaitsForNoMemberThatWasRemoved() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c", "d").startAll()) {
+      cluster.node("a").log.remove("c").join();
+      cluster.node("a").log.remove("d").join();
+      cluster.node("b").commit("with two");
+      cluster.nodes().forEach(node -> cluster.crash(node.name));
+
+      cluster.start("a");
+
+      assertThat(cluster.start("b").read()).contains("with two");
+    }
+  }
+
   private static void add(Cluster cluster, String name, boolean voter) throws LogFailure {
     cluster.start(name);
     cluster.node("a").log.add(cluster.newcomer(name), voter).join();
