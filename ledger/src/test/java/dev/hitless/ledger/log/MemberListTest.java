@@ -55,11 +55,11 @@ class MemberListTest {
     TermIndex end = install(chunks);
     append(TERM, end, end.getIndex() + 1, list(TERM, end.getIndex() + 1, "a", "b", "d"));
 
-    catchThrowable(() -> door().install(chunks.getFirst()));
+    var _ = catchThrowable(() -> door().install(chunks.getFirst()));
     assertThat(voters()).as("from the same leader").containsExactly("a", "b", "d");
 
     door().append(from("d", TERM + 1).build());
-    catchThrowable(() -> door().install(chunks.getFirst()));
+    var _ = catchThrowable(() -> door().install(chunks.getFirst()));
     assertThat(voters()).as("from a deposed leader").containsExactly("a", "b", "d");
     restart();
     assertThat(voters()).containsExactly("a", "b", "d");
