@@ -9,6 +9,7 @@ another VLAN on its port by using its address; and a gateway with `0.0.0.0/0` se
 endpoint's port drops the addresses of the endpoints inside it. Letting every `deny` outrank replies was rejected: a last line that denies everything would end all replies.
 
 **The test.** `FilterHolesTest`. The model of `CompilerTest` has the first and the last.
+In the case that first showed it, the file with a shared port is refused, and none of the three packets arrives.
 
 **The cost.** A gateway takes one more rule for each endpoint inside it. Some files that compiled are refused. A tenant gets the fix when its file is next applied.
 

@@ -11,6 +11,7 @@ early. One that arrives too late gets a 503 that is not recorded, so a live retr
 The agreed time was considered, and not used: an owner has none after a pause of a minute, which is when it is needed.
 
 **The test.** `DeadlineTest`.
+In the case that first showed it, none of three commits was begun.
 
 **The cost.** Parsing a large request now counts against its time-out. The deadline is a new field, which the release before ignores.
 
