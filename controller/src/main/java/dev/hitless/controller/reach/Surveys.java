@@ -8,6 +8,7 @@ import dev.hitless.protocol.DigestKeys;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Survey;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Tells each switch of a new epoch or fabric, and asks it for its digests. */
+/**
+ * Tells each switch of a new epoch or fabric, and asks it for its digests. It asks again now and
+ * then without a reason, so that no lost repair lasts.
+ */
 public final class Surveys {
   /** Those that nothing is waiting for are spread out, so that commits don't queue behind them. */
   private static final int SURVEYS_PER_MS = 2;
@@ -24,6 +28,11 @@ public final class Surveys {
 
   /** A switch that declines a survey is set up wrongly, and will be until somebody fixes it. */
   private static final int DECLINED_RETRY_MS = 1_000;
+
+  private static final long ROUTINE_EVERY_MS = 60_000;
+
+  /** After a new epoch all fall due together. This spreads 2,400 of them over 24 s. */
+  private static final long ROUTINE_GAP_MS = 10;
 
   /** A switch's digests by shard, as they were when it accepted a survey of that revision. */
   public record Findings(SwitchId switchId, long revision, List<Long> digests) {
@@ -43,6 +52,11 @@ public final class Surveys {
   private final Consumer<Findings> onFindings;
   private final LinkedHashSet<Line> due = new LinkedHashSet<>();
   private final LinkedHashSet<Line> declined = new LinkedHashSet<>();
+
+  /** When each open line was last surveyed, the earliest first. */
+  private final LinkedHashMap<Line, Long> surveyedMs = new LinkedHashMap<>();
+
+  private long nextRoutineMs;
   private long nextRetryMs;
   private long lastFlushMs;
 
@@ -70,7 +84,10 @@ public final class Surveys {
     return due.size();
   }
 
-  /** Queues a line that is open, and forgets one that isn't. */
+  /**
+   * Queues a line that is open, and forgets one that isn't. Repairs are dropped while a line is
+   * closed, however briefly, so no survey from before then counts.
+   */
   void follow(Line line) {
     if (line.open && isAwaited(line)) {
       due.addFirst(line);
@@ -78,6 +95,8 @@ public final class Surveys {
       due.add(line);
     } else {
       due.remove(line);
+      surveyedMs.remove(line);
+      line.surveyedEpoch = Epoch.NONE;
     }
   }
 
@@ -104,6 +123,13 @@ public final class Surveys {
     for (; allowed > 0 && !due.isEmpty(); allowed--) {
       sendIfStale(due.removeFirst());
     }
+    var earliest = surveyedMs.firstEntry();
+    if (earliest != null
+        && nowMs >= Math.max(nextRoutineMs, earliest.getValue() + ROUTINE_EVERY_MS)) {
+      nextRoutineMs = nowMs + ROUTINE_GAP_MS;
+      earliest.getKey().surveyedEpoch = Epoch.NONE;
+      sendIfStale(earliest.getKey());
+    }
   }
 
   /** The survey fences the switch and brings it its links, so it goes ahead of any other order. */
@@ -117,6 +143,7 @@ public final class Surveys {
     line.surveyedEpoch = epoch;
     line.surveyedRevision = revision;
     due.remove(line);
+    surveyedMs.putLast(line, lastFlushMs);
     Survey.Builder survey = orderFor(ledger, line.switchId);
     sender.send(
         line,

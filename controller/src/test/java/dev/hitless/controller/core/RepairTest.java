@@ -3,8 +3,11 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Event;
+import dev.hitless.controller.event.Tuning;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.TenantId;
 import dev.hitless.wire.peer.Stage;
 import java.util.Map;
 import java.util.Objects;
@@ -73,6 +76,52 @@ class RepairTest extends ThreeSwitches {
     bench.restore(owner());
 
     assertSettles();
+  }
+
+  @Test
+  void aRepairOutlivesAStallOfTheLedger() {
+    Tuning usual = Tuning.DEFAULT;
+    var slowRefill =
+        new Tuning(
+            usual.shardCount(),
+            usual.silenceMs(),
+            usual.graceMs(),
+            usual.repairEntriesPerSecond(),
+            4,
+            usual.queuedCalls(),
+            usual.fewEdges(),
+            usual.window(),
+            usual.retention(),
+            usual.restoreMargin(),
+            usual.inlineSteps());
+    var slow = new Bench(Bench.oneSwitch(), slowRefill, 0);
+    Change change = new Change.Builder().put(Bench.LEAF, rule(1)).build(false);
+    for (int i = 0; i < 20; i++) {
+      var call = Bench.commitOf(new TenantId("t" + i), "r", change, Stage.COLLECTED);
+      slow.await(slow.call(slow.controllers.firstKey(), call));
+    }
+    FakeAgent agent = slow.agent(Bench.LEAF);
+    agent.slices.clear();
+    slow.connect(Bench.LEAF);
+    slow.runUntil(() -> agent.slices.size() > 2);
+
+    slow.standStill(3_000);
+    // News of the ledger closes every line for a moment, just as the next repair is due.
+    slow.tellAll(new Event.LedgerRead(0));
+    slow.run(20_000);
+
+    assertThat(agent.slices).hasSize(20);
+  }
+
+  @Test
+  void aDifferenceThatNobodyReportsIsFoundByARoutineSurvey() {
+    bench.run(30_000);
+    bench.agent(CORE).slices.clear();
+    bench.agent(CORE).surveys = 0;
+    bench.run(61_000);
+
+    assertThat(bench.agent(CORE).slices).hasSize(1);
+    assertThat(bench.agent(CORE).surveys).isEqualTo(bench.controllers.size());
   }
 
   @Test
