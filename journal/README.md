@@ -143,3 +143,5 @@ a commit of this repository. Read the first two entries first.
 - [A segment that was cut but not renamed kept every controller from starting (K26)](cut-but-not-renamed.md)
 - [An add under way undid a remove that was answered (K22)](add-undoes-remove.md)
 - [Disks from before the cluster grew started without the newer voters](old-disks-of-five.md)
+- [A stall of the ledger cancelled all repairs (S1)](repairs-forgotten.md)
+- [A version was collected while a silent switch held its packets (U1, K10)](silence-taken-for-good-news.md)

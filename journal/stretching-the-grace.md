@@ -44,6 +44,8 @@ counts as late until it answers again, for up to 2.5 s.
 
 ## Limits
 
+These were the limits then. Collection [now waits for evidence](silence-taken-for-good-news.md), which ends the first two and the stalled edge.
+
 - A packet that is held for over 4 s is still dropped. So is one in a switch that had no stream when the version ended, after 500 ms.
 - A stream that ends with no answer overdue looks like a dead agent's, whose switch forwards as ever. Seed 105961 **fails** so: an agent changed from a relayed
   stream to a direct one just after its switch froze. An idle switch that has hung for 1.6 s looks the same. The evidence is there, as a new stream

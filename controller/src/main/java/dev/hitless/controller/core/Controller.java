@@ -220,6 +220,7 @@ public final class Controller {
       }
       case RELAYED -> post.onRelayed(message.getRelayed(), this::onMessage);
       case HOLDER_QUERY, HOLDER_STATE -> claimants.onMessage(from, message);
+      case ROOM_WANTED -> rollouts.onRoomWanted(message.getRoomWanted());
       case HEARTBEAT, KIND_NOT_SET -> {}
     }
   }

@@ -6,10 +6,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 
-/** When each switch was last late with an answer, which suggests that it holds packets up too. */
+/**
+ * When each switch last answered, and was last late, which suggests that it holds packets up too.
+ * An agent answers nothing without a round trip to its switch.
+ */
 public final class AnswerTimes {
   /** Many times a round trip to a busy switch, and half of the usual grace period. */
-  private static final long LATE_MS = 250;
+  public static final long LATE_MS = 250;
 
   /** A switch that is not back so long after it stalled and its stream ended is taken for dead. */
   private static final long MAX_WAKE_MS = 2_500;
@@ -18,7 +21,7 @@ public final class AnswerTimes {
 
   private static final class Times {
     final SequencedMap<Long, Long> unansweredSinceMs = new LinkedHashMap<>();
-    long lastSentMs = NEVER;
+    long answeredSentMs = NEVER;
     long lastLateMs = NEVER;
     long lostOverdueMs = NEVER;
 
@@ -37,7 +40,6 @@ public final class AnswerTimes {
   void onSent(SwitchId id, long orderId, long nowMs) {
     Times times = bySwitch.computeIfAbsent(id, _ -> new Times());
     times.unansweredSinceMs.put(orderId, nowMs);
-    times.lastSentMs = nowMs;
   }
 
   void onAnswered(SwitchId id, long orderId, long nowMs) {
@@ -48,6 +50,7 @@ public final class AnswerTimes {
         times.lastLateMs = nowMs;
       }
       times.lostOverdueMs = NEVER;
+      times.answeredSentMs = Math.max(times.answeredSentMs, sentMs == null ? NEVER : sentMs);
     }
   }
 
@@ -60,9 +63,15 @@ public final class AnswerTimes {
     }
   }
 
-  public boolean wasAskedAfter(SwitchId id, long timeMs) {
+  public boolean hasAnsweredOrderSentAfter(SwitchId id, long timeMs) {
     Times times = bySwitch.get(id);
-    return times != null && times.lastSentMs > timeMs;
+    return times != null && times.answeredSentMs > timeMs;
+  }
+
+  public boolean owesAnswerToOrderSentAfter(SwitchId id, long timeMs) {
+    Times times = bySwitch.get(id);
+    var newest = times == null ? null : times.unansweredSinceMs.lastEntry();
+    return newest != null && newest.getValue() > timeMs;
   }
 
   /** Whether an answer is overdue now, or came late within that time. */

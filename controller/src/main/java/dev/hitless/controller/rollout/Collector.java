@@ -5,6 +5,7 @@ import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
@@ -25,14 +26,25 @@ final class Collector {
   /** An edge that is this many live versions behind is pinned, so that it holds no more. */
   private static final int MOST_VERSIONS_BEHIND = 3;
 
+  /**
+   * While versions are kept for a silent switch, waves are spaced by this much for each beyond the
+   * first few. So the busiest tenant's rows last for a long pause.
+   */
+  private static final long SPACING_STEP_MS = 50;
+
+  private static final int UNSPACED_VERSIONS = 8;
+
   private final Surroundings around;
   private final Timer timer;
   private final Delivery delivery;
   // Once no edge stamps a version, none ever will again: only the committed version is sent out.
   private final SortedMap<Version, GracePeriod> unstamped = new TreeMap<>();
+  private final RoomNeeds needs;
   private long nextCollectionMs;
+  private boolean pressedForRows;
 
-  Collector(Surroundings around, Timer timer, Delivery delivery) {
+  Collector(Surroundings around, Timer timer, Delivery delivery, RoomNeeds needs) {
+    this.needs = needs;
     this.around = around;
     this.timer = timer;
     this.delivery = delivery;
@@ -40,7 +52,8 @@ final class Collector {
 
   void observe(Tenant tenant) {
     findUnstamped(tenant);
-    unstamped.values().forEach(grace -> grace.sendEchoesWhenDue(timer));
+    unstamped.values().forEach(grace -> grace.advance(tenant, timer));
+    pressedForRows = false;
   }
 
   /**
@@ -87,7 +100,7 @@ final class Collector {
     var progress = Progress.newBuilder();
     movePins(tenant, progress, record.hasCommit());
     if (riding || !preparing) {
-      collect(progress);
+      collect(tenant, progress);
     }
     boolean urgent =
         riding
@@ -105,22 +118,35 @@ final class Collector {
   }
 
   /** A busy tenant's versions are collected several at a time, as each collection costs writes. */
-  private void collect(Progress.Builder progress) {
+  private void collect(Tenant tenant, Progress.Builder progress) {
     if (!unstamped.isEmpty() && timer.reached(nextCollectionMs)) {
       unstamped.forEach(
           (version, grace) -> {
-            if (grace.checkOver(timer)) {
+            if (grace.checkOver(needOf(tenant, version))) {
               progress.addCollect(version.value());
               nextCollectionMs = around.nowMs() + around.tuning().graceMs() / 4;
+              pressedForRows = false;
             }
           });
     }
   }
 
-  /** How long an old version is expected to stay, as things are. */
-  long expectedGraceMs() {
+  private RoomNeeds.Need needOf(Tenant tenant, Version version) {
+    RoomNeeds.Need need = pressedForRows ? RoomNeeds.Need.PRESSING : needs.of(tenant, version);
+    return need == RoomNeeds.Need.NONE && tenant.live().size() > LiveSlice.MOST_ROWS / 2
+        ? RoomNeeds.Need.WAITING
+        : need;
+  }
+
+  /** A commit waits for a row. If it can't wait much longer, one version makes way. */
+  void onOutOfRows(boolean pressing) {
+    pressedForRows = pressing;
+  }
+
+  /** How far apart waves should begin, as things are. */
+  long spacingMs() {
     boolean stretched = unstamped.values().stream().anyMatch(GracePeriod::isStretched);
-    return around.tuning().graceMs() * (stretched ? GracePeriod.MAX_STRETCH : 1);
+    return stretched ? SPACING_STEP_MS * (unstamped.size() - UNSPACED_VERSIONS) : 0;
   }
 
   /** A pin only frees later versions, so it is recorded with the commit that makes the next one. */

@@ -3,30 +3,46 @@ package dev.hitless.controller.rollout;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.reach.AnswerTimes;
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Order;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 
 /**
  * The time that one version's last packets get to arrive (rule 5). A switch that stalls holds its
- * packets and its answers alike, so the period lasts until all of the version's switches have been
- * prompt for its whole length. A switch that has long been away shows nothing, and delays nothing.
+ * packets and its answers alike, so silence is no good news. In each round, every switch of the
+ * version must answer an order that was sent during it. One that was late has only now passed its
+ * packets on, so another round follows.
  */
 final class GracePeriod {
-  /**
-   * A switch that stays slow may hold other switches' room for this many periods, and no longer.
-   */
-  static final int MAX_STRETCH = 8;
+  /** A pause of 10 s, and time for the packets to finish their way. */
+  private static final long LONG_PAUSE_MS = 12_000;
+
+  /** So that a dead switch leaves no rules behind on the others. */
+  private static final long MAX_SILENCE_MS = 60_000;
+
+  /** However late its answers are, each round takes the packets one hop further. */
+  private static final int MAX_ROUNDS = 8;
+
+  private static final long MAX_POLL_MS = 250;
 
   private final Surroundings around;
   private final Policy version;
   private final long beganMs;
   private final long lengthMs;
-  private boolean echoesSent;
-  private long endMs;
+  private final List<SwitchId> unheard = new ArrayList<>();
+  private int rounds;
+  private long roundBeganMs;
+  private long askedMs;
+  private boolean asked;
+  private boolean missed;
   private boolean stretched;
+  private boolean over;
 
   /** Begins now, since no edge stamps that version any more. */
   GracePeriod(Surroundings around, Policy version) {
@@ -34,46 +50,99 @@ final class GracePeriod {
     this.version = version;
     beganMs = around.nowMs();
     lengthMs = around.tuning().graceMs();
-    endMs = beganMs + lengthMs;
+    roundBeganMs = beganMs;
   }
 
-  /** The edges have just answered a flip. The switches between them may have been asked nothing. */
-  void sendEchoesWhenDue(Timer timer) {
-    if (echoesSent || !timer.reached(beganMs + lengthMs / 2)) {
+  /** Has the timer wake the rollout when there is more to do. */
+  void advance(Tenant tenant, Timer timer) {
+    if (over || !timer.reached(roundBeganMs + lengthMs / 2)) {
       return;
     }
-    echoesSent = true;
-    // However late this is, the echoes get the time to show as overdue.
-    endMs = Math.max(endMs, around.nowMs() + lengthMs / 2);
-    Set<SwitchId> edges = Set.copyOf(version.edges());
-    for (SwitchId id : version.switches()) {
-      if (!edges.contains(id)
-          && around.switches().reaches(id)
-          && !around.switches().answerTimes().wasAskedAfter(id, beganMs)) {
+    long nowMs = around.nowMs();
+    if (!asked) {
+      asked = true;
+      askedMs = nowMs;
+      unheard.addAll(rounds < MAX_ROUNDS ? version.switches() : List.of());
+      askUnheard(tenant);
+    }
+    // However late they were sent, the echoes get their time.
+    if (!timer.reached(Math.max(roundBeganMs + lengthMs, askedMs + lengthMs / 2))) {
+      return;
+    }
+    askUnheard(tenant);
+    if (!unheard.isEmpty()) {
+      if (nowMs - askedMs >= AnswerTimes.LATE_MS) {
+        missed = true;
+        stretch();
+      }
+      over = nowMs - beganMs >= MAX_SILENCE_MS;
+      timer.reached(nowMs + 1 + Math.min((nowMs - roundBeganMs) / 8, MAX_POLL_MS));
+    } else if (rounds < MAX_ROUNDS && (missed || showsAStall())) {
+      stretch();
+      rounds++;
+      roundBeganMs = nowMs;
+      asked = false;
+      missed = false;
+      timer.reached(nowMs + Math.max(1, lengthMs / 2));
+    } else {
+      over = true;
+    }
+  }
+
+  /** The answer to any order will do, so a busy switch needs no echo. */
+  private void askUnheard(Tenant tenant) {
+    AnswerTimes answers = around.switches().answerTimes();
+    long sinceMs = roundBeganMs + lengthMs / 4;
+    unheard.removeIf(id -> answers.hasAnsweredOrderSentAfter(id, sinceMs));
+    if (unheard.isEmpty()) {
+      return;
+    }
+    Set<SwitchId> evicted = around.ledger().evicted();
+    unheard.removeIf(
+        id -> !around.switches().reaches(id) && (evicted.contains(id) || isHarmless(tenant, id)));
+    for (SwitchId id : unheard) {
+      if (around.switches().reaches(id) && !answers.owesAnswerToOrderSentAfter(id, sinceMs)) {
         around.switches().send(id, Order.newBuilder().setEcho(Echo.getDefaultInstance()), _ -> {});
         around.out().count(Counters.Name.GRACE_ECHOES);
       }
     }
   }
 
-  /** Has the timer wake the rollout when it is worth asking again. */
-  boolean checkOver(Timer timer) {
-    if (!timer.reached(endMs)) {
-      return false;
-    }
-    long nowMs = around.nowMs();
+  /** An edge that passes nothing on and loses no rule serves its packets whenever it wakes. */
+  private boolean isHarmless(Tenant tenant, SwitchId id) {
+    Fabric.Switch spec = around.ledger().fabric().find(id).orElse(null);
+    return spec == null
+        || (version.sliceOn(id).attachmentCount() > 0
+            && !tenant.untidy().contains(id)
+            && !version.sliceOn(id).sendsTo(spec.links()::containsKey));
+  }
+
+  private boolean showsAStall() {
     AnswerTimes answers = around.switches().answerTimes();
-    if (nowMs >= beganMs + MAX_STRETCH * lengthMs
-        || version.switches().stream()
-            .noneMatch(id -> answers.wasLateWithin(id, lengthMs, nowMs))) {
-      return true;
-    }
+    return version.switches().stream()
+        .anyMatch(id -> answers.wasLateWithin(id, lengthMs, around.nowMs()));
+  }
+
+  private void stretch() {
     around.out().count(Counters.Name.GRACE_PERIODS_STRETCHED, stretched ? 0 : 1);
     stretched = true;
-    return timer.reached(nowMs + 1 + lengthMs / 8);
+  }
+
+  /**
+   * Whether the version may go: on evidence, or without it if a commit needs what it holds. That
+   * commit waits for a long pause to end if it has the time, and always for a short one that shows.
+   */
+  boolean checkOver(RoomNeeds.Need need) {
+    long ageMs = around.nowMs() - beganMs;
+    return over
+        || switch (need) {
+          case NONE -> false;
+          case WAITING -> ageMs >= Math.max(LONG_PAUSE_MS, MAX_ROUNDS * lengthMs);
+          case PRESSING -> stretched && (ageMs >= MAX_ROUNDS * lengthMs || !showsAStall());
+        };
   }
 
   boolean isStretched() {
-    return stretched;
+    return stretched && !over;
   }
 }

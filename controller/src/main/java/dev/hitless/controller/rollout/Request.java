@@ -23,6 +23,9 @@ final class Request {
 
   boolean readAsked;
 
+  /** When it last asked the owners for room. */
+  long appealedMs;
+
   /** What it was last found waiting for. */
   Optional<Refusal> waitingFor = Optional.empty();
 
@@ -47,6 +50,7 @@ final class Request {
     this.arrivedMs = arrivedMs;
     this.drafter = drafter;
     queuedSinceMs = arrivedMs;
+    appealedMs = arrivedMs;
     delayMs = call.getTimeoutUsedMs();
   }
 
@@ -72,6 +76,11 @@ final class Request {
    */
   long lastChanceMs(long lastWaveMs) {
     return deadlineMs() - Math.clamp(WAVES_OF_SLACK * lastWaveMs, quarterMs(), 3 * quarterMs());
+  }
+
+  /** Until then it waits for packets that a silent switch may hold. */
+  long halfTimeMs() {
+    return (arrivedMs + deadlineMs()) / 2;
   }
 
   void onTurn(long nowMs) {

@@ -69,13 +69,19 @@ final class Rollout {
   private long ownAttempt = -1;
 
   /** {@code onNews} asks for {@link #advance} to be called soon. */
-  Rollout(Surroundings around, Tenant tenant, FairQueue queue, Budgets budgets, Runnable onNews) {
+  Rollout(
+      Surroundings around,
+      Tenant tenant,
+      FairQueue queue,
+      Budgets budgets,
+      RoomNeeds needs,
+      Runnable onNews) {
     this.around = around;
     this.tenant = tenant;
     this.onNews = onNews;
     timer = new Timer(around.out());
     delivery = new Delivery(around, timer, tenant, onNews);
-    collector = new Collector(around, timer, delivery);
+    collector = new Collector(around, timer, delivery, needs);
     place = queue.newPlace(tenant.id());
     backlog = new Backlog(around, timer, place, budgets, onNews);
     claims = new Claims(around, timer, delivery, tenant);
@@ -230,9 +236,17 @@ final class Rollout {
   /** Live versions are bounded by holding commits back, which then share a wave. */
   private boolean mayBegin() {
     int live = tenant.live().size();
-    return live < LiveSlice.MOST_ROWS
-        && (live <= UNPACED_VERSIONS
-            || timer.reached(lastBeginMs + collector.expectedGraceMs() / 16));
+    if (live >= LiveSlice.MOST_ROWS) {
+      collector.onOutOfRows(isPressed());
+      return false;
+    }
+    return live <= UNPACED_VERSIONS
+        || (timer.reached(lastBeginMs + around.tuning().graceMs() / 16)
+            && (timer.reached(lastBeginMs + collector.spacingMs()) || isPressed()));
+  }
+
+  private boolean isPressed() {
+    return backlog.requests().stream().anyMatch(request -> timer.reached(request.halfTimeMs()));
   }
 
   /** Rule 1: commit only when every switch that is needed has confirmed this very attempt. */

@@ -14,6 +14,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.RoomWanted;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -40,6 +41,7 @@ public final class Rollouts {
   private final FairQueue queue;
   private final Budgets budgets;
   private final DryRuns dryRuns;
+  private final RoomNeeds needs;
   private final Map<TenantId, Rollout> active = new LinkedHashMap<>();
   private final LinkedHashSet<TenantId> stirred = new LinkedHashSet<>();
   private final Deque<Parked> parked = new ArrayDeque<>();
@@ -53,6 +55,7 @@ public final class Rollouts {
     queue = new FairQueue(around.tuning().window(), around.out(), around.replica()::isBehind);
     budgets = Budgets.of(around.tuning().queuedCalls());
     dryRuns = new DryRuns(around);
+    needs = new RoomNeeds(around.out());
   }
 
   /**
@@ -92,6 +95,10 @@ public final class Rollouts {
     if (around.replica().owns(advanced.tenant())) {
       change(advanced.tenant(), rollout -> rollout.onOutcomes(advanced.outcomes()));
     }
+  }
+
+  public void onRoomWanted(RoomWanted wanted) {
+    needs.onWanted(wanted);
   }
 
   /** Has a slice of a tenant that this controller owns written again. */
@@ -205,7 +212,7 @@ public final class Rollouts {
 
   private Rollout newRollout(TenantId id) {
     return new Rollout(
-        around, around.ledger().tenantOrUnborn(id), queue, budgets, () -> stirred.add(id));
+        around, around.ledger().tenantOrUnborn(id), queue, budgets, needs, () -> stirred.add(id));
   }
 
   public List<TenantId> tenants() {

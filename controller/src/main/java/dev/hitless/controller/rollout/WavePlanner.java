@@ -31,6 +31,7 @@ final class WavePlanner {
   private final Backlog backlog;
   private final Admission admission;
   private final LivenessCheck liveness;
+  private final RoomAppeal appeal;
 
   WavePlanner(Surroundings around, Timer timer, Backlog backlog, Runnable onNews) {
     this.around = around;
@@ -38,6 +39,7 @@ final class WavePlanner {
     this.backlog = backlog;
     admission = new Admission(around);
     liveness = new LivenessCheck(around, timer, onNews);
+    appeal = new RoomAppeal(around);
   }
 
   /** Returns the requests that have to wait. */
@@ -112,6 +114,7 @@ final class WavePlanner {
       request.waitingForSwitches = stop.unreachable();
       waiting.add(request);
       if (stop.unreachable().isEmpty()) {
+        appeal.makeFor(request, tenant);
         // Judging costs as much as the change is large, so a long wait is looked at less often.
         long waitedMs = around.nowMs() - request.arrivedMs();
         timer.reached(

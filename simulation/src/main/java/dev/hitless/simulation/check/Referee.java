@@ -41,6 +41,7 @@ public final class Referee implements Observer {
   private final FenceWatch fence;
   private final LinkWatch links;
   private final TimeWatch time;
+  private final CollectionWatch collections;
   private final QuarantineWatch quarantines;
   private final RestoreWatch restores;
   private final Rest rest;
@@ -63,6 +64,7 @@ public final class Referee implements Observer {
             id -> tenants.values().stream().anyMatch(tenant -> tenant.on(id).isStale()));
     restores = new RestoreWatch(engine, scenario, ledger, links, tenants);
     time = new TimeWatch(engine);
+    collections = new CollectionWatch(engine);
     scenario.switchIds().forEach(id -> drifts.put(id, new DriftWatch(engine, id)));
     rest = new Rest(ledger, tenants.values(), drifts.values());
   }
@@ -101,6 +103,7 @@ public final class Referee implements Observer {
 
   public AnswerCheck expectAnswerTo(Call call) {
     time.asked(call);
+    collections.asked(call);
     return new AnswerCheck(
         engine,
         watch(new TenantId(call.getTenant())),
@@ -142,6 +145,12 @@ public final class Referee implements Observer {
     Applied applied = ledger.apply(record);
     time.recorded(record, applied, ledger());
     rest.recorded(record);
+    if (applied instanceof Applied.Advanced(TenantId id, var outcomes) && !restores.hasGoneBack()) {
+      collections.recorded(ledger(), outcomes);
+      for (int version : record.getTenant().getProgress().getCollectList()) {
+        collections.collected(watch(id), version, ledger().fabric());
+      }
+    }
     // A late copy of a quarantine that was right before the restore is no false alarm.
     if (!restores.isHeld() && !(restores.hasGoneBack() && applied instanceof Applied.Stale)) {
       quarantines.recorded(record, ledger());
@@ -278,6 +287,7 @@ public final class Referee implements Observer {
   @Override
   public void answered(SwitchId on, Order order, Report report, long decidedMicros) {
     fence.answered(on, order, report, decidedMicros);
+    collections.answered(on);
     if (report.hasSurveyed()) {
       driftOn(on).surveyed(order.getSurvey().getLinkPortsList());
     }

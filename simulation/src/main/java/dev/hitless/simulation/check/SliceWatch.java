@@ -185,6 +185,17 @@ final class SliceWatch {
             || stampedUntilMicros.getOrDefault(version, Long.MIN_VALUE) > sinceMicros);
   }
 
+  /** When the last packet that must be served entered here under that version. */
+  long stampedUntil(int version) {
+    return wasEvictedWith(version)
+        ? Long.MIN_VALUE
+        : stampedUntilMicros.getOrDefault(version, Long.MIN_VALUE);
+  }
+
+  boolean wasEvictedWith(int version) {
+    return version <= evictedThrough;
+  }
+
   void requireInForce(int version) {
     if (version > inForce && !disowned && !isStale() && !restoring) {
       inForce = version;

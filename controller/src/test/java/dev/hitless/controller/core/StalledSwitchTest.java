@@ -1,0 +1,160 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.CallId;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Stage;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Core may be holding packets of acme's version 1, which need that version's rules on east. */
+class StalledSwitchTest extends ThreeSwitches {
+  private static final Version FIRST = new Version(1);
+
+  enum Agent {
+    ALIVE,
+    DEAD,
+    LONG_DEAD,
+    CHANGING_ITS_STREAM
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aVersionOutlastsALongPause(Agent agent) {
+    switch (agent) {
+      case ALIVE -> bench.agent(CORE).connected = false;
+      case DEAD, LONG_DEAD -> bench.disconnect(CORE);
+      case CHANGING_ITS_STREAM -> {
+        bench.disconnect(CORE);
+        bench.connect(CORE);
+        bench.agent(CORE).connected = false;
+      }
+    }
+    bench.run(agent == Agent.LONG_DEAD ? 70_000 : 1);
+    commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    bench.run(30_000);
+    assertThat(oldest()).isEqualTo(FIRST);
+
+    // What it held is only now on its way.
+    bench.connect(CORE);
+    bench.run(400);
+    assertThat(oldest()).isEqualTo(FIRST);
+    bench.run(1_000);
+    assertThat(acme().live()).hasSize(1);
+  }
+
+  @Test
+  void anEdgeThatStallsJustAfterItsFlipIsWaitedFor() {
+    commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    bench.disconnect(EAST);
+    bench.run(10_000);
+
+    assertThat(oldest()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void packetsThatGoFromOneStalledSwitchToTheNextAreWaitedFor() {
+    bench.disconnect(CORE);
+    commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    bench.run(2_000);
+    bench.disconnect(EAST);
+    bench.connect(CORE);
+    bench.run(8_000);
+
+    assertThat(oldest()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void theRowsOfABusyTenantLastForALongPauseAndADeadSwitchRefusesItNothing() {
+    var calls = new ArrayList<CallId>();
+    bench.disconnect(CORE);
+    for (int i = 2; i < 1_000; i++) {
+      var change = new Change.Builder().put(EAST, rule(2 + i % 2));
+      calls.add(submit(call(change, Stage.COMMITTED)));
+      bench.run(25);
+      if (i * 25 < 11_000) {
+        assertThat(oldest()).isEqualTo(FIRST);
+      }
+    }
+
+    assertThat(calls).allMatch(call -> bench.await(call).hasCommitted());
+  }
+
+  @Test
+  void hastyCommitsGetTheirRowsBesideADeadSwitch() {
+    bench.disconnect(CORE);
+    for (int i = 2; i < 80; i++) {
+      var call = call(new Change.Builder().put(EAST, rule(i)), Stage.COMMITTED).setTimeoutMs(400);
+      assertThat(bench.await(submit(call)).hasCommitted()).isTrue();
+    }
+  }
+
+  @Test
+  void aVersionMakesWayForAnotherOwnersCommitOnlyWhenThatCannotWait() {
+    commit(sixtyRules(EAST), Stage.COLLECTED);
+    bench.disconnect(CORE);
+    var emptying = new Change.Builder();
+    IntStream.range(100, 160).forEach(priority -> emptying.delete(EAST, rule(priority)));
+    commit(emptying, Stage.IN_FORCE);
+
+    CallId elsewhere = submitAsNeighbour("r1", sixtyRules(WEST).put(WEST, rule(1)));
+    CallId needy = submitAsNeighbour("r2", sixtyRules(EAST));
+    assertThat(bench.await(elsewhere).hasCommitted()).isTrue();
+    bench.run(2_000);
+    assertThat(acme().live()).hasSize(2);
+
+    Answer answer = bench.await(needy);
+    assertThat(answer.hasCommitted()).as("%s", answer).isTrue();
+  }
+
+  @Test
+  void aDeadSwitchLeavesNoRulesBehind() {
+    bench.disconnect(CORE);
+    commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    bench.run(61_000);
+
+    assertThat(acme().isUnfinished()).isFalse();
+  }
+
+  @Test
+  void anEvictedSwitchIsNotWaitedFor() {
+    bench.disconnect(CORE);
+    commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    bench.run(2_000);
+    bench.await(bench.administer(AdminRecord.newBuilder().setEvict(CORE.value())));
+    bench.run(1_000);
+
+    assertThat(acme().isUnfinished()).isFalse();
+  }
+
+  private Version oldest() {
+    return acme().live().getFirst().version();
+  }
+
+  private static Change.Builder sixtyRules(SwitchId on) {
+    var change = new Change.Builder();
+    IntStream.range(100, 160).forEach(priority -> change.put(on, rule(priority)));
+    return change;
+  }
+
+  private CallId submitAsNeighbour(String requestId, Change.Builder change) {
+    Ownership map = bench.ledger().ownership();
+    TenantId neighbour =
+        IntStream.range(0, 100)
+            .mapToObj(i -> new TenantId("t" + i))
+            .filter(id -> !map.owners().get(map.shardOf(id)).equals(owner()))
+            .findFirst()
+            .orElseThrow();
+    return submit(Bench.commitOf(neighbour, requestId, change.build(false), Stage.COMMITTED));
+  }
+}

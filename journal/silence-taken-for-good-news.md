@@ -1,0 +1,30 @@
+# A version was collected while a silent switch held its packets (U1, K10)
+
+**How it showed.** A spine stood still for 1.2 s while its agent restarted, the tenant committed on its edges, and all 20 packets in the spine's queue were dropped.
+So they were after any stall of over 4 s, in a switch that had hung for a while already, and in seed 105961, where an agent changed its stream.
+
+**Cause.** `GracePeriod` waited only for switches that were seen to be late, and for 4 s at most. A switch with no stream was never late. Edges were not asked at all.
+
+**Fix.** Collection needs evidence. Every switch of the version, the edges too, must answer an order that was sent at least a quarter of the period after the last edge left it.
+An agent answers nothing without a round trip to its switch. If one was late or away, its packets have only now gone on, so another round follows, up to eight.
+A switch that is evicted or removed is not waited for, nor is an edge that passes nothing on and loses no rule.
+
+Tables are bounded, so a version [may go without evidence](../docs/overload.md#silent-switches). A commit that is held back for room or an attachment tells all owners where (`RoomAppeal`, `RoomNeeds`).
+It waits for a paused switch for half of its time, and then the old rule applies, so neither a packet nor a commit is treated worse than before.
+An older controller ignores that message, and keeps no such versions either, so no format level is needed. After a minute a version goes anyway, so a dead switch leaves nothing behind.
+
+**Tests.** `StalledSwitchTest`: eight of its eleven cases fail without the fix, and the other three guard commits and tables beside a dead switch. The simulation's `CollectionWatch` judges every collection,
+and `StalledTransit` also freezes a switch for 10 s with its agent alive, dead, restarted or upgraded.
+
+**Cost.**
+
+- Beside a silent switch of the tenant, `COLLECTED` comes when it answers or is evicted, or after a minute.
+- A tenant that commits without pause then begins a wave about every 0.6 s. A commit that needs the room waits for up to half of its `timeoutMs`, or 12 s.
+- Edges get an echo for each version, as the switches between them did, unless another order does as well.
+
+**What is left.**
+
+- A pause loses packets if a commit that can't wait needs their room or row. With bounded tables one of the two must give way.
+- A stall of under 250 ms doesn't count as late. So a packet that it delays can still meet a second switch that stalled just after answering.
+- A restore's own collection waits only for the plain period.
+- A packet that waits in a link, while every switch answers, has only the plain period.
