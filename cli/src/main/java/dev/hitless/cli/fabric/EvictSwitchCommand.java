@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "evict",
     description = {
-      "Stop waiting for a silent switch, and collect the versions that it pins.",
+      "Stop waiting for a switch that is silent or behind, and collect the versions that it pins.",
       "Packets that still enter there may be dropped, but never handled under a mix of versions."
     },
     footer = "  hitless switch evict leaf-7")

@@ -58,14 +58,15 @@ public final class Administrator {
             .anyMatch(
                 each ->
                     each.id().value().equals(change.getEvict())
-                        && around.switches().reaches(each.id()))) {
+                        && around.switches().reaches(each.id())
+                        && !isPinned(each.id()))) {
       reply(
           id,
           Answers.refused(
               Obstacle.lasting(
                       Refusal.Reason.CONFLICT,
                       change.getEvict()
-                          + " is reachable, so it pins nothing for long. Only a silent switch can be evicted")
+                          + " is reachable and pins no version. Only a switch that is silent or behind can be evicted")
                   .refusal()));
     } else {
       queue.add(new Queued(id, change, around.nowMs() + TIMEOUT_MS));
@@ -84,9 +85,16 @@ public final class Administrator {
       heardAtRevision = findings.revision();
       heard.clear();
     }
-    if (!ledger.distrusts(id) || findings.areAsIn(ledger)) {
+    // A switch may answer surveys and yet take no write. Its eviction lasts until it has caught up.
+    if ((!ledger.distrusts(id) || findings.areAsIn(ledger))
+        && (ledger.isUnready(id) || !isPinned(id))) {
       heard.add(id);
     }
+  }
+
+  private boolean isPinned(SwitchId id) {
+    return around.ledger().unfinishedTenants().stream()
+        .anyMatch(tenant -> tenant.pins().containsKey(id));
   }
 
   public void onStartedByForce() {

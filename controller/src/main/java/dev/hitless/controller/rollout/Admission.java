@@ -9,6 +9,7 @@ import dev.hitless.policy.Budget;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.Quarantine;
@@ -66,7 +67,8 @@ final class Admission {
     Optional<Stop> stop =
         obstacleOnSwitches(tenant, edits)
             .map(Stop::new)
-            .or(() -> stopForUnreachable(tenant, edits));
+            .or(() -> stopForUnreachable(tenant, edits))
+            .or(() -> obstacleOfPins(tenant).map(Stop::new));
     if (stop.isPresent() && cannotFit(stop.get().obstacle())) {
       return stop.get();
     }
@@ -111,6 +113,21 @@ final class Admission {
                   + ". Read it again, and redo the change"));
     }
     return Quota.of(around).obstacleToCommit(tenant, call.getRequestId());
+  }
+
+  /** A switch has rows for only so many live versions, and a wave would need another. */
+  static Optional<Obstacle> obstacleOfPins(Tenant tenant) {
+    if (tenant.live().size() < LiveSlice.MOST_ROWS || tenant.pins().isEmpty()) {
+      return Optional.empty();
+    }
+    List<SwitchId> edges = List.copyOf(tenant.pins().keySet());
+    return Optional.of(
+        Obstacle.passing(
+            Refusal.Reason.SWITCH_UNREACHABLE,
+            ("tenant %s can take no commit: it has %d live versions, since %s may still stamp old"
+                    + " ones. Bring those edges back, or give up the packets that enter there:"
+                    + " hitless switch evict %s")
+                .formatted(tenant.id(), LiveSlice.MOST_ROWS, named(edges), edges.getFirst())));
   }
 
   /** A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones. */

@@ -15,6 +15,7 @@ import dev.hitless.wire.ledger.TenantRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -69,22 +70,28 @@ final class Collector {
       return;
     }
     Version passed = tenant.version();
-    var shut = new ArrayList<Pin>();
+    var pinned = new ArrayList<Target>();
     Set<SwitchId> evicted = around.ledger().evicted();
     for (Target target : delivery.targets()) {
-      Pin pin = tenant.pins().get(target.id);
-      if (pin == null || pin.isWidened()) {
+      if (!tenant.pins().containsKey(target.id)) {
         passed = target.isEdge() ? passed.min(delivery.stampOf(target.id)) : passed;
       } else if (!evicted.contains(target.id)) {
-        shut.add(new Pin(delivery.stampOf(target.id), pin.through()));
+        pinned.add(target);
       }
     }
     for (Policy policy : live) {
       Version version = policy.version();
-      if (version.isBefore(passed) && shut.stream().noneMatch(pin -> pin.covers(version))) {
+      if (version.isBefore(passed)
+          && pinned.stream().noneMatch(edge -> pins(edge, tenant, version))) {
         unstamped.computeIfAbsent(version, _ -> new GracePeriod(around, policy));
       }
     }
+  }
+
+  /** The ledger has a range, for any owner. This one also knows which of those it has sent. */
+  private boolean pins(Target edge, Tenant tenant, Version version) {
+    Version through = Objects.requireNonNull(tenant.pins().get(edge.id)).through();
+    return new Pin(delivery.stampOf(edge.id), through).covers(version) && edge.mayHaveGot(version);
   }
 
   /**
@@ -141,6 +148,11 @@ final class Collector {
   /** A commit waits for a row. If it can't wait much longer, one version makes way. */
   void onOutOfRows(boolean pressing) {
     pressedForRows = pressing;
+  }
+
+  /** Whether some old version is only waiting for its packets. */
+  boolean isCollecting() {
+    return !unstamped.isEmpty();
   }
 
   /** How far apart waves should begin, as things are. */

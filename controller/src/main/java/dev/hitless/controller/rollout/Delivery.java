@@ -143,7 +143,7 @@ final class Delivery {
             .setBackground(target.isSuspect() && !tenant.isUnfinished());
     long digest = target.desiredDigest();
     Target.Proof proof = current;
-    target.onSent();
+    target.onSent(proof);
     writing++;
     around.out().count(Counters.Name.WRITES_SENT);
     around

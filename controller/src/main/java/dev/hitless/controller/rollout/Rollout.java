@@ -67,6 +67,7 @@ final class Rollout {
   private long lastBeginMs;
   private OptionalLong flipBeganMs = OptionalLong.empty();
   private long ownAttempt = -1;
+  private boolean alarmed;
 
   /** {@code onNews} asks for {@link #advance} to be called soon. */
   Rollout(
@@ -120,6 +121,7 @@ final class Rollout {
     follow();
     delivery.send();
     collector.observe(tenant);
+    alarmIfPinnedFull();
     if (flipBeganMs.isPresent() && delivery.inForce().equals(tenant.version())) {
       around
           .out()
@@ -238,11 +240,25 @@ final class Rollout {
     int live = tenant.live().size();
     if (live >= LiveSlice.MOST_ROWS) {
       collector.onOutOfRows(isPressed());
-      return false;
+      // Admission then holds each of them back, and names the edges.
+      return isPinnedFull();
     }
     return live <= UNPACED_VERSIONS
         || (timer.reached(lastBeginMs + around.tuning().graceMs() / 16)
             && (timer.reached(lastBeginMs + collector.spacingMs()) || isPressed()));
+  }
+
+  private boolean isPinnedFull() {
+    return Admission.obstacleOfPins(tenant).isPresent() && !collector.isCollecting();
+  }
+
+  private void alarmIfPinnedFull() {
+    boolean full = isPinnedFull();
+    if (full && !alarmed) {
+      String why = Admission.obstacleOfPins(tenant).orElseThrow().refusal().getMessage();
+      around.out().emit(new Effect.Alarm(why));
+    }
+    alarmed = full;
   }
 
   private boolean isPressed() {

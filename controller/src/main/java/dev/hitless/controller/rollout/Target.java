@@ -8,8 +8,10 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.agent.Declined;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** One switch in one rollout: what it should hold, and what it is known to hold. */
 final class Target {
@@ -38,6 +40,14 @@ final class Target {
   private long desiredDigest;
   private boolean edge;
   private Proof proven;
+
+  /** Until it confirms a write, an earlier rollout may have sent it any stamp up to this one. */
+  private Version inheritedStamp;
+
+  /** The stamps of the writes that may have got there since it last confirmed one. */
+  private final Set<Version> doubtfulStamps = new HashSet<>();
+
+  private Version stampOnItsWay = Version.NONE;
   private OptionalLong confirmedDigest = OptionalLong.empty();
   private boolean writing;
   private boolean suspect;
@@ -50,6 +60,7 @@ final class Target {
   Target(SwitchId id, DigestKey key, Tenant tenant) {
     this.id = id;
     this.key = key;
+    inheritedStamp = tenant.version();
     Pin pin = tenant.pins().get(id);
     this.proven =
         new Proof(
@@ -60,6 +71,8 @@ final class Target {
 
   /** Takes up a new state of the tenant. */
   void follow(Tenant tenant, Proof current) {
+    doubtfulStamps.removeIf(
+        stamp -> tenant.live().stream().noneMatch(policy -> policy.version().equals(stamp)));
     desired = tenant.sliceOn(id);
     long digest = desired.digest(tenant.number(), key);
     if (digest != desiredDigest) {
@@ -86,6 +99,13 @@ final class Target {
   /** Whether it may be stamping some live version. */
   boolean isEdge() {
     return edge;
+  }
+
+  /** Whether a write with that stamp may have reached it. One that it declined changed nothing. */
+  boolean mayHaveGot(Version stamp) {
+    return !inheritedStamp.max(proven.stamp()).isBefore(stamp)
+        || doubtfulStamps.contains(stamp)
+        || (writing && stampOnItsWay.equals(stamp));
   }
 
   boolean isWriting() {
@@ -131,7 +151,8 @@ final class Target {
   }
 
   /** From here until the answer, the switch may hold the old slice or the new. */
-  void onSent() {
+  void onSent(Proof sent) {
+    stampOnItsWay = sent.stamp();
     writing = true;
     suspect = false;
     confirmedDigest = OptionalLong.empty();
@@ -144,6 +165,8 @@ final class Target {
     lastDecline = Optional.empty();
     confirmedDigest = OptionalLong.of(digest);
     proven = isSatisfied() ? current : sent;
+    inheritedStamp = Version.NONE;
+    doubtfulStamps.clear();
   }
 
   void onCleared() {
@@ -172,6 +195,7 @@ final class Target {
   }
 
   void onUnknown() {
+    doubtfulStamps.add(stampOnItsWay);
     writing = false;
   }
 }

@@ -37,6 +37,7 @@ final class FakeAgent {
   Mark mark = Mark.getDefaultInstance();
   boolean connected;
   boolean declinesSurveys;
+  boolean declinesWrites;
   int surveys;
   private DigestKey key = new DigestKey(0, 0);
   List<Integer> openLinks = List.of();
@@ -79,7 +80,7 @@ final class FakeAgent {
     }
     epoch = order.getEpoch();
     surveys += order.hasSurvey() ? 1 : 0;
-    if (order.hasSurvey() && declinesSurveys) {
+    if ((order.hasSurvey() && declinesSurveys) || (order.hasWrite() && declinesWrites)) {
       return report.setDeclined(Declined.getDefaultInstance()).build();
     }
     switch (order.getKindCase()) {
