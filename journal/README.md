@@ -146,3 +146,4 @@ a commit of this repository. Read the first two entries first.
 - [A stall of the ledger cancelled all repairs (S1)](repairs-forgotten.md)
 - [A version was collected while a silent switch held its packets (U1, K10)](silence-taken-for-good-news.md)
 - [Eight silent edges, or one that declined its writes, stopped a tenant (C1)](pins-stopped-a-tenant.md)
+- [Stale slices waited for each other's room for ever (K25)](slices-waited-for-room.md)

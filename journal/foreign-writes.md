@@ -59,5 +59,4 @@ with `ovs-save`. No packet was mixed in 15 restarts under commits.
 
 A commit that needs no write to a switch doesn't wait for it, so it can be in force during the moment that the switch is wrong.
 A program that writes without pause stops all commits on that switch. An agent that restarts together with its switch depends on
-the controllers. Stale slices that each wait for the other's room, in different tables, have no remedy like that for attachments;
-the simulation has not met them. Changes to ports are not watched.
+the controllers. Stale slices that each wait for the other's room were [mended later](slices-waited-for-room.md). Changes to ports are not watched.

@@ -11,7 +11,7 @@ declined changed nothing. So it collects the other versions of the range. A sile
 At the bound, `Admission` holds commits back, and the refusal is `SWITCH_UNREACHABLE` with the edges and the command. The owner raises an alarm. `evict` takes any switch that is pinned, reachable or not,
 and the eviction lasts until that switch pins nothing. Nothing is evicted by itself, since that drops the edge's packets.
 
-**Tests.** `PinnedVersionsTest`, whose four cases fail without the fix. The planted bug `rule-05-lost-flip-forgotten` shows that the simulation notices a pin that is too narrow.
+**Tests.** `PinnedVersionsTest`, whose four cases fail without the fix. One of them guards a flip whose answer was lost. As a planted bug, forgetting that flip was not caught in 1,000 seeds, so only that test guards it.
 
 **Cost.** None was found.
 

@@ -52,6 +52,7 @@ final class Target {
   private boolean writing;
   private boolean suspect;
   private boolean needsWhole;
+  private boolean mismatched;
   private boolean needsClearing;
   private int failures;
   private long retryAtMs;
@@ -161,6 +162,7 @@ final class Target {
   void onWritten(long digest, Proof sent, Proof current) {
     writing = false;
     needsWhole = false;
+    mismatched = false;
     failures = 0;
     lastDecline = Optional.empty();
     confirmedDigest = OptionalLong.of(digest);
@@ -172,6 +174,7 @@ final class Target {
   void onCleared() {
     writing = false;
     needsClearing = false;
+    mismatched = false;
     needsWhole = true;
     failures = 0;
   }
@@ -179,15 +182,19 @@ final class Target {
   /**
    * Every committed attachment was once confirmed there. So a switch that has another tenant on one
    * has gone back to an older state, in which two tenants may each wait for the other's place.
+   * Likewise they may each wait for the other's room. But a switch may also be full for another
+   * reason, so only a slice that is known to be wrong is removed for that.
    */
   void onDeclined(Declined declined, Proof sent, long nowMs) {
     writing = false;
     needsClearing =
-        declined.getCause() == Declined.Cause.ATTACHMENT_IN_USE
+        (declined.getCause() == Declined.Cause.ATTACHMENT_IN_USE
+                || (declined.getCause() == Declined.Cause.FULL && mismatched))
             && sent.attempt() == 0
             && failures >= MOST_DOUBLINGS;
     if (declined.getCause() == Declined.Cause.MISMATCH && !needsWhole) {
       needsWhole = true;
+      mismatched = true;
     } else {
       lastDecline = Optional.of(declined);
       retryAtMs = nowMs + (FIRST_RETRY_MS << Math.min(failures++, MOST_DOUBLINGS));

@@ -80,7 +80,9 @@ class KnownInForceBugsTest extends ThreeSwitches {
     Call.Builder revocation = call(new Change.Builder().delete(WEST, HOST), Stage.COMMITTED);
     assertThat(bench.await(submit(revocation)).hasCommitted()).isTrue();
     assertThat(administer(AdminRecord.newBuilder().setEvict(WEST.value())).hasDone()).isTrue();
-    bench.run(2_000);
+    // The old version is kept for the silent core at first, and west can't be removed until it
+    // goes.
+    bench.run(62_000);
 
     // Refusing the removal would be right too.
     administer(putting(rest));

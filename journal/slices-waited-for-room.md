@@ -1,0 +1,13 @@
+# Stale slices waited for each other's room for ever (K25)
+
+**How it showed.** It had only been reasoned about. A switch goes back to saved flows in which one tenant fills the table of rules and another that of attachments. By now they have changed places.
+Each repair is declined as `FULL`, and the switch keeps the old policies for good.
+
+**Cause.** A repair replaces a slice in one bundle, and only a contested attachment made the controller remove the slice first.
+
+**Fix.** `Target` does the same after half a second of `FULL`, but only if the switch has said that it doesn't hold the ledger's slice. A slice that is right is never removed.
+
+**Tests.** `RepairTest.staleSlicesThatWaitForEachOthersRoomAreRepaired` fails without the fix. `aSliceThatIsRightIsNotRemovedWhenItsSwitchSaysThatItIsFull` guards its limit. Both use the core's
+stand-in for an agent. It was not tried on real processes.
+
+**Cost.** The tenant has no rules on that switch until the room is free. If the switch's tables are really too small, its packets there are dropped, where they used to meet a stale policy.
