@@ -7,7 +7,7 @@ Each repair is declined as `FULL`, and the switch keeps the old policies for goo
 
 **Fix.** `Target` does the same after half a second of `FULL`, but only if the switch has said that it doesn't hold the ledger's slice. A slice that is right is never removed.
 
-**Tests.** `RepairTest.staleSlicesThatWaitForEachOthersRoomAreRepaired` fails without the fix. `aSliceThatIsRightIsNotRemovedWhenItsSwitchSaysThatItIsFull` guards its limit. Both use the core's
+**Tests.** `StaleRoomTest` fails without the fix. `RepairTest.aSliceThatIsRightIsNotRemovedWhenItsSwitchSaysThatItIsFull` guards its limit. Both use the core's
 stand-in for an agent. It was not tried on real processes.
 
 **Cost.** The tenant has no rules on that switch until the room is free. If the switch's tables are really too small, its packets there are dropped, where they used to meet a stale policy.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.Tuning;
-import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantId;
@@ -129,35 +128,6 @@ class RepairTest extends ThreeSwitches {
   }
 
   @Test
-  void staleSlicesThatWaitForEachOthersRoomAreRepaired() {
-    var rules = new Change.Builder();
-    var oldHosts = new Change.Builder();
-    var newHosts = new Change.Builder();
-    for (int i = 1; i <= 60; i++) {
-      rules.put(CORE, rule(i));
-      oldHosts.put(CORE, new Attachment(1, i, Attachment.NO_MAC));
-      newHosts.put(CORE, new Attachment(2, i, Attachment.NO_MAC));
-    }
-    FakeAgent agent = bench.agent(CORE);
-    agent.fits =
-        all ->
-            all.stream().mapToInt(slice -> slice.size().rules()).sum() <= 100
-                && all.stream().mapToInt(slice -> slice.size().attachments()).sum() <= 100;
-    replace("red", rules);
-    replace("blue", oldHosts);
-    Map<Integer, LiveSlice> saved = Map.copyOf(agent.slices);
-    replace("blue", new Change.Builder());
-    replace("red", newHosts);
-    replace("blue", rules);
-    Map<Integer, LiveSlice> right = Map.copyOf(agent.slices);
-
-    agent.slices.putAll(saved);
-    bench.connect(CORE);
-
-    bench.runUntil(() -> agent.slices.equals(right));
-  }
-
-  @Test
   void aSliceThatIsRightIsNotRemovedWhenItsSwitchSaysThatItIsFull() {
     var full = Report.newBuilder().setDeclined(Declined.newBuilder().setCause(Declined.Cause.FULL));
     bench.agent(EAST).forged.addAll(Collections.nCopies(20, full.build()));
@@ -165,12 +135,6 @@ class RepairTest extends ThreeSwitches {
 
     assertSettles();
     assertThat(bench.agent(EAST).writes).allMatch(write -> write.getRowsCount() > 0);
-  }
-
-  private void replace(String tenant, Change.Builder policy) {
-    String requestId = "r" + bench.records.size();
-    var call = Bench.commitOf(new TenantId(tenant), requestId, policy.build(true), Stage.COLLECTED);
-    assertThat(bench.await(submit(call)).getCommitted().getStage()).isEqualTo(Stage.COLLECTED);
   }
 
   @Test

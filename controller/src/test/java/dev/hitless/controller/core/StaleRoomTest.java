@@ -2,7 +2,6 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -18,7 +17,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class KnownStaleRoomBugTest {
+class StaleRoomTest {
   private static final TenantId ACME = new TenantId("acme");
   private static final TenantId BOLT = new TenantId("bolt");
   private static final int CAPACITY = 100;
@@ -52,8 +51,7 @@ class KnownStaleRoomBugTest {
     bench.run(120_000);
 
     assertThat(agent.writes).isNotEmpty();
-    KnownBug.shows(
-        "K25", "repaired", () -> assertThat(agent.slices.equals(right)).as("repaired").isTrue());
+    assertThat(agent.slices.equals(right)).as("repaired").isTrue();
   }
 
   private void become(TenantId tenant, int rules, int attachments) {
