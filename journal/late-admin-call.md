@@ -12,17 +12,19 @@ first attempt had worked: six commands exited with 3, "nothing has changed".
   nothing, are recorded too (`AdminCall.once`). Those records don't use up the administrators' revision, so an operator's cancellations can't starve an administrator.
 - A change of members and a handover are no single record. An attempt first has the ledger name its controller, and no other begins until that one has
   given up or has started again (`AdminCall.alone`). Two refusals that came after a step had been taken are now unknown outcomes.
+  A call that was left half done is not taken up once another of its kind has begun. A refused removal no longer ends an earlier handover.
 - A cancellation by tenant or token records the commits that it found. Of two backups under one id, the later is deleted.
 - A token's secret is derived from the caller's token, the id and a salt, so a repeat gives it again with nothing secret stored.
 - Where ids are not kept, which is at level 4 and for a forced start, the client sends a change once. A refusal that follows an unanswered attempt is
   reported as unknown unless the ledger keeps it.
+- `fabric add` leaves it to the cluster to refuse a switch that is there already, since only the cluster can tell a repeat.
 - `cancel --all` exits with 6, not 3, if it cancelled some and was too late for others.
 
 **Options that lost.** A deadline: the later change may come within it. Forgetting ids by age, and refusing calls while there is no room, as for commits:
 a flood would then keep a token from being revoked. Keeping ids among the settings, which would work at level 4: outcome and change would be two records,
 and every replica holds the settings in memory.
 
-**Tests.** `RepeatedCallTest`, `CallStatesTest` and `RepeatedChangeTest`. With the header ignored, every case of the first fails. The reviews' three scripts
+**Tests.** `RepeatedCallTest`, `CallStatesTest`, `RepeatedChangeTest`, `CancelCommandTest`, and two cases of `MembershipApiTest`. With the header ignored, every case of the first fails. The reviews' three scripts
 no longer show their bugs.
 
 **Cost.** Three more reads of the ledger for each call, and a record for one that changes nothing. Up to 128 MiB of the store. An attempt that is later than

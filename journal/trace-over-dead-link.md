@@ -7,6 +7,6 @@
 **Fix.** `trace` says "By the policy it would be delivered", and points to `probe`. A switch or a link is "draining" or "not-draining". With `-o json`, `trace`
 keeps the form that it shares with `probe`, so that the two can be compared. Neither command has learnt whether a link works.
 
-**Test.** `OperatorIT` checks both words. The review's script no longer shows the bug.
+**Test.** `OperatorIT` checks both words, and `KnownCablingBugsIT` traces over a link that is cut. The review's script no longer shows the bug.
 
 **Cost.** A script that looks for the old words in the tables must change.

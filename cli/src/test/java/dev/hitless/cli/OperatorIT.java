@@ -258,8 +258,11 @@ class OperatorIT {
       lab.run("fabric undrain " + spine).succeeded();
     }
 
-    lab.run("fabric add spare-1 spare-2 spare-1:1=spare-2:1 --capacity 10").succeeded();
+    String add = "fabric add spare-1 spare-2 spare-1:1=spare-2:1 --capacity 10 --request-id ";
+    String added = lab.run(add + "spares").succeeded();
     lab.run("fabric capacity spare-1 20").succeeded();
+    assertThat(lab.run(add + "spares").succeeded()).isEqualTo(added);
+    assertThat(lab.run(add + "more").exitedWith(3)).contains("in the fabric already");
     assertThat(lab.run("fabric get").succeeded()).containsPattern("spare-1 +20");
     assertThat(
             lab.json("fabric apply -f " + ExampleLab.EXAMPLES.resolve("fabric.json"))

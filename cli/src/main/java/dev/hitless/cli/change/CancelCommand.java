@@ -80,7 +80,7 @@ public final class CancelCommand extends OperatorCommand implements Runnable {
     requireNoneCommitted(results);
   }
 
-  private static void requireNoneCommitted(List<Cancellation> results) {
+  static void requireNoneCommitted(List<Cancellation> results) {
     long committed = count(results, Result.ALREADY_COMMITTED);
     if (committed > 0) {
       throw new CommandFailure(

@@ -12,6 +12,7 @@ import dev.hitless.wire.api.FabricDescription;
 import dev.hitless.wire.api.FabricRevision;
 import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.PortSpec;
 import dev.hitless.wire.api.PutFabricRequest;
 import dev.hitless.wire.api.SwitchSpec;
@@ -88,13 +89,19 @@ public final class FabricCommand extends AdminCommand {
           List<String> items,
       @Option(names = "--capacity", paramLabel = "RULES", description = "Of each new switch.")
           int capacity) {
-    var edit = EditFabricRequest.newBuilder();
     Fabric fabric = session().fabric();
+    // Only the cluster can tell a repeat from a mistake, and the first release can't be asked to.
+    boolean clusterChecks =
+        session()
+            .call(OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance())
+            .getKeepsRequestIds();
+    var edit = EditFabricRequest.newBuilder().setOnlyNewSwitches(clusterChecks);
     for (String item : items) {
       String[] ends = item.split("=", 2);
       if (ends.length == 2) {
         edit.addPutLinks(LinkSpec.newBuilder().setA(port(ends[0])).setB(port(ends[1])));
-      } else if (fabric.find(new SwitchId(item)).isPresent()) {
+      } else if (fabric.find(new SwitchId(item)).isPresent()
+          && !(clusterChecks && hasRequestId())) {
         throw CommandFailure.notSent(item + " is in the fabric already");
       } else if (capacity < 1) {
         throw CommandFailure.notSent("how many rules does " + item + " hold? Give --capacity");

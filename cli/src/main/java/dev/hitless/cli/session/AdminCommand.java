@@ -24,6 +24,11 @@ public abstract class AdminCommand extends OperatorCommand {
       description = "A change is made only once under one id. One is made up if it is left out.")
   private String requestId = "";
 
+  /** Whether this run may be a repeat of an earlier one. */
+  protected final boolean hasRequestId() {
+    return !requestId.isEmpty();
+  }
+
   protected final <Q extends MessageLite, R> R change(MethodDescriptor<Q, R> method, Q request) {
     return change(method, request, USUAL_TIMEOUT);
   }

@@ -151,6 +151,12 @@ final class AdminCall {
   private CallState.Builder outcomeOf(Work work, CallState claimed) {
     boolean resumed = claimed.getRevision() > 1;
     try {
+      ByteString key = id.orElseThrow().key();
+      if (resumed && !parts.desk().read(ledger -> ledger.calls().isLatestWork(key))) {
+        throw ProblemException.unfinished(
+            "an earlier attempt may have done it, and to go on now might undo a later change of"
+                + " the controllers. See hitless cluster status, and use a new request id");
+      }
       CallState.Builder outcome =
           outcomeOf(
               () -> {

@@ -136,13 +136,11 @@ final class Cluster {
     ControllerId id = member(name);
     boolean running = parts.peers().channelTo(id).isPresent();
     var handOver = HandOverRequest.newBuilder().setName(name);
-    if (running) {
-      handOver(handOver.build());
-    }
+    boolean handedOverForThis = running && handOver(handOver.build()).getMessage().isEmpty();
     try {
       OwnPart.awaitMembership(parts.log().remove(name), MEMBERSHIP_PATIENCE);
     } catch (ProblemException refused) {
-      if (running && parts.peers().others().contains(id)) {
+      if (handedOverForThis && parts.peers().others().contains(id)) {
         handOver(handOver.setResume(true).build());
       }
       throw refused;
@@ -154,13 +152,11 @@ final class Cluster {
     return status();
   }
 
-  private void handOver(HandOverRequest request) {
+  private Notice handOver(HandOverRequest request) {
     ControllerId id = member(request.getName());
-    if (id.equals(parts.self())) {
-      parts.own().handOver(request);
-    } else {
-      colleagues.ask(id, HANDOVER_PATIENCE, peer -> peer.handOver(request));
-    }
+    return id.equals(parts.self())
+        ? parts.own().handOver(request)
+        : colleagues.ask(id, HANDOVER_PATIENCE, peer -> peer.handOver(request));
   }
 
   private ControllerId member(String name) {

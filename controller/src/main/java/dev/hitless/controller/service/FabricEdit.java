@@ -5,6 +5,7 @@ import dev.hitless.wire.api.EditFabricRequest;
 import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.PortSpec;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.SwitchSpec;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +28,9 @@ final class FabricEdit {
     var edit = new FabricEdit(fabric);
     edit.removeSwitches(Set.copyOf(edits.getRemoveSwitchesList()));
     edits.getRemoveLinksList().forEach(edit::removeLinkAt);
+    if (edits.getOnlyNewSwitches()) {
+      edits.getPutSwitchesList().forEach(edit::requireNew);
+    }
     edits.getPutSwitchesList().forEach(edit::put);
     edits.getPutLinksList().forEach(edit::put);
     edits.getDrainSwitchesList().forEach(id -> edit.drain(id, true));
@@ -53,6 +57,13 @@ final class FabricEdit {
       links.remove(link);
       byEnd.remove(link.getA());
       byEnd.remove(link.getB());
+    }
+  }
+
+  private void requireNew(SwitchSpec spec) {
+    if (switches.containsKey(spec.getId())) {
+      throw new ProblemException(
+          Problem.Reason.CONFLICT, spec.getId() + " is in the fabric already");
     }
   }
 

@@ -58,18 +58,26 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
     }
   }
 
+  public boolean isHandedOver() {
+    return handedOver.get();
+  }
+
+  /** The notice is empty unless it was handed over already. A failure leaves that as it was. */
   Notice handOver(HandOverRequest request) {
+    boolean already = isHandedOver();
     if (request.getResume()) {
       resume();
     } else {
       try {
         handOver();
       } catch (ProblemException failed) {
-        resume();
+        if (!already) {
+          resume();
+        }
         throw failed;
       }
     }
-    return Notice.getDefaultInstance();
+    return Notice.newBuilder().setMessage(already ? "it was handed over already" : "").build();
   }
 
   private void resume() {

@@ -55,6 +55,41 @@ class MembershipApiTest {
   }
 
   @Test
+  void aRefusedRemovalLeavesAnEarlierHandoverInPlace() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1", "c2", "c3")) {
+      Rest api = cluster.api(0);
+      cluster.node(2).close();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .untilAsserted(() -> api.send("POST", "/v1/cluster/controllers/c2/handover", "{}").ok());
+
+      api.send("DELETE", "/v1/cluster/controllers/c2", "").problem(409, "CONFLICT");
+
+      assertThat(cluster.node(1).parts.own().isHandedOver()).isTrue();
+    }
+  }
+
+  @Test
+  void aCallThatWasLeftUnfinishedIsNotTakenUpAfterALaterOne() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1", "c2", "c3")) {
+      Rest early = cluster.api(0).under("early");
+      String handover = "/v1/cluster/controllers/c3/handover";
+      cluster.node(2).close();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> early.sendOnce("POST", handover, "{}").text().contains("can't be reached"));
+      cluster.restart(2);
+      cluster.api(1).under("later").send("POST", handover, "{'resume': true}").ok();
+
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> early.sendOnce("POST", handover, "{}").json().has("unfinished"));
+
+      assertThat(cluster.node(2).parts.own().isHandedOver()).isFalse();
+    }
+  }
+
+  @Test
   void controllerIsAddedOnlyIfItAnswersAtEachOfItsAddresses() throws Exception {
     try (var cluster = new TestCluster(folder, "c1")) {
       Rest api = cluster.api(0);

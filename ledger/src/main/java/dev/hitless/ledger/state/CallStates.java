@@ -29,6 +29,11 @@ public final class CallStates {
     return Keys.parse(CallState.parser(), store.get(Keys.callState(key.toByteArray())));
   }
 
+  /** Whether no other call has begun work outside the ledger since this one did. */
+  public boolean isLatestWork(ByteString key) {
+    return queue(false).getLatestWork().equals(key);
+  }
+
   boolean isAsRead(CallNote note) {
     return find(note.getKey()).getRevision() == note.getReadRevision();
   }
@@ -36,11 +41,13 @@ public final class CallStates {
   void keep(CallNote note) {
     boolean byOperator = note.getByOperator();
     byte[] key = Keys.callState(note.getKey().toByteArray());
-    StoredCallQueue.Builder queue =
-        Keys.parse(StoredCallQueue.parser(), store.get(Keys.callQueue(byOperator))).toBuilder();
+    StoredCallQueue.Builder queue = queue(byOperator).toBuilder();
     if (note.getReadRevision() == 0) {
       store.put(Keys.callInQueue(byOperator, queue.getNext()), key);
       queue.setNext(queue.getNext() + 1);
+      if (note.getState().hasWorker()) {
+        queue.setLatestWork(note.getKey());
+      }
     }
     long bytes = queue.getBytes() - bytesOf(key);
     store.put(
@@ -56,6 +63,10 @@ public final class CallStates {
       queue.setFirst(queue.getFirst() + 1);
     }
     store.put(Keys.callQueue(byOperator), queue.setBytes(bytes).build().toByteArray());
+  }
+
+  private StoredCallQueue queue(boolean ofOperators) {
+    return Keys.parse(StoredCallQueue.parser(), store.get(Keys.callQueue(ofOperators)));
   }
 
   private long bytesOf(byte[] key) {
