@@ -11,7 +11,7 @@ Confirming revokes every token that is not kept, each by an ordinary record befo
 **Certificates.** A controller's that was replaced, or is no member's, [opens nothing](revoked-certificate-at-a-start.md), whatever the list says. An agent's is heard for its own
 switch until it is revoked again, and nothing is written to any switch before the operator confirms. No record of that revocation is left to go by.
 
-**Tests.** Both cases of `LostRevocationTest` fail without the fix. In the review's script the token now gets 503 for both calls.
+**Tests.** Both cases of `LostRevocationTest` fail without the fix. The review's script waits for an answer other than 503, and now gives up. Changed to ask once, it gets 503 for both calls.
 
 **Cost.** During such a hold, viewers and operators can't read, and the first admin token is needed. After a start of all controllers with agents missing, other tokens'
 first calls wait for up to 3 s. A plain `restore --confirm` now revokes all tokens, which its plan lists.
