@@ -147,3 +147,5 @@ a commit of this repository. Read the first two entries first.
 - [A version was collected while a silent switch held its packets (U1, K10)](silence-taken-for-good-news.md)
 - [Eight silent edges, or one that declined its writes, stopped a tenant (C1)](pins-stopped-a-tenant.md)
 - [Stale slices waited for each other's room for ever (K25)](slices-waited-for-room.md)
+- [Old disks gave a tenant's number out twice (K2)](numbers-used-twice.md)
+- [Giving up lost commits skipped no versions (K23)](release-skipped-no-versions.md)

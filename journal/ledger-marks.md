@@ -56,6 +56,8 @@ was the cause; the test had also [failed before](../docs/runs.md) there were mar
 
 ## What it can't do
 
+Since this was written, [tenant numbers are drawn](numbers-used-twice.md) and [a quarantine skips versions](release-skipped-no-versions.md).
+
 A ledger learns only from switches that it hears. If every switch that saw the lost commits is silent, commits go on and
 may use their versions and tenant numbers again, and silence closes no link. The switch is cut off when it returns. If
 you know that the disks are old, `hitless cluster hold` and `hitless restore` skip those numbers.

@@ -103,7 +103,7 @@ class QuarantineIT {
     restartAll(controllers::restoreOldDisk);
     awaitStatus("the cluster is held");
     eventually().untilAsserted(() -> lab.run("restore --confirm").succeeded());
-    assertThat(lab.committed(dropOn("last", THREE, 1)).getTenantNumber()).isGreaterThan(later);
+    assertThat(lab.committed(dropOn("last", THREE, 1)).getTenantNumber()).isNotEqualTo(later);
     eventually().until(() -> THREE.stream().allMatch(id -> lab.rules(id, later).isEmpty()));
     assertThat(lab.run("cluster status").succeeded()).doesNotContain("ALARM");
   }

@@ -103,7 +103,8 @@ class RestoreIT {
     CommitStatus same = route(SAME, 2);
     CommitStatus later = route(LATER, 1);
     assertThat(same.getVersion()).isGreaterThan(2).isEqualTo(moved.getVersion() - 1);
-    assertThat(later.getTenantNumber()).isGreaterThan(lostNumber);
+    assertThat(later.getTenantNumber())
+        .isNotIn(lostNumber, moved.getTenantNumber(), same.getTenantNumber());
 
     lab.silence("leaf-1");
     restoreFrom(backup, "leaf-1");
@@ -118,7 +119,9 @@ class RestoreIT {
     assertThat(probe(SAME)).isEqualTo(BY_SPINE_1);
     assertThat(probe(LATER)).doesNotContain("spine");
     assertThat(route(MOVED, 2).getVersion()).isGreaterThan(moved.getVersion());
-    assertThat(route(LOST, 1).getTenantNumber()).isGreaterThan(later.getTenantNumber());
+    assertThat(route(LOST, 1).getTenantNumber())
+        .isNotIn(
+            lostNumber, later.getTenantNumber(), moved.getTenantNumber(), same.getTenantNumber());
   }
 
   /** Each tenant's journeys, leaving out those that are as its last. */

@@ -21,6 +21,7 @@ import dev.hitless.wire.ledger.SwitchesReady;
 import dev.hitless.wire.peer.Answer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -144,7 +145,8 @@ public final class Administrator {
         queued.change().getAcceptLedger().getRevokeFirstList().stream()
             .filter(key -> !around.ledger().lacksToken(key))
             .findFirst();
-    switch (acceptance().decide(queued.change().getAcceptLedger().getWithoutList())) {
+    List<String> without = queued.change().getAcceptLedger().getWithoutList();
+    switch (acceptance().decide(without, around.replica().incarnation())) {
       case Acceptance.Skip _ when token.isPresent() -> revokeFor(queued, token.get());
       case Acceptance.Skip(AcceptLedger record) ->
           propose(

@@ -3,6 +3,7 @@ package dev.hitless.controller.reach;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.Quarantine;
@@ -39,6 +40,9 @@ final class HelloCheck {
                   .formatted(
                       Long.toUnsignedString(mark.getPosition()), new Epoch(mark.getEpoch())));
       if (!ledger.quarantines().isGivenUp(mark)) {
+        if (ledger.ownership().level() >= FormatLevel.SECOND_RELEASE) {
+          found.setHighestVersion(hello.getHighest().getVersion());
+        }
         return Optional.of(found.build());
       }
     }

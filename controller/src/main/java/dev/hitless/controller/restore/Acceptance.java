@@ -5,6 +5,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.ledger.AcceptLedger;
@@ -30,6 +31,12 @@ public final class Acceptance {
 
   /** An agent that is more margins ahead than this is not believed, or it could use up a range. */
   private static final long MAX_MARGINS_AHEAD = 50;
+
+  /**
+   * A restore may add this many margins to the version, by chance. Two restores of one backup then
+   * go on from far apart, even if no switch is heard that could tell the second of the first.
+   */
+  private static final int MAX_MARGINS_DRAWN = 8;
 
   /** The API shows all four in 31 bits, and they must have some way to go afterwards. */
   private static final long MAX_SKIPPED_TO = Integer.MAX_VALUE - 100_000_000L;
@@ -63,6 +70,15 @@ public final class Acceptance {
       return new Seen(
           epoch + margins * EPOCH_MARGIN, version + more, tenant + more, revision + more);
     }
+
+    /** The most that so many restores can have reached. */
+    Seen afterRestores(long restores, int margin) {
+      return plus(restores, margin).plusVersions(restores * MAX_MARGINS_DRAWN * margin);
+    }
+
+    Seen plusVersions(long more) {
+      return new Seen(epoch, version + more, tenant, revision);
+    }
   }
 
   private final Ledger ledger;
@@ -77,7 +93,7 @@ public final class Acceptance {
     this.hellos = hellos;
     this.margin = margin;
     recorded = seenBy(ledger);
-    limit = recorded.plus(MAX_MARGINS_AHEAD, margin);
+    limit = recorded.afterRestores(MAX_MARGINS_AHEAD, margin);
     hellos.forEach((id, hello) -> heard.put(id, seenBy(hello)));
     heard.values().removeIf(seen -> !isBelieved(seen));
   }
@@ -91,7 +107,7 @@ public final class Acceptance {
     int number = ledger.skippedToNumber().value();
     for (Tenant tenant : ledger.tenants()) {
       version = Math.max(version, tenant.version().value());
-      number = Math.max(number, tenant.number().value());
+      number = Math.max(number, counted(tenant.number().value()));
     }
     return new Seen(ledger.ownership().epoch().value(), version, number, ledger.surveyRevision());
   }
@@ -102,8 +118,13 @@ public final class Acceptance {
     return new Seen(
         epoch,
         unsigned(highest.getVersion()),
-        unsigned(highest.getTenant()),
+        unsigned(counted(highest.getTenant())),
         unsigned(highest.getRevision()));
+  }
+
+  /** There is no skipping past a number that was drawn, and no need to. */
+  private static int counted(int tenantNumber) {
+    return tenantNumber >= TenantNumber.FIRST_DRAWN ? 0 : tenantNumber;
   }
 
   private static long unsigned(long value) {
@@ -118,8 +139,10 @@ public final class Acceptance {
         .toList();
   }
 
-  /** Takes the names of the switches that the operator agrees to go on without. */
-  public Decision decide(List<String> names) {
+  /**
+   * Takes the names of the switches that the operator agrees to go on without, and a random number.
+   */
+  public Decision decide(List<String> names, long random) {
     if (!ledger.quarantines().isHeld()) {
       return new Refuse("the cluster is not held, so there is no restore to confirm");
     }
@@ -138,7 +161,7 @@ public final class Acceptance {
         restoring
             && Stream.concat(without.stream(), ledger.quarantines().current().keySet().stream())
                 .allMatch(ledger::distrusts);
-    return repeated ? new UnderWay() : skip(names);
+    return repeated ? new UnderWay() : skip(names, random);
   }
 
   /**
@@ -187,7 +210,7 @@ public final class Acceptance {
    * A margin covers what only silent switches and clients saw of one lost history. There are more
    * if this backup has been restored before, which the switches' epoch shows.
    */
-  private Decision skip(List<String> without) {
+  private Decision skip(List<String> without, long random) {
     // A quarantine remembers the epoch of a switch that has since fallen silent or lost its disk.
     Stream<Seen> remembered =
         ledger.quarantines().current().values().stream()
@@ -196,7 +219,13 @@ public final class Acceptance {
             .filter(this::isBelieved);
     Seen highest = Stream.concat(heard.values().stream(), remembered).reduce(recorded, Seen::max);
     long lostRestores = (highest.epoch() - recorded.epoch() + EPOCH_MARGIN / 2) / EPOCH_MARGIN;
-    Seen target = highest.plus(1, margin).max(recorded.plus(1 + lostRestores, margin));
+    Seen target =
+        highest
+            .max(recorded.afterRestores(lostRestores, margin))
+            .plus(1, margin)
+            .plusVersions(
+                Math.floorMod(
+                    random * 0x9e3779b97f4a7c15L >>> 1, (long) MAX_MARGINS_DRAWN * margin));
     if (LongStream.of(target.epoch(), target.version(), target.tenant(), target.revision())
         .anyMatch(each -> each > MAX_SKIPPED_TO)) {
       return new Refuse(

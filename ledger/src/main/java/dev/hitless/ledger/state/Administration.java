@@ -26,6 +26,7 @@ import dev.hitless.wire.ledger.SwitchesReady;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -33,6 +34,14 @@ import java.util.TreeMap;
 
 /** What administrators decide: the fabric, evictions and settings. */
 final class Administration {
+  /** For lost commits that only clients or silent switches saw. A restore's margin covers it. */
+  private static final int VERSION_MARGIN = 10_000;
+
+  /** One agent's word must not use up the versions. */
+  private static final int MAX_VERSIONS_BELIEVED = 10_000_000;
+
+  private static final int MAX_VERSION_SKIPPED_TO = Integer.MAX_VALUE / 2;
+
   private final Store store;
   private final Quarantines quarantines;
   private final SwitchBindings bindings;
@@ -131,8 +140,7 @@ final class Administration {
         case EVICT -> evicted.add(fabric.require(new SwitchId(record.getEvict())).id());
         case SWITCHES_READY -> admit(record.getSwitchesReady());
         case SETTING -> put(record.getSetting());
-        case QUARANTINE ->
-            quarantines.add(record.getQuarantine().getSwitchesList(), fabric, timeMs);
+        case QUARANTINE -> quarantine(record.getQuarantine().getSwitchesList(), tenants, timeMs);
         case RELEASE -> obstacle = release(record.getRelease());
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
         case RESUME -> obstacle = resume();
@@ -159,6 +167,22 @@ final class Administration {
     stored.setSkippedToVersion(skippedToVersion.value());
     stored.setSkippedToTenantNumber(skippedToNumber.value());
     store.put(Keys.ADMIN, stored.build().toByteArray());
+  }
+
+  /** Commits may go on around a switch that shows lost ones, and must not take their versions. */
+  private void quarantine(List<Quarantine> found, Tenants tenants, long timeMs) {
+    OptionalLong shown =
+        found.stream()
+            .filter(each -> each.hasHighestVersion() && quarantines.isGraver(each))
+            .mapToLong(each -> Integer.toUnsignedLong(each.getHighestVersion()))
+            .max();
+    if (shown.isPresent() && !quarantines.awaitsRestore()) {
+      long known = tenants.highestVersion().value();
+      long lost = Math.clamp(shown.getAsLong(), known, known + MAX_VERSIONS_BELIEVED);
+      long target = Math.min(lost + VERSION_MARGIN, MAX_VERSION_SKIPPED_TO);
+      skippedToVersion = skippedToVersion.max(new Version((int) target));
+    }
+    quarantines.add(found, fabric, timeMs);
   }
 
   /** Repairs were dropped during the hold, so every switch is surveyed again. */

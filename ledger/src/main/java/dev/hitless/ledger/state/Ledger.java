@@ -22,6 +22,7 @@ import dev.hitless.wire.ledger.RestoreRecord;
 import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.StoredOwnership;
 import dev.hitless.wire.ledger.TenantRecord;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -186,7 +187,7 @@ public final class Ledger {
     TenantRecord record = envelope.getTenant();
     var id = new TenantId(record.getTenant());
     int shard = ownership.shardOf(id);
-    Tenant tenant = tenants.find(id).orElseGet(() -> tenants.create(id, shard, skippedToNumber()));
+    Tenant tenant = tenants.find(id).orElseGet(() -> newTenant(id, shard, envelope));
     // Rule 10: the author has owned the shard ever since it read the tenant, and read it as it is.
     if (!ownership.gives(shard, new ControllerId(envelope.getAuthor()), envelope.getIncarnation())
         || record.getEpoch() < ownership.since(shard).value()
@@ -209,6 +210,16 @@ public final class Ledger {
     }
     archive.trim(ageMs, retentionOf(envelope), this::tenantOrUnborn);
     return new Applied.Advanced(id, transition.outcomes());
+  }
+
+  /** Each start of a controller draws its incarnation at random, so no two histories share one. */
+  private Tenant newTenant(TenantId id, int shard, LedgerRecord envelope) {
+    return ownership.level() < FormatLevel.SECOND_RELEASE
+        ? tenants.create(id, shard, skippedToNumber())
+        : tenants.draw(
+            id,
+            shard,
+            HashCommon.murmurHash3(envelope.getIncarnation()) ^ envelope.getSequence() << 20);
   }
 
   /**
@@ -358,12 +369,15 @@ public final class Ledger {
     return administration.distrusted().contains(switchId);
   }
 
-  /** Where the last restore skipped to. No version that is made from then on is lower. */
+  /**
+   * Where the last restore, or a sign of lost commits, skipped to. No version that is made from
+   * then on is lower.
+   */
   public Version skippedToVersion() {
     return administration.skippedToVersion();
   }
 
-  /** Likewise, every tenant that is made from then on has a higher number. */
+  /** Likewise for the tenant numbers that are counted, and not drawn. */
   public TenantNumber skippedToNumber() {
     return administration.skippedToNumber();
   }

@@ -10,6 +10,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.StoredTenant;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.AbstractCollection;
 import java.util.ArrayList;
@@ -100,6 +101,27 @@ final class Tenants {
     int place = skippedTo.value() / byShard.size() + byShard.get(shard).size() + 1;
     return new Tenant(
         id, new TenantNumber(Math.addExact(Math.multiplyExact(place, byShard.size()), shard)));
+  }
+
+  /**
+   * A new tenant with a number of the shard that the seed picks. A count would repeat the numbers
+   * of a lost history, which a switch that nobody has heard from may still be stamping.
+   */
+  Tenant draw(TenantId id, int shard, long seed) {
+    int shards = byShard.size();
+    int first = Math.ceilDiv(TenantNumber.FIRST_DRAWN, shards);
+    int places = Integer.MAX_VALUE / shards - first;
+    for (long attempt = seed; ; attempt++) {
+      int place = first + Math.floorMod(HashCommon.murmurHash3(attempt), places);
+      var number = new TenantNumber(place * shards + shard);
+      if (find(number).isEmpty()) {
+        return new Tenant(id, number);
+      }
+    }
+  }
+
+  Version highestVersion() {
+    return byName.values().stream().map(Tenant::version).reduce(Version.NONE, Version::max);
   }
 
   /** Moves the switches' sums from one state of a tenant to the next, which differ only there. */

@@ -3,6 +3,7 @@ package dev.hitless.ledger.state;
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Binding;
 import dev.hitless.wire.ledger.ConfirmWindow;
@@ -88,6 +89,7 @@ final class Transition {
    */
   private Tenant begin(Tenant tenant, Begin begin) {
     if (begin.getReadFabricRevision() != ledger.fabricRevision()
+        || missesSkip(tenant, begin)
         || !begin.getStepsList().stream()
             .allMatch(step -> isOpenTo(tenant, step.getRequestId(), step.getFingerprint()))) {
       return tenant;
@@ -96,6 +98,15 @@ final class Transition {
     return ledger.obstacleTo(tenant, wave.result(), wave.touched()).isPresent()
         ? tenant
         : tenants.recount(tenant, tenant.beginning(wave), wave.touched());
+  }
+
+  /** Versions may have been skipped since its author read the ledger. */
+  private boolean missesSkip(Tenant tenant, Begin begin) {
+    return ledger.ownership().level() >= FormatLevel.SECOND_RELEASE
+        && tenant
+            .version()
+            .plus(1 + begin.getSteps(0).getSkipped())
+            .isBefore(ledger.skippedToVersion());
   }
 
   private Tenant commit(Tenant tenant, Wave wave) {

@@ -56,6 +56,10 @@ abstract class OneSwitchLedger {
     assertThat(putFabric(new Fabric.Builder().add(LEAF, 10, false))).isEmpty();
   }
 
+  int foundingLevel() {
+    return FormatLevel.SUPPORTED;
+  }
+
   void giveAllTo(String owner) {
     long epoch = ledger.ownership().epoch().value();
     ledger.apply(
@@ -68,7 +72,7 @@ abstract class OneSwitchLedger {
                         Founding.newBuilder()
                             .setClusterId(100 + epoch)
                             .setDigestKey(DigestKeys.write(new DigestKey(1, epoch))))
-                    .addMembers(Member.newBuilder().setName(owner).setLevel(FormatLevel.SUPPORTED))
+                    .addMembers(Member.newBuilder().setName(owner).setLevel(foundingLevel()))
                     .addOwners(owner))
             .build());
   }

@@ -76,7 +76,7 @@ public final class Referee implements Observer {
 
   /** From now on only the fence and the watch that this returns are judged. */
   public RollbackWatch ledgerWentBack(List<LedgerRecord> kept, Map<SwitchId, List<Flow>> tables) {
-    rollback = new RollbackWatch(kept, tables);
+    rollback = new RollbackWatch(ledger.ledger(), kept, tables);
     fence.ledgerWentBack();
     return rollback;
   }

@@ -6,10 +6,12 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.simulation.cluster.Disk;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.wire.ledger.LedgerRecord;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -24,11 +26,13 @@ public final class RollbackWatch {
   private final Disk disk = new Disk();
   private final Ledger ledger = new Ledger(disk);
   private final SortedSet<SwitchId> witnesses = new TreeSet<>();
+  private final Map<TenantNumber, TenantId> lostNumbers = new HashMap<>();
   private boolean frozen;
   private boolean givenUp;
 
-  RollbackWatch(List<LedgerRecord> kept, Map<SwitchId, List<Flow>> tables) {
+  RollbackWatch(Ledger lost, List<LedgerRecord> kept, Map<SwitchId, List<Flow>> tables) {
     kept.forEach(this::recorded);
+    lost.tenants().forEach(tenant -> lostNumbers.put(tenant.number(), tenant.id()));
     tables.forEach(
         (id, flows) -> {
           if (ledger.fabric().find(id).isPresent() && flows.stream().anyMatch(this::isLost)) {
@@ -108,6 +112,12 @@ public final class RollbackWatch {
   void recorded(LedgerRecord record) {
     ledger.apply(record);
     disk.countRecord();
+    // A packet names its tenant by that number alone, so no other tenant's flows can match it.
+    for (Tenant tenant : ledger.tenants()) {
+      Check.NUMBERS_ARE_USED_ONCE.require(
+          lostNumbers.getOrDefault(tenant.number(), tenant.id()).equals(tenant.id()),
+          () -> "%s has the lost number %s".formatted(tenant.id(), tenant.number()));
+    }
   }
 
   Disk snapshot() {

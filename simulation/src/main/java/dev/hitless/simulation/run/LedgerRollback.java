@@ -3,6 +3,7 @@ package dev.hitless.simulation.run;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
+import dev.hitless.controller.event.Event;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.SwitchId;
@@ -18,6 +19,8 @@ import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.simulation.workload.Administrator;
 import dev.hitless.simulation.workload.Operators;
+import dev.hitless.wire.ledger.PackedChange;
+import dev.hitless.wire.peer.Call;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,6 +30,8 @@ record LedgerRollback(
     Cluster cluster, Referee referee, Operators operators, Administrator administrator) {
   /** Longer than a stream's end takes to be noticed, and the agents to be waited for. */
   private static final long NOTICE_MICROS = 10 * SECOND;
+
+  private static final int NEW_TENANTS = 3;
 
   /** Every disk goes back to some moment of the run, often one with commits half done. */
   void fromOldDisks() {
@@ -50,6 +55,7 @@ record LedgerRollback(
       cluster.controllers().forEach(ControllerNode::start);
     }
     judge(watch);
+    goBackUnnoticed();
   }
 
   /** One controller lags and lives on, with its streams. The others start without their disks. */
@@ -100,6 +106,33 @@ record LedgerRollback(
     if (cluster.log().size() > size) {
       engine.reach(RarePath.LEDGER_GREW_PAST_A_LOST_MARK);
     }
+  }
+
+  /** To before the first tenant, with every switch silent. New tenants with no rules need none. */
+  private void goBackUnnoticed() {
+    cluster.controllers().forEach(ControllerNode::crash);
+    for (SwitchNode site : cluster.sites()) {
+      site.unattended().lastFor(2 * NOTICE_MICROS);
+      site.killAgents();
+    }
+    RollbackWatch watch = goBackTo(1);
+    cluster.controllers().forEach(ControllerNode::start);
+    cluster.engine().runFor(NOTICE_MICROS / 2);
+    for (int number = 0; number < NEW_TENANTS; number++) {
+      Call call =
+          Call.newBuilder()
+              .setTenant("new-" + number)
+              .setRequestId("first")
+              .setChange(PackedChange.getDefaultInstance())
+              .setTimeoutMs(10_000)
+              .build();
+      cluster.runningControllers().getFirst().ask(id -> new Event.Called(id, call), _ -> {});
+    }
+    Check.SETTLES.require(
+        cluster
+            .engine()
+            .runUntil(() -> watch.ledger().tenants().size() == NEW_TENANTS, NOTICE_MICROS),
+        () -> "silent switches hold up tenants that need none");
   }
 
   private void judge(RollbackWatch watch) {

@@ -1,0 +1,41 @@
+package dev.hitless.ledger.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.AcceptLedger;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.ForcedStart;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.RestoreRecord;
+import org.junit.jupiter.api.Test;
+
+/** Until the level is raised, a replica must decide as one of the first release does. */
+class FirstLevelTest extends OneSwitchLedger {
+  @Override
+  int foundingLevel() {
+    return FormatLevel.FIRST_RELEASE;
+  }
+
+  @Test
+  void tenantsAreCountedFromWhereARestoreSkippedTo() {
+    commit(ACME, "r", rules(1, 2));
+    var accept = AcceptLedger.newBuilder().setEpoch(50).setTenantNumber(700);
+    var admin = AdminRecord.newBuilder().setReadRevision(ledger.adminRevision());
+    ledger.apply(LedgerRecord.newBuilder().setAdmin(admin.setAcceptLedger(accept)).build());
+    var finished = RestoreRecord.newBuilder().setEpoch(50).setFinished(true);
+    ledger.apply(LedgerRecord.newBuilder().setAuthor("c1").setRestore(finished).build());
+    commit(BOLT, "r", rules(1, 2));
+
+    assertThat(ledger.tenantOrUnborn(ACME).number().value()).isEqualTo(1);
+    assertThat(ledger.tenantOrUnborn(BOLT).number().value()).isEqualTo(702);
+  }
+
+  @Test
+  void aForcedStartHoldsNoReplicaByItself() {
+    var forced = LedgerRecord.newBuilder().setForcedStart(ForcedStart.getDefaultInstance());
+
+    assertThat(ledger.apply(forced.build())).isInstanceOf(Applied.Stale.class);
+    assertThat(ledger.quarantines().isHeld()).isFalse();
+  }
+}
