@@ -149,3 +149,4 @@ a commit of this repository. Read the first two entries first.
 - [Stale slices waited for each other's room for ever (K25)](slices-waited-for-room.md)
 - [Old disks gave a tenant's number out twice (K2)](numbers-used-twice.md)
 - [Giving up lost commits skipped no versions (K23)](release-skipped-no-versions.md)
+- [A folder had no label for a second, and two time limits missed a suspend (K20)](unlabelled-and-suspended.md)

@@ -9,6 +9,7 @@ import dev.hitless.controller.access.AuditLog;
 import dev.hitless.controller.access.Permission;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.access.Tokens;
+import dev.hitless.ledger.log.Moment;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.trust.Secrets;
 import dev.hitless.wire.api.AuditEntry;
@@ -75,7 +76,7 @@ public final class Gateway {
       AuditLog audit,
       MeterRegistry meters) {
     this.whyNotServing = whyNotServing;
-    this.tokens = new TokenCheck(tokens, catchUp);
+    this.tokens = new TokenCheck(tokens, catchUp, Moment::now);
     this.audit = audit;
     this.meters = meters;
   }

@@ -3,9 +3,11 @@ package dev.hitless.controller.api;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.decider.Desk;
+import dev.hitless.ledger.log.Moment;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Checks a token against a copy of the ledger that was current {@link Tokens#MAX_AGE} ago at most.
@@ -16,18 +18,23 @@ final class TokenCheck {
 
   private final Tokens tokens;
   private final SharedRun<Boolean> catchingUp;
-  private volatile long currentAtNanos = System.nanoTime() - Tokens.MAX_AGE.toNanos();
-  private volatile long askedAtNanos = currentAtNanos;
+  private final Supplier<Moment> clock;
+  private volatile Moment currentAt;
+  private volatile Moment askedAt;
 
   /** {@code catchUp} blocks until the tokens are up to date, or throws a ProblemException. */
-  TokenCheck(Tokens tokens, Runnable catchUp) {
+  TokenCheck(Tokens tokens, Runnable catchUp, Supplier<Moment> clock) {
+    this.clock = clock;
+    Moment now = clock.get();
+    currentAt = new Moment(now.stopwatchNanos() - Tokens.MAX_AGE.toNanos(), now.wallMs());
+    askedAt = currentAt;
     this.tokens = tokens;
     catchingUp =
         new SharedRun<>(
             () -> {
-              long beganNanos = System.nanoTime();
+              Moment began = clock.get();
               catchUp.run();
-              currentAtNanos = beganNanos;
+              currentAt = began;
               return true;
             });
   }
@@ -47,16 +54,16 @@ final class TokenCheck {
   }
 
   private CompletableFuture<Boolean> catchUp() {
-    askedAtNanos = System.nanoTime();
+    askedAt = clock.get();
     return catchingUp.next();
   }
 
   /** May block. Throws unless the token can't have been answered as revoked by now. */
   void requireValid(Gateway.Caller caller, Duration patience) {
     if (caller.principal().isInLedger()) {
-      if (isOlder(currentAtNanos, Tokens.MAX_AGE)) {
+      if (isOlder(currentAt, Tokens.MAX_AGE)) {
         Desk.await(catchUp(), patience);
-      } else if (isOlder(askedAtNanos, Tokens.MAX_AGE.dividedBy(4))) {
+      } else if (isOlder(askedAt, Tokens.MAX_AGE.dividedBy(4))) {
         catchUp();
       }
     }
@@ -69,7 +76,7 @@ final class TokenCheck {
     }
   }
 
-  private static boolean isOlder(long nanos, Duration age) {
-    return System.nanoTime() - nanos >= age.toNanos();
+  private boolean isOlder(Moment moment, Duration age) {
+    return clock.get().since(moment).compareTo(age) >= 0;
   }
 }

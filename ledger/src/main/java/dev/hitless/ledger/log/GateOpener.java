@@ -22,7 +22,6 @@ final class GateOpener implements Runnable {
   private final Standing standing;
   private final LocalRaft raft;
   private final Transport transport;
-  private final Runnable labelFolder;
   private final KnownVoters voters;
   private final long electionsOverNanos;
   private final Set<String> known = new HashSet<>();
@@ -32,9 +31,7 @@ final class GateOpener implements Runnable {
       RollCall rollCall,
       Standing standing,
       LocalRaft raft,
-      Transport transport,
-      Runnable labelFolder) {
-    this.labelFolder = labelFolder;
+      Transport transport) {
     this.rollCall = rollCall;
     this.standing = standing;
     this.raft = raft;
@@ -61,7 +58,6 @@ final class GateOpener implements Runnable {
       }
       // Followers don't otherwise talk to each other, and an election shouldn't have to connect.
       while (true) {
-        labelFolder.run();
         rollCall.askAll(Roster.names(raft.voters())).get();
         Thread.sleep(OPEN_PAUSE);
       }

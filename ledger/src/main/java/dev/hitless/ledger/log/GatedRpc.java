@@ -55,10 +55,10 @@ final class GatedRpc implements RaftServerRpc {
     long term = request.getCandidateTerm();
     if (!request.getPreVote()) {
       folder.sync();
-      window.asking(term, System.nanoTime());
+      window.asking(term, Moment.now());
     }
     var reply = call(request.getServerRequest(), Calls.VOTE, request, deadline);
-    if (!request.getPreVote() && !window.isOpen(term, System.nanoTime())) {
+    if (!request.getPreVote() && !window.isOpen(term, Moment.now())) {
       throw new IOException("a vote in term " + term + " came too late to count");
     }
     // Ratis ignores the vote of an empty log, which would block a cold start. The gate is exact.

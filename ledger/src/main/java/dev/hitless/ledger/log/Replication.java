@@ -43,7 +43,6 @@ final class Replication {
   private final LogSettings settings;
 
   private final Applier applier;
-  private final Runnable labelFolder;
   private final List<Thread> threads = new ArrayList<>();
 
   Replication(
@@ -61,7 +60,8 @@ final class Replication {
     folder = new LogFolder(RatisSettings.logFolder(settings), this::commitIndex, alarm);
     shelf = new Shelf(settings.directory());
     snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
-    driver = new StateDriver(decidingThread, state, packer, standing, snapshotter, alarm);
+    var label = new FolderLabel(settings.directory(), alarm);
+    driver = new StateDriver(decidingThread, state, label, packer, standing, snapshotter, alarm);
     receiver = new SnapshotReceiver(shelf, folder);
     applier = new Applier(shelf, folder, receiver, driver, packer, standing, snapshotter, alarm);
     transport = new Transport(name, tls(settings));
@@ -79,8 +79,6 @@ final class Replication {
                 .setStateMachine(applier)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build());
-    var label = new FolderLabel(settings.directory(), alarm);
-    labelFolder = () -> label.writeIfMissing(state.cluster());
     rollCall = new RollCall(raft, standing, transport, label, settings.tls());
     candidacy = new Candidacy(raft, rollCall, standing, alarm, settings.tuning());
     doorkeeper = new Doorkeeper(raft, folder, standing, candidacy, receiver, alarm);
@@ -118,7 +116,7 @@ final class Replication {
       throw abandon("the ledger can't listen on " + settings.listen() + ": " + e.getCause(), e);
     }
     spawn("proposer", proposer);
-    spawn("gate", new GateOpener(settings, rollCall, standing, raft, transport, labelFolder));
+    spawn("gate", new GateOpener(settings, rollCall, standing, raft, transport));
     spawn("candidacy", candidacy);
     spawn("watchdog", new Watchdog(settings, raft, driver, snapshotter, alarm));
     spawn("sync-timer", syncTimer);

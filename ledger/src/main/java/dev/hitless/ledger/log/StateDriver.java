@@ -11,12 +11,13 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that the log does on the deciding thread. None of it waits for a write to the disk. Other
- * threads call these methods, which only queue the work.
+ * All that the log does on the deciding thread. None of it waits for a write to the disk, but for
+ * the folder's label, once. Other threads call these methods, which only queue the work.
  */
 final class StateDriver {
   private final Executor thread;
   private final ReplicatedState state;
+  private final FolderLabel label;
   private final Packer packer;
   private final Standing standing;
   private final Snapshotter snapshotter;
@@ -30,12 +31,14 @@ final class StateDriver {
   StateDriver(
       Executor thread,
       ReplicatedState state,
+      FolderLabel label,
       Packer packer,
       Standing standing,
       Snapshotter snapshotter,
       Alarm alarm) {
     this.thread = thread;
     this.state = state;
+    this.label = label;
     this.packer = packer;
     this.standing = standing;
     this.snapshotter = snapshotter;
@@ -50,6 +53,7 @@ final class StateDriver {
         () -> {
           store = restored;
           state.restore(restored);
+          label.writeIfMissing(state.cluster());
           snapshotter.adopt(restored);
           standing.setRestored(true);
 
@@ -72,6 +76,7 @@ final class StateDriver {
             state.startedByForce(Terms.wallMsOf(position.term()));
           }
           unpacker.unpack(parcel, state::apply);
+          label.writeIfMissing(state.cluster());
           unpacker.setPosition(position);
           live.endBatch();
           afterwards.run();

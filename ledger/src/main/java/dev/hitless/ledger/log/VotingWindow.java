@@ -7,23 +7,23 @@ import java.time.Duration;
  * relies on that, and Ratis's own timer doesn't ensure it if the candidate is paused.
  */
 final class VotingWindow {
-  private final long lengthNanos;
+  private final Duration length;
   private long term = -1;
-  private long openedNanos;
+  private Moment opened = new Moment(0, 0);
 
   VotingWindow(Duration length) {
-    lengthNanos = length.toNanos();
+    this.length = length;
   }
 
   /** Called before each request for a vote. The first of a term opens its window. */
-  synchronized void asking(long electionTerm, long nowNanos) {
+  synchronized void asking(long electionTerm, Moment now) {
     if (electionTerm > term) {
       term = electionTerm;
-      openedNanos = nowNanos;
+      opened = now;
     }
   }
 
-  synchronized boolean isOpen(long electionTerm, long nowNanos) {
-    return electionTerm == term && nowNanos - openedNanos <= lengthNanos;
+  synchronized boolean isOpen(long electionTerm, Moment now) {
+    return electionTerm == term && now.since(opened).compareTo(length) <= 0;
   }
 }

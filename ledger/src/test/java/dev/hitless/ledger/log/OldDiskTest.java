@@ -78,9 +78,22 @@ class OldDiskTest {
     }
   }
 
+  @Test
+  void aFolderIsLabelledBeforeAnythingThatFollowsTheFoundingIsAnswered() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      for (Node node : cluster.nodes()) {
+        node.notebook.cluster = new ClusterId(1);
+        node.read();
+
+        assertThat(cluster.disk(node.name).resolve("cluster-" + new ClusterId(1))).exists();
+      }
+    }
+  }
+
   private static void found(Cluster cluster, ClusterId id) throws LogFailure {
     for (Node node : cluster.startAll().nodes()) {
       node.notebook.cluster = id;
+      node.read();
     }
     for (Node node : cluster.nodes()) {
       eventually("it is labelled", () -> node.log.parts.rollCall.own().getClusterId() != 0);

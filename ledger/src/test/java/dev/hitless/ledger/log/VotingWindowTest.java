@@ -10,19 +10,30 @@ class VotingWindowTest {
 
   @Test
   void aCandidateThatWasPausedBetweenTwoRequestsCannotCountTheSecondVote() {
-    window.asking(7, 0);
-    assertThat(window.isOpen(7, 10)).isTrue();
+    window.asking(7, at(0));
+    assertThat(window.isOpen(7, at(10))).isTrue();
 
-    window.asking(7, 5_000);
-    assertThat(window.isOpen(7, 5_010)).isFalse();
+    window.asking(7, at(5_000));
+    assertThat(window.isOpen(7, at(5_010))).isFalse();
   }
 
   @Test
   void theNextTermStartsAfreshAndClosesTheLast() {
-    window.asking(7, 0);
-    window.asking(8, 300);
+    window.asking(7, at(0));
+    window.asking(8, at(300));
 
-    assertThat(window.isOpen(8, 600)).isTrue();
-    assertThat(window.isOpen(7, 310)).isFalse();
+    assertThat(window.isOpen(8, at(600))).isTrue();
+    assertThat(window.isOpen(7, at(310))).isFalse();
+  }
+
+  @Test
+  void aSuspendClosesItThoughTheStopwatchStoodStill() {
+    window.asking(7, at(0));
+
+    assertThat(window.isOpen(7, new Moment(10, 60_000))).isFalse();
+  }
+
+  private static Moment at(long nanos) {
+    return new Moment(nanos, 0);
   }
 }
