@@ -28,6 +28,6 @@ The error now says to move the folder aside, and only while the others are well.
 ## Limits
 
 - A disk that turns a *synced* sector of the open segment into zeros looks torn, and so may damage to an entry that holds a sector of zeros.
-  That controller then has an old disk, which the [start gate](start-gate.md) covers unless it is the only voter.
+  That controller then has an old disk, which the [start gate](start-gate.md) covers. The only voter [refuses to start](zeroed-sector-of-a-lone-voter.md).
 - A file system that shows stale bytes in place of zeros makes a torn write look like damage.
 - `powerLoss` tears a write only if it catches one before its sync. `PowerLossTest` makes the syncs hang, so there it always does.

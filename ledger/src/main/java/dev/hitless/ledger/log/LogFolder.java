@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
@@ -23,11 +24,15 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 final class LogFolder {
   private final Path path;
   private final LongSupplier commitIndex;
+  private final BooleanSupplier votesAlone;
+  private final Acknowledged acknowledged;
   private final Alarm alarm;
   private final AtomicLong syncedCommitIndex = new AtomicLong(-1);
   private volatile Set<String> syncedNames = Set.of();
 
-  LogFolder(Path path, LongSupplier commitIndex, Alarm alarm) {
+  LogFolder(Path path, LongSupplier commitIndex, BooleanSupplier votesAlone, Alarm alarm) {
+    this.votesAlone = votesAlone;
+    acknowledged = new Acknowledged(path);
     this.path = path;
     this.alarm = alarm;
     this.commitIndex = commitIndex;
@@ -81,18 +86,32 @@ final class LogFolder {
       return CompletableFuture.completedFuture(null);
     }
     long covered = commitIndex.getAsLong();
+    boolean alone = votesAlone.getAsBoolean();
     CompletableFuture<Void> synced =
-        names().equals(syncedNames)
+        !alone && names().equals(syncedNames)
             ? CompletableFuture.completedFuture(null)
-            : CompletableFuture.runAsync(this::syncUnchecked, Thread::startVirtualThread);
+            : CompletableFuture.runAsync(
+                () -> syncUnchecked(alone, covered), Thread::startVirtualThread);
     return synced.thenRun(() -> syncedCommitIndex.accumulateAndGet(covered, Math::max));
   }
 
-  private void syncUnchecked() {
+  private void syncUnchecked(boolean alone, long covered) {
     try {
-      sync();
+      if (alone) {
+        note(covered);
+      }
+      syncIfChanged();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void note(long committed) throws IOException {
+    try {
+      acknowledged.note(committed);
+    } catch (IOException e) {
+      alarm.diskFailed(e);
+      throw e;
     }
   }
 

@@ -57,7 +57,9 @@ final class Replication {
     alarm = new Alarm(settings.directory(), onFatal);
     packer = new Packer(name, ThreadLocalRandom.current().nextLong());
     standing = new Standing(name, settings.tuning().heartbeat(), state::canLead);
-    folder = new LogFolder(RatisSettings.logFolder(settings), this::commitIndex, alarm);
+    folder =
+        new LogFolder(
+            RatisSettings.logFolder(settings), this::commitIndex, this::votesAlone, alarm);
     shelf = new Shelf(settings.directory());
     snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
     var label = new FolderLabel(settings.directory(), alarm);
@@ -128,8 +130,22 @@ final class Replication {
     return raft.commitIndex();
   }
 
+  private boolean votesAlone() {
+    return raft.outgoingVoters().isEmpty()
+        && Roster.names(raft.voters()).equals(List.of(settings.name()));
+  }
+
+  /** The last entry that no other member need have, unless a snapshot has it. Otherwise -1. */
+  private long irreplaceable() throws IOException {
+    long acknowledged = Acknowledged.in(RatisSettings.logFolder(settings));
+    return Folders.list(settings.directory().resolve("snapshots")).stream()
+            .anyMatch(each -> Shelf.indexNamedBy(each).orElse(-1L) >= acknowledged)
+        ? -1
+        : acknowledged;
+  }
+
   private void openDisk() throws IOException {
-    TornTail.dropIn(RatisSettings.logFolder(settings));
+    TornTail.dropIn(RatisSettings.logFolder(settings), irreplaceable());
     shelf.recover();
     Watchdog.requireRoom(settings);
     LogSegments.mend(RatisSettings.logFolder(settings), shelf.latestIndex());

@@ -43,9 +43,10 @@ final class TornTail {
   /**
    * Before Ratis starts. A closed segment was synced whole, so only the open one can be torn.
    *
+   * @param acknowledged an entry that was synced, so that a log which ends sooner is damaged
    * @throws OverlappingFileLockException if a controller runs on it, whose writes would look torn
    */
-  static void dropIn(Path logFolder) throws IOException {
+  static void dropIn(Path logFolder, long acknowledged) throws IOException {
     if (Files.notExists(logFolder)) {
       return;
     }
@@ -55,6 +56,7 @@ final class TornTail {
       }
       for (Path file : Folders.list(logFolder)) {
         if (file.getFileName().toString().matches("log_inprogress_\\d+")) {
+          requireThrough(acknowledged, file);
           new TornTail(Files.readAllBytes(file)).dropFrom(file);
         }
       }
@@ -77,6 +79,16 @@ final class TornTail {
       at = (int) tail.endOfEntry(at);
     }
     return new Extent(entries, at);
+  }
+
+  private static void requireThrough(long acknowledged, Path file) throws IOException {
+    long first = Long.parseLong(file.getFileName().toString().replaceAll("\\D", ""));
+    long next = first + extentOf(file).entries();
+    if (next <= acknowledged) {
+      throw new IOException(
+          "entry %d of %s is damaged, and entries up to %d were acknowledged"
+              .formatted(next, file, acknowledged));
+    }
   }
 
   private void dropFrom(Path file) throws IOException {

@@ -10,6 +10,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -17,6 +18,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code PowerLossTest} tears a log that Ratis wrote itself. */
 class TornTailTest {
@@ -96,15 +99,43 @@ class TornTailTest {
     try (var cluster = new Cluster(folder, "a").startAll()) {
       var storage = cluster.node("a").log.parts.raft.division().getRaftStorage().getStorageDir();
 
-      assertThatThrownBy(() -> TornTail.dropIn(storage.getCurrentDir().toPath()))
+      assertThatThrownBy(() -> TornTail.dropIn(storage.getCurrentDir().toPath(), -1))
           .isInstanceOf(OverlappingFileLockException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"RaftLog1", "middle", "last"})
+  void aLoneVoterTakesNoZeroedSectorOfAcknowledgedEntriesForATornWrite(String hit)
+      throws Exception {
+    try (var cluster = new Cluster(folder, "a").startAll()) {
+      Node node = cluster.node("a");
+      for (String label : List.of("first", "middle", "last")) {
+        node.log.append(Notebook.record(label, 4 * SECTOR));
+        node.read();
+      }
+      Path log =
+          node.log.parts.raft.division().getRaftStorage().getStorageDir().getCurrentDir().toPath();
+      cluster.crash("a");
+      Path file = log.resolve("log_inprogress_0");
+      byte[] intact = Files.readAllBytes(file);
+      byte[] damaged = intact.clone();
+      int sector = new String(intact, ISO_8859_1).indexOf(hit) / SECTOR * SECTOR;
+      Arrays.fill(damaged, sector, hit.equals("last") ? damaged.length : sector + SECTOR, (byte) 0);
+      Files.write(file, damaged);
+
+      assertThatThrownBy(() -> cluster.start("a")).hasMessageContaining("damaged");
+
+      assertThat(file).hasBinaryContent(damaged);
+      Files.write(file, intact);
+      assertThat(cluster.start("a").read()).containsExactly("first", "middle", "last");
     }
   }
 
   private byte[] afterStart(byte[] segment) throws IOException {
     Path log = Files.createDirectories(folder.resolve("current"));
     Path file = Files.write(log.resolve("log_inprogress_0"), segment);
-    TornTail.dropIn(log);
+    TornTail.dropIn(log, -1);
     return Files.readAllBytes(file);
   }
 }
