@@ -151,3 +151,4 @@ a commit of this repository. Read the first two entries first.
 - [Giving up lost commits skipped no versions (K23)](release-skipped-no-versions.md)
 - [A folder had no label for a second, and two time limits missed a suspend (K20)](unlabelled-and-suspended.md)
 - [A lone voter dropped commits after a zeroed sector (K19)](zeroed-sector-of-a-lone-voter.md)
+- [A silent name server cut an agent from all controllers (S7)](slow-names.md)

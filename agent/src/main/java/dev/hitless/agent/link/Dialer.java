@@ -10,14 +10,14 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 
 /** What one agent's links have in common: its certificate, its thread and the process's pacing. */
-public record Dialer(SwitchId id, SslContext tls, EventLoop loop, Redialer redialer) {
+public record Dialer(SwitchId id, SslContext tls, EventLoop loop, Redialer redialer, Names names) {
   private static final int MOST_MESSAGE_BYTES = 64 << 20;
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int CONNECT_TIMEOUT_MS = 1_000;
 
   /** A fresh channel for each attempt, because gRPC's own back-off starts at a second. */
-  ManagedChannel open(ControllerAddress address) {
-    return NettyChannelBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
+  ManagedChannel open(InetSocketAddress address) {
+    return NettyChannelBuilder.forAddress(address)
         .eventLoopGroup(loop)
         .channelType(NioSocketChannel.class)
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)

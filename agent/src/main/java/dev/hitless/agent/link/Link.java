@@ -1,5 +1,7 @@
 package dev.hitless.agent.link;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import dev.hitless.agent.core.Event;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Reports;
@@ -62,16 +64,25 @@ final class Link implements Call.Listener {
   }
 
   void dial() {
+    queued = true;
+    dialer.names().find(address.host()).whenCompleteAsync(this::dialAt, dialer.loop());
+  }
+
+  private void dialAt(InetAddress host, @Nullable Throwable notFound) {
     queued = false;
     if (closed || dialing != null || isHealthy()) {
       dialer.redialer().missed(address);
+      return;
+    }
+    if (notFound != null) {
+      missed(Status.UNAVAILABLE.withDescription("its name doesn't resolve").withCause(notFound));
       return;
     }
     ManagedChannel channel = spare;
     if (channel == null || channel.getState(false) != ConnectivityState.READY) {
       dropSpare();
       try {
-        channel = dialer.open(address);
+        channel = dialer.open(new InetSocketAddress(host, address.port()));
       } catch (RuntimeException e) {
         missed(Status.INVALID_ARGUMENT.withDescription("it can't be dialled").withCause(e));
         return;

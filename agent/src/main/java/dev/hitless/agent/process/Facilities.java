@@ -1,5 +1,6 @@
 package dev.hitless.agent.process;
 
+import dev.hitless.agent.link.Names;
 import dev.hitless.agent.disk.Witness;
 import dev.hitless.agent.link.ConnectWait;
 import dev.hitless.agent.link.Redialer;
@@ -18,6 +19,7 @@ record Facilities(
     Executor disk,
     EventLoopGroup linkLoops,
     Redialer redialer,
+    Names names,
     ConnectWait connectWait,
     Witness witness,
     Duration rereadPeriod,

@@ -1,5 +1,7 @@
 package dev.hitless.agent.process;
 
+import dev.hitless.agent.link.Names;
+import java.net.InetAddress;
 import dev.hitless.agent.disk.Witness;
 import dev.hitless.agent.link.ConnectWait;
 import dev.hitless.agent.link.Redialer;
@@ -57,7 +59,7 @@ final class Host implements AutoCloseable {
     var redialer = new Redialer(linkLoops, assignments.size());
     facilities =
         new Facilities(
-            disk, linkLoops, redialer, new ConnectWait(), witness, rereadPeriod, rehearsed);
+            disk, linkLoops, redialer, new Names(InetAddress::getByName), new ConnectWait(), witness, rereadPeriod, rehearsed);
     List<Turnstile> turnstiles =
         Stream.generate(() -> new Turnstile(loops.next())).limit(threads).toList();
     for (Assignment assignment : assignments) {

@@ -79,7 +79,7 @@ final class Session {
             assignment.id(),
             assignment.tls(),
             facilities.linkLoops().next(),
-            facilities.redialer());
+            facilities.redialer(), facilities.names());
     links =
         new Links(
             dialer,

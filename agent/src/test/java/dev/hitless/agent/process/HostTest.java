@@ -1,5 +1,10 @@
 package dev.hitless.agent.process;
 
+import dev.hitless.agent.link.Names;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.BlockingQueue;
 import static dev.hitless.agent.Examples.forwarding;
 import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.Examples.survey;
@@ -205,7 +210,7 @@ class HostTest {
     var events = new LinkedBlockingQueue<Event>();
     var links =
         new Links(
-            new Dialer(Site.ID, tls, loops.next(), new Redialer(loops, 1)),
+            new Dialer(Site.ID, tls, loops.next(), new Redialer(loops, 1), new Names(InetAddress::getByName)),
             new Controllers(List.of(site.controller.address()), true),
             event -> CompletableFuture.runAsync(() -> events.add(event), Runnable::run),
             () -> 0);
@@ -214,6 +219,42 @@ class HostTest {
     links.send(((Event.StreamOpened) events.take()).stream(), List.of(hello));
 
     site.nextHello().ended.get(30, TimeUnit.SECONDS);
+  }
+
+  @Test
+  void aSilentNameServerKeepsItFromNoControllerWhoseAddressItHasKnown() throws Exception {
+    var never = new CompletableFuture<Void>();
+    var answered = new AtomicBoolean();
+    Names.Resolver answersOnce =
+        host -> {
+          if (host.equals("near") && !answered.getAndSet(true)) {
+            return InetAddress.getByName(site.controller.address().host());
+          }
+          never.join();
+          throw new UnknownHostException(host);
+        };
+    EventLoopGroup loops = Endpoint.newLoops(1, "links");
+    site.own(loops::shutdownGracefully);
+    site.own(() -> never.complete(null));
+    var tls = Credentials.load(folder, Identity.agent(Site.ID.value())).forDialingControllers();
+    var near = new ControllerAddress("near", site.controller.address().port());
+    var events = new LinkedBlockingQueue<Event>();
+    var links =
+        new Links(
+            new Dialer(Site.ID, tls, loops.next(), new Redialer(loops, 1), new Names(answersOnce)),
+            new Controllers(List.of(new ControllerAddress("far", 7101), near), true),
+            event -> CompletableFuture.runAsync(() -> events.add(event), Runnable::run),
+            System::nanoTime);
+    site.own(links);
+
+    links.end(nextStream(events));
+    nextStream(events);
+  }
+
+  private static long nextStream(BlockingQueue<Event> events) throws InterruptedException {
+    Event event = events.poll(Site.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    assertThat(event).as("news of a stream").isNotNull();
+    return event instanceof Event.StreamOpened opened ? opened.stream() : nextStream(events);
   }
 
   @Test
