@@ -152,3 +152,4 @@ a commit of this repository. Read the first two entries first.
 - [A folder had no label for a second, and two time limits missed a suspend (K20)](unlabelled-and-suspended.md)
 - [A lone voter dropped commits after a zeroed sector (K19)](zeroed-sector-of-a-lone-voter.md)
 - [A silent name server cut an agent from all controllers (S7)](slow-names.md)
+- [An agent that had failed once stayed dead in a shared process (S8)](failed-agents.md)

@@ -108,6 +108,19 @@ public final class FenceFile {
   public Event.DiskRead read() throws IOException {
     boolean expectsOwnLine = hasClaimed;
     var claimants = new ArrayList<Long>();
+    Event.DiskRead values = readValues(claimants);
+    Set<Long> running = runningAmong(claimants);
+    return expectsOwnLine ? values.with(Successor.of(presence.name(), claimants, running::contains)) : values;
+  }
+
+  /** A number for each other agent that has stored a generation, and may still run. */
+  public Set<Long> otherAgents() throws IOException {
+    var claimants = new ArrayList<Long>();
+    readValues(claimants);
+    return runningAmong(claimants);
+  }
+
+  private Event.DiskRead readValues(List<Long> claimants) throws IOException {
     long epoch = 0;
     long generation = 0;
     var cluster = ClusterId.NONE;
@@ -130,14 +143,7 @@ public final class FenceFile {
         claimants.add(parts.group(4) == null ? ~claimants.size() : numberOf(parts.group(4)));
       }
     }
-    Set<Long> running = runningAmong(claimants);
-    return new Event.DiskRead(
-        new Epoch(epoch),
-        generation,
-        cluster,
-        expectsOwnLine
-            ? Successor.of(presence.name(), claimants, running::contains)
-            : Successor.NONE);
+    return new Event.DiskRead(new Epoch(epoch), generation, cluster);
   }
 
   /** A negative number stands for an agent with no name, which may run until it is outbid. */

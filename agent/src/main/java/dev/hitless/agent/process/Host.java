@@ -45,7 +45,7 @@ final class Host implements AutoCloseable {
   private final Facilities facilities;
   private final Map<SwitchId, Seat> seats = new LinkedHashMap<>();
   private final Map<SwitchId, Station> stations = new ConcurrentHashMap<>();
-  private final CompletableFuture<Void> finished = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
 
   Host(List<Assignment> assignments, Witness witness, Duration rereadPeriod) {
     int threads = Math.min(MOST_THREADS, Math.ceilDiv(assignments.size(), AGENTS_PER_THREAD));
@@ -80,6 +80,7 @@ final class Host implements AutoCloseable {
   synchronized void start(SwitchId id) {
     Seat seat = seatOf(id);
     if (!stations.containsKey(id) || !stateOf(id).isRunning()) {
+      stop(id);
       var station =
           new Station(seat.assignment(), facilities, seat.turnstile(), this::checkFinished);
       stations.put(id, station);
@@ -104,20 +105,22 @@ final class Host implements AutoCloseable {
     return seat;
   }
 
+  /** With some of each it goes on: a restart would take the demoted agents' switches back. */
   private void checkFinished() {
-    var over = List.of(Station.State.DEMOTED, Station.State.FAILED);
-    if (switches().stream().map(this::stateOf).allMatch(over::contains)) {
-      finished.complete(null);
+    for (Station.State over : List.of(Station.State.DEMOTED, Station.State.FAILED)) {
+      if (switches().stream().map(this::stateOf).allMatch(over::equals)) {
+        finished.complete(over == Station.State.DEMOTED);
+      }
     }
   }
 
-  /** Waits until every agent is demoted or has failed, and says whether none has failed. */
+  /** Waits until every agent is demoted or every one has failed, and says whether the former. */
   boolean awaitFinished() {
     finished
         .thenRunAsync(
             () -> {}, CompletableFuture.delayedExecutor(LINGER.toMillis(), TimeUnit.MILLISECONDS))
         .join();
-    return switches().stream().map(this::stateOf).noneMatch(Station.State.FAILED::equals);
+    return finished.join();
   }
 
   @Override

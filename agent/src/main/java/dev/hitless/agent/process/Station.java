@@ -1,5 +1,9 @@
 package dev.hitless.agent.process;
 
+import dev.hitless.agent.disk.FenceFile;
+import java.io.IOException;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.device.Device;
 import dev.hitless.agent.device.UnfitSwitchException;
@@ -18,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Station {
   private static final Logger log = LoggerFactory.getLogger(Station.class);
   private static final long RECONNECT_MS = 100;
+  private static final long RETRY_MS = 2_000;
 
   enum State {
     STARTING,
@@ -42,6 +47,11 @@ final class Station {
   private @Nullable Session session;
   private boolean hasServed;
   private String complaint = "";
+  private String failure = "";
+
+  /** The other agents of this switch that ran when this one failed, once the disk has said. */
+  private @Nullable Set<Long> rivals;
+
   private volatile State state = State.STARTING;
 
   Station(Assignment assignment, Facilities facilities, Turnstile turnstile, Runnable onFinished) {
@@ -65,7 +75,7 @@ final class Station {
 
   /** As if killed: nothing is finished, and nobody is told. */
   void stop() {
-    if (state.isRunning()) {
+    if (state != State.DEMOTED) {
       state = State.STOPPED;
     }
     if (session != null) {
@@ -75,9 +85,9 @@ final class Station {
     assignment.fence().leave();
   }
 
-  private void connected(Device device, @Nullable Throwable failure) {
-    if (failure != null) {
-      missed(Objects.requireNonNullElse(failure.getCause(), failure));
+  private void connected(Device device, @Nullable Throwable error) {
+    if (error != null) {
+      missed(Objects.requireNonNullElse(error.getCause(), error));
     } else if (!state.isRunning()) {
       device.close();
     } else {
@@ -109,6 +119,8 @@ final class Station {
     fresh.whenServing(
         () -> {
           hasServed = true;
+          failure = "";
+          rivals = null;
           state = State.SERVING;
           log.info("Serving switch {}", assignment.id());
         });
@@ -138,11 +150,12 @@ final class Station {
         agent = agent.afterReconnect();
         reconnectSoon();
       }
-      case Session.End.Replaced _ -> {
-        log.info("A newer agent has taken over switch {}", assignment.id());
-        finish(State.DEMOTED);
+      case Session.End.Replaced _ -> yieldSwitch();
+      case Session.End.Failed(String whatToFix) -> {
+        assignment = assignment.with(old.links().controllers());
+        agent = agent.afterReconnect();
+        fail(whatToFix);
       }
-      case Session.End.Failed(String whatToFix) -> fail(whatToFix);
     }
   }
 
@@ -150,18 +163,65 @@ final class Station {
     loop.schedule(this::connect, RECONNECT_MS, TimeUnit.MILLISECONDS);
   }
 
+  /** No supervisor restarts a process that runs on for its other agents, so this one tries again. */
   private void fail(String whatToFix) {
-    log.error("Can't run switch {}: {}", assignment.id(), whatToFix);
-    finish(State.FAILED);
+    if (!whatToFix.equals(failure)) {
+      failure = whatToFix;
+      log.error("Can't run switch {}: {}", assignment.id(), whatToFix);
+    }
+    if (state.isRunning()) {
+      state = State.FAILED;
+      onFinished.run();
+      lookForRivals(false);
+    }
   }
 
-  private void finish(State last) {
-    if (state.isRunning()) {
-      state = last;
-      assignment.fence().leave();
-      // Frees the tables while the process's other agents go on.
-      agent = new Agent(assignment.id());
-      onFinished.run();
+  private void lookForRivals(boolean thenRetry) {
+    FenceFile fence = assignment.fence();
+    facilities.disk().execute(
+        () -> {
+          try {
+            Set<Long> others = fence.otherAgents();
+            loop.execute(() -> onRivals(others, thenRetry));
+          } catch (IOException stillFailing) {
+            retryLater();
+          }
+        });
+  }
+
+  /** An agent that has stored no generation has no other way to know of a successor. */
+  private void onRivals(Set<Long> others, boolean retry) {
+    if (state != State.FAILED) {
+      return;
     }
+    rivals = Objects.requireNonNullElse(rivals, others);
+    if (!rivals.containsAll(others)) {
+      yieldSwitch();
+    } else if (retry) {
+      state = State.STARTING;
+      connect();
+    } else {
+      retryLater();
+    }
+  }
+
+  private void retryLater() {
+    loop.schedule(
+        () -> {
+          if (state == State.FAILED) {
+            lookForRivals(true);
+          }
+        },
+        RETRY_MS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  private void yieldSwitch() {
+    log.info("A newer agent has taken over switch {}", assignment.id());
+    state = State.DEMOTED;
+    assignment.fence().leave();
+    // Frees the tables while the process's other agents go on.
+    agent = new Agent(assignment.id());
+    onFinished.run();
   }
 }

@@ -1,5 +1,12 @@
 package dev.hitless.agent.process;
 
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import dev.hitless.agent.disk.FenceFile;
+import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.flow.Match;
 import dev.hitless.agent.link.Names;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -281,5 +288,38 @@ class HostTest {
     Files.writeString(folder.resolve("disk"), "not a folder");
 
     assertThat(site.startAgent(openflow).awaitFinished()).isFalse();
+  }
+
+  @Test
+  void anAgentThatSharesItsProcessServesAgainOnceItsDiskDoes() throws Exception {
+    Host host = site.startAgentInCompany(openflow);
+    Peer before = site.surveyed(1, CAPACITY);
+    Path fence = folder.resolve("disk/fence");
+    Path kept = Files.move(fence, folder.resolve("kept"));
+    Files.createDirectory(fence);
+    before.ask(survey(2, CAPACITY));
+    await().atMost(Site.PATIENCE).until(() -> host.stateOf(Site.ID) == Station.State.FAILED);
+    Files.move(kept, fence, StandardCopyOption.REPLACE_EXISTING);
+
+    site.surveyed(2, CAPACITY);
+  }
+
+  @Test
+  void anAgentThatHasFailedSinceItsStartYieldsToOneThatCameMeanwhile() throws Exception {
+    EventLoopGroup loops = Endpoint.newLoops(1, "stranger");
+    site.own(loops::shutdownGracefully);
+    site.own(SwitchClient.connect(loops, openflow).join())
+        .send(FlowMod.add(new Flow(0, 0, 0, Match.ANY, List.of())))
+        .join();
+    Host host = site.startAgentInCompany(openflow);
+    // It looks at the disk before it tries again.
+    for (Station.State state : List.of(Station.State.FAILED, Station.State.STARTING)) {
+      await().atMost(Site.PATIENCE).pollInterval(Duration.ofMillis(1)).until(() -> host.stateOf(Site.ID) == state);
+    }
+    var successor = new FenceFile(folder.resolve("disk"));
+    site.own(successor::leave);
+    successor.storeGeneration(1);
+
+    await().atMost(Site.PATIENCE).until(() -> host.stateOf(Site.ID) == Station.State.DEMOTED);
   }
 }

@@ -56,14 +56,28 @@ final class Site implements AutoCloseable {
 
   /** Its slow cycle never comes round, so it must learn of foreign writes from its switch. */
   Host startAgent(Endpoint openflow, List<ControllerAddress> controllers) {
-    var assignment =
-        new Assignment(
-            new SwitchAddress(ID, openflow, Optional.empty()),
-            new Controllers(controllers, false),
-            Credentials.load(folder, Identity.agent(ID.value())).forDialingControllers(),
-            new FenceFile(folder.resolve("disk")));
-    Host host = own(new Host(List.of(assignment), witness, Duration.ofDays(365)));
-    host.start(ID);
+    return start(List.of(assignment(ID, openflow, controllers)));
+  }
+
+  /** Its process has another agent too, which waits for its switch for ever. */
+  Host startAgentInCompany(Endpoint openflow) {
+    var absent = new Endpoint.Unix(folder.resolve("absent"));
+    List<ControllerAddress> controllers = List.of(controller.address());
+    return start(
+        List.of(assignment(ID, openflow, controllers), assignment(new SwitchId("leaf-2"), absent, controllers)));
+  }
+
+  private Assignment assignment(SwitchId id, Endpoint openflow, List<ControllerAddress> controllers) {
+    return new Assignment(
+        new SwitchAddress(id, openflow, Optional.empty()),
+        new Controllers(controllers, false),
+        Credentials.load(folder, Identity.agent(ID.value())).forDialingControllers(),
+        new FenceFile(folder.resolve("disk")));
+  }
+
+  private Host start(List<Assignment> assignments) {
+    Host host = own(new Host(assignments, witness, Duration.ofDays(365)));
+    host.switches().forEach(host::start);
     return host;
   }
 
