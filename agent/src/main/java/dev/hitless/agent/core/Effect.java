@@ -29,8 +29,14 @@ public sealed interface Effect {
   /**
    * Deletes the foreign entries, then applies the rest as one atomic bundle. Answered by {@link
    * Event.Applied} or {@link Event.Refused}.
+   *
+   * @param mayUsePages whether every later agent will understand {@link Pages} in the cookies
    */
-  record Apply(List<FlowMod> bundle, List<ForeignFlow> foreign) implements Request {}
+  record Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, boolean mayUsePages) implements Request {
+    public Apply(List<FlowMod> bundle, List<ForeignFlow> foreign) {
+      this(bundle, foreign, false);
+    }
+  }
 
   /**
    * Sets {@link Layout#limit} on each table, if the switch can. Answered by {@link

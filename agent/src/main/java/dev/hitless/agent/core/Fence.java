@@ -131,7 +131,7 @@ final class Fence {
     if (bundle.isEmpty()) {
       outbox.confirmMaster(() -> answer(batch));
     } else {
-      var apply = new Effect.Apply(bundle, List.of());
+      var apply = new Effect.Apply(bundle, List.of(), upkeep.mayUsePages());
       outbox.apply(apply, () -> answer(batch), error -> takeBack(batch, error));
     }
   }

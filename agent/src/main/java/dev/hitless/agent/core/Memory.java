@@ -12,8 +12,8 @@ import java.util.List;
  * @param generation the last that the agent has claimed. If any other agent has claimed a later
  *     one, that may have written, and this memory is void
  */
-record Memory(long generation, Tables tables, List<Flow> fixtures, int capacity) {
+record Memory(long generation, Tables tables, List<Flow> fixtures, int capacity, int level) {
   Memory under(long later) {
-    return new Memory(later, tables, fixtures, capacity);
+    return new Memory(later, tables, fixtures, capacity, level);
   }
 }

@@ -9,11 +9,11 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** A switch's part of the fabric. */
-record Settings(long revision, SortedSet<Integer> linkPorts, int capacity, DigestKey key) {
+record Settings(long revision, SortedSet<Integer> linkPorts, int capacity, DigestKey key, int level) {
   private static final int MOST_SHARDS = 1 << 16;
 
   Settings unrevised() {
-    return new Settings(-1, linkPorts, capacity, key);
+    return new Settings(-1, linkPorts, capacity, key, level);
   }
 
   static Settings of(Survey survey) {
@@ -21,7 +21,7 @@ record Settings(long revision, SortedSet<Integer> linkPorts, int capacity, Diges
         survey.getRevision(),
         new TreeSet<>(survey.getLinkPortsList()),
         survey.getCapacity(),
-        DigestKeys.read(survey.getDigestKey()));
+        DigestKeys.read(survey.getDigestKey()), survey.getLevel());
   }
 
   static boolean isSensible(Survey survey) {

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.agent.pipeline.Fixtures;
 import dev.hitless.agent.pipeline.FlowDiff;
 import dev.hitless.agent.pipeline.MarkEntry;
@@ -49,6 +50,7 @@ final class Upkeep {
   private @Nullable Settings settings;
   private List<Flow> keptFixtures = List.of();
   private int capacity;
+  private int level;
   private int ruleLimit;
   private boolean limitsInDoubt;
   private int nextInCycle;
@@ -80,6 +82,11 @@ final class Upkeep {
     return ruleLimit;
   }
 
+  /** The release before would take such entries for damage, and have them all written again. */
+  boolean mayUsePages() {
+    return level >= FormatLevel.SECOND_RELEASE;
+  }
+
   /** It may be of a lost history, whose revisions the ledger has yet to reach. */
   void forgetRevision() {
     settings = settings().map(Settings::unrevised).orElse(null);
@@ -94,13 +101,14 @@ final class Upkeep {
   Optional<Memory> memory(long generation) {
     return capacity == 0
         ? Optional.empty()
-        : Optional.of(new Memory(generation, tables, fixtures(), capacity));
+        : Optional.of(new Memory(generation, tables, fixtures(), capacity, level));
   }
 
   /** Whatever the takeover found to be otherwise is drift. */
   void restore(Memory memory) {
     keep(memory.fixtures());
     capacity = memory.capacity();
+    level = memory.level();
     limitsInDoubt = true;
     suspicion.add(Part.FIXTURES);
     tables.revertTo(memory.tables()).forEach(suspicion::add);
@@ -117,6 +125,7 @@ final class Upkeep {
   boolean isNews(Settings offered) {
     return settings == null
         || settings.revision() < offered.revision()
+        || (settings.revision() == offered.revision() && settings.level() < offered.level())
         || !settings.key().equals(offered.key());
   }
 
@@ -125,6 +134,7 @@ final class Upkeep {
     Settings older = settings;
     settings = newer;
     capacity = newer.capacity();
+    level = newer.level();
     setLimits(
         () ->
             reread(
@@ -267,7 +277,7 @@ final class Upkeep {
           int entries = bundle.size() + foreign.size();
           if (entries > 0) {
             outbox.apply(
-                new Effect.Apply(bundle, foreign),
+                new Effect.Apply(bundle, foreign, mayUsePages()),
                 () -> onMended.accept(entries),
                 error -> onRefusal.accept(reading, error));
           }

@@ -1,5 +1,6 @@
 package dev.hitless.agent.device;
 
+import dev.hitless.agent.pipeline.Pages;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.pipeline.Layout;
@@ -150,7 +151,8 @@ public final class Device implements AutoCloseable {
 
   public CompletableFuture<Event.Reply> read(FlowFilter filter) {
     var dump = new FlowDump();
-    return client.dump(filter, dump).thenApply(_ -> new Event.FlowsRead(dump));
+    CompletableFuture<Void> read = vendor.stallsForDumps() ? new GentleDump(client, filter, dump).run() : client.dump(filter, dump);
+    return read.thenApply(_ -> new Event.FlowsRead(dump));
   }
 
   /**
@@ -204,9 +206,13 @@ public final class Device implements AutoCloseable {
   }
 
   public CompletableFuture<Event.Reply> apply(Effect.Apply apply) {
+    List<FlowMod> bundle =
+        apply.mayUsePages() && vendor.stallsForDumps()
+            ? apply.bundle().stream().map(Pages::spread).toList()
+            : apply.bundle();
     return orRefused(
         all(apply.foreign(), client::deleteForeign)
-            .thenCompose(_ -> commit(apply.bundle()))
+            .thenCompose(_ -> commit(bundle))
             .thenCompose(_ -> vendor.settle())
             .thenApply(_ -> new Event.Applied()));
   }

@@ -88,6 +88,11 @@ final class OpenVswitch implements Vendor {
   }
 
   @Override
+  public boolean stallsForDumps() {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<Void> settle() {
     return CompletableFuture.runAsync(this::purge, Thread::startVirtualThread);
   }

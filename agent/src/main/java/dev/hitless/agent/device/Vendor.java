@@ -11,6 +11,11 @@ interface Vendor extends AutoCloseable {
   /** Sets a table's limit if it can, and yields the limit that then holds. */
   CompletableFuture<Integer> limit(int table, int current, int wanted);
 
+  /** Whether it may stop forwarding while it answers a dump. */
+  default boolean stallsForDumps() {
+    return false;
+  }
+
   /** Keeps the switch from choosing another datapath id by itself. Returns at once. */
   default void pin(DatapathId datapath) {}
 

@@ -1,5 +1,6 @@
 package dev.hitless.agent.tables;
 
+import dev.hitless.agent.pipeline.Pages;
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.pipeline.SliceReader;
 import dev.hitless.openflow.flow.Flow;
@@ -67,7 +68,7 @@ public record Reading(
                   SliceReader.belongsToTenant(flow)
                       ? byTenant.computeIfAbsent(tenant, _ -> new ArrayList<>())
                       : unowned;
-              owner.add(flow);
+              owner.add(Pages.plain(flow));
             }
           }
 

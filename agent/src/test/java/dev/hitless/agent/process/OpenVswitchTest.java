@@ -1,5 +1,8 @@
 package dev.hitless.agent.process;
 
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.Order;
+import java.util.regex.Pattern;
 import static dev.hitless.agent.Examples.LINK;
 import static dev.hitless.agent.Examples.attachment;
 import static dev.hitless.agent.Examples.forwarding;
@@ -94,6 +97,41 @@ class OpenVswitchTest {
     assertThat(old.awaitFinished()).isTrue();
     assertThat(site.nextHello().ask(survey(1, CAPACITY)).join().getSurveyed()).isEqualTo(before);
     assertThat(peer.drifted).isNotDone();
+  }
+
+  /** The user-space datapath forwards nothing while it builds an answer. */
+  @Test
+  void aLargeSliceIsReadBackInSmallDumps() throws Exception {
+    int rules = 24_000;
+    Order.Builder survey = survey(1, rules);
+    survey.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE);
+    Host old = site.startAgent(ovs.openflow());
+    Peer peer = site.nextHello();
+    peer.ask(survey).join();
+    assertThat(peer.ask(write(1, 7, settled(1, forwarding(0, rules)))).join().hasWritten()).isTrue();
+    Surveyed before = peer.ask(survey).join().getSurveyed();
+    old.stop(Site.ID);
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    site.startAgent(tap.endpoint());
+
+    assertThat(site.nextHello().ask(survey).join().getSurveyed()).isEqualTo(before);
+    assertThat(tap.largestDump()).as("entries in one dump").isBetween(1, rules / 2);
+    assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  @Test
+  void cookiesAreAsTheReleaseBeforeWroteThemUntilTheLevelIsRaised() throws Exception {
+    site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    peer.ask(write(1, 7, settled(1, forwarding(0, 20)))).join();
+    Order.Builder raised = survey(2, CAPACITY);
+    raised.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE);
+    peer.ask(raised).join();
+    peer.ask(write(2, 8, settled(1, forwarding(0, 20)))).join();
+
+    assertThat(ofctl("dump-aggregate", "table=5,cookie=7/-1")).contains("flow_count=20");
+    assertThat(ofctl("dump-aggregate", "table=5,cookie=8/0xffffffff")).contains("flow_count=20");
+    assertThat(ofctl("dump-aggregate", "table=5,cookie=8/-1")).doesNotContain("flow_count=20");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.hitless.controller.identity;
 
+import dev.hitless.wire.agent.Hello;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.SwitchBinding;
 import dev.hitless.policy.DatapathId;
@@ -55,7 +56,19 @@ final class Refusals {
           "the tables of datapath %s belong to cluster %s, and this is cluster %s. %s If the switch is to join this cluster, stop its former agent and delete its flows"
               .formatted(datapath, claimant.cluster(), ledger.clusterId(), CORRECT));
     }
-    return asClone(claimant, binding);
+    return asClone(claimant, binding).or(() -> asTooOld(claimant, ledger.ownership().level()));
+  }
+
+  /** Only a hello names a level. */
+  private static Optional<TurnAway> asTooOld(Claimant claimant, int level) {
+    Hello hello = claimant.report.getHello();
+    if (hello.getLevel() == 0 || Integer.compareUnsigned(hello.getLevel(), level) >= 0) {
+      return Optional.empty();
+    }
+    return refuse(
+        Reason.OLDER_RELEASE,
+        "it knows format level %d, and the cluster is at %d. Start an agent of the controllers' release"
+            .formatted(hello.getLevel(), level));
   }
 
   private static Optional<TurnAway> asClone(Claimant claimant, SwitchBinding binding) {

@@ -76,6 +76,7 @@ public final class Surveys {
                 .filter(link -> !ledger.distrusts(link.getValue().peer().switchId()))
                 .map(Map.Entry::getKey)
                 .toList())
+        .setLevel(ledger.ownership().level())
         .setCapacity(spec.capacity())
         .setDigestKey(DigestKeys.write(ledger.digestKey(switchId)));
   }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
@@ -38,6 +39,7 @@ final class FakeAgent {
   boolean connected;
   boolean declinesSurveys;
   boolean declinesWrites;
+  int level = FormatLevel.SUPPORTED;
   int surveys;
   private DigestKey key = new DigestKey(0, 0);
   List<Integer> openLinks = List.of();
@@ -58,7 +60,7 @@ final class FakeAgent {
 
   Report hello() {
     var hello = Hello.newBuilder().setSwitch(claim.getSwitch()).setClaim(claim);
-    hello.addAllLinkPorts(openLinks);
+    hello.addAllLinkPorts(openLinks).setLevel(level);
     return Report.newBuilder().setHello(hello.setEpoch(epoch).setMark(mark)).build();
   }
 

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import dev.hitless.protocol.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.ledger.state.ControllerId;
@@ -45,6 +46,16 @@ class IdentityTest extends ThreeSwitches {
     assertCommitsReach(spare);
     assertThat(bench.agent(CORE).writes).isEmpty();
     assertThat(reasons(bench.agent(CORE))).containsOnly(Reason.WRONG_DATAPATH);
+  }
+
+  @Test
+  void anAgentThatDoesNotKnowTheClustersFormatLevelIsTurnedAway() {
+    bench.disconnect(CORE);
+    FakeAgent older = newcomer(CORE);
+    older.level = FormatLevel.SECOND_RELEASE - 1;
+    sayHello(older);
+
+    assertTurnedAway(older, Reason.OLDER_RELEASE);
   }
 
   @Test

@@ -1,0 +1,61 @@
+package dev.hitless.agent.device;
+
+import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.agent.pipeline.Pages;
+import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.wire.FlowDump;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Dumps large tables in pieces, with pauses. Open vSwitch builds a whole answer on its main thread,
+ * which in the user-space datapath forwards nothing meanwhile. See journal/large-dumps.md.
+ */
+record GentleDump(SwitchClient client, FlowFilter filter, FlowDump into) {
+  /** Tables up to this size are dumped whole, as they always were with no loss. */
+  private static final int SMALL_ENTRIES = 20_000;
+
+  private static final int ENTRIES_PER_PIECE = 8_000;
+
+  /** Rules that were written before there were pages are all on page 0, so that is no sample. */
+  private static final int SAMPLED_PAGE = 1;
+
+  /** Every request has the switch walk all its entries, so the ports need this after each. */
+  private static final Executor AFTER_A_PAUSE =
+      CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
+
+  CompletableFuture<Void> run() {
+    return client
+        .tableSizes()
+        .thenCompose(sizes -> isSmall(sizes) ? client.dump(filter, into) : inPieces());
+  }
+
+  private static boolean isSmall(Map<Integer, Integer> sizes) {
+    return Layout.TENANT_TABLES.stream().allMatch(table -> sizes.getOrDefault(table, 0) <= SMALL_ENTRIES);
+  }
+
+  private CompletableFuture<Void> inPieces() {
+    return client
+        .aggregate(Pages.piece(filter, SAMPLED_PAGE, Pages.COUNT))
+        .thenComposeAsync(sample -> dumpFrom(0, piecesFor(sample.flows() * Pages.COUNT)), AFTER_A_PAUSE);
+  }
+
+  private static int piecesFor(long entries) {
+    int pieces = 1;
+    while (pieces < Pages.COUNT && entries > (long) pieces * ENTRIES_PER_PIECE) {
+      pieces *= 2;
+    }
+    return pieces;
+  }
+
+  private CompletableFuture<Void> dumpFrom(int index, int pieces) {
+    return index == pieces
+        ? CompletableFuture.completedFuture(null)
+        : client
+            .dump(Pages.piece(filter, index, pieces), into)
+            .thenComposeAsync(_ -> dumpFrom(index + 1, pieces), AFTER_A_PAUSE);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.hitless.agent.pipeline;
+
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.FlowMod;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * Spreads a tenant's entries over pages, by a few bits of their cookies, so that a large slice can
+ * be dumped in pieces. A page means nothing else: an entry is as right on one as on any other.
+ */
+public final class Pages {
+  public static final int COUNT = 64;
+  private static final int SHIFT = 32;
+  private static final long MASK = (COUNT - 1L) << SHIFT;
+
+  private Pages() {}
+
+  public static FlowMod spread(FlowMod mod) {
+    if (mod instanceof FlowMod.Add(Flow flow) && hasRoom(flow)) {
+      long hash = HashCommon.murmurHash3((long) flow.match().hashCode() << 16 | flow.priority());
+      return FlowMod.add(withCookie(flow, flow.cookie() | (hash & MASK)));
+    }
+    return mod;
+  }
+
+  /** As it was before {@link #spread}. */
+  public static Flow plain(Flow flow) {
+    return (flow.cookie() & MASK) != 0 && hasRoom(flow) ? withCookie(flow, flow.cookie() & ~MASK) : flow;
+  }
+
+  /** One of that many pieces, a power of two. Every entry, whoever wrote it, is in exactly one. */
+  public static FlowFilter piece(FlowFilter whole, int index, int pieces) {
+    return whole.withCookie(
+        whole.cookie() | (long) index << SHIFT, whole.cookieMask() | (pieces - 1L) << SHIFT);
+  }
+
+  private static boolean hasRoom(Flow flow) {
+    return Layout.tenantOf(flow.cookie()) > 0 && flow.table() != Layout.VERSIONS;
+  }
+
+  private static Flow withCookie(Flow flow, long cookie) {
+    return new Flow(flow.table(), flow.priority(), cookie, flow.match(), flow.actions());
+  }
+}

@@ -1,0 +1,84 @@
+package dev.hitless.agent.process;
+
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.openflow.wire.Messages;
+import dev.hitless.openflow.wire.Multipart;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Passes one OpenFlow connection on, and counts the entries in the answer to each dump. */
+final class DumpTap implements AutoCloseable {
+  private static final int HEADER_BYTES = 8;
+  private static final int FIRST_ENTRY_AT = 16;
+
+  private final Map<Integer, Integer> entriesByRequest = new ConcurrentHashMap<>();
+  private final ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+  private final SocketChannel toSwitch;
+  private final Path socket;
+
+  private interface Copy {
+    void run() throws IOException;
+  }
+
+  DumpTap(Endpoint target, Path socket) throws IOException {
+    this.socket = socket;
+    toSwitch = SocketChannel.open(target.address());
+    server.bind(UnixDomainSocketAddress.of(socket));
+    start(
+        () -> {
+          try (SocketChannel toAgent = server.accept()) {
+            start(() -> pass(toAgent, toSwitch));
+            pass(toSwitch, toAgent);
+          }
+        });
+  }
+
+  Endpoint endpoint() {
+    return new Endpoint.Unix(socket);
+  }
+
+  int largestDump() {
+    return entriesByRequest.values().stream().reduce(0, Math::max);
+  }
+
+  private static void start(Copy copy) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            copy.run();
+          } catch (IOException closed) {
+            // Either end may close at any time.
+          }
+        });
+  }
+
+  private void pass(SocketChannel from, SocketChannel to) throws IOException {
+    var in = new DataInputStream(Channels.newInputStream(from));
+    while (from.isOpen()) {
+      long header = in.readLong();
+      var message = ByteBuffer.allocate((int) (header >>> 32) & 0xffff).putLong(0, header);
+      in.readFully(message.array(), HEADER_BYTES, message.limit() - HEADER_BYTES);
+      if (message.get(1) == Messages.MULTIPART_REPLY && message.getShort(HEADER_BYTES) == Multipart.FLOWS) {
+        for (int at = FIRST_ENTRY_AT; at < message.limit(); at += message.getShort(at)) {
+          entriesByRequest.merge((int) header, 1, Integer::sum);
+        }
+      }
+      to.write(message);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    toSwitch.close();
+  }
+}
