@@ -19,6 +19,9 @@ public final class Agent {
   /** Repair and re-reads get every this-many-th turn even if commits never let up. */
   private static final int TURNS_PER_BACKGROUND_TURN = 16;
 
+  /** Every part has had its turn by then, and a writer who keeps on must not keep the ports shut. */
+  private static final int MAX_MENDS_WITH_PORTS_SHUT = 4 * Part.COUNT;
+
   private final SwitchId id;
   private final Outbox outbox = new Outbox(() -> this.streams.tellOfDemotion());
   private final Tables tables = new Tables();
@@ -29,6 +32,8 @@ public final class Agent {
   private final Upkeep upkeep;
   private final Takeover takeover;
   private @Nullable Fence fence;
+  private boolean portsShut;
+  private int mendsWithPortsShut;
   private int urgentTurns;
   private boolean rereadWentLast;
 
@@ -53,6 +58,11 @@ public final class Agent {
     Optional<Memory> memory =
         fence == null ? takeover.memory() : upkeep.memory(takeover.tenure().stored());
     return new Agent(id, takeover.tenure(), memory.orElse(null), identification.served());
+  }
+
+  /** Whether it would put back what it had written, with no controller. */
+  public boolean remembers() {
+    return takeover.memory().isPresent();
   }
 
   /**
@@ -85,6 +95,7 @@ public final class Agent {
         identification.lookAgain();
       }
       case Event.Checked(boolean switchWasHeard) -> progress.check(switchWasHeard);
+      case Event.PortsShut _ -> portsShut = true;
       case Event.Demoted _ -> outbox.stopAsReplaced();
       case Event.Reply reply -> outbox.resume(reply);
     }
@@ -107,7 +118,9 @@ public final class Agent {
 
   /** From when it learns of a foreign write until that is mended, the agent does nothing else. */
   private void takeTurn(Fence fence) {
-    if (suspicion.exists()) {
+    if (portsShut && (!suspicion.exists() || ++mendsWithPortsShut > MAX_MENDS_WITH_PORTS_SHUT)) {
+      outbox.ask(new Effect.OpenPorts(), Event.Applied.class, _ -> portsShut = false);
+    } else if (suspicion.exists()) {
       upkeep.mendNext();
     } else if (streams.holdsReports()) {
       outbox.confirmMaster(streams::release);

@@ -44,6 +44,9 @@ public sealed interface Effect {
    */
   record SetLimits(int capacity) implements Request {}
 
+  /** Undoes {@link Event.PortsShut}. Answered by {@link Event.Applied}. */
+  record OpenPorts() implements Request {}
+
   /** Answered by {@link Event.DiskRead}, once what it reports is durable. */
   record ReadDisk() implements Request {}
 

@@ -36,6 +36,9 @@ public sealed interface Event {
   /** Somebody else wrote. Comes before the {@link Reply} to anything that the switch did later. */
   record TablesChanged(List<FlowUpdate> updates) implements Event {}
 
+  /** Some ports take no packets, because an agent has shut them for a restart of the switch. */
+  record PortsShut() implements Event {}
+
   /** The switch has another master. May come at any time, also in place of a {@link Reply}. */
   record Demoted() implements Event {}
 

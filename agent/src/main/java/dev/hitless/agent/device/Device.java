@@ -60,10 +60,17 @@ public final class Device implements AutoCloseable {
 
   /** Fails with {@link UnfitSwitchException} if the switch answers but has to be set up first. */
   public static CompletableFuture<Device> connect(EventLoopGroup loop, SwitchAddress address) {
+    return connect(loop, address, false);
+  }
+
+  /**
+   * @param mayShutPorts whether the agent could put saved flows right, should the switch have restarted
+   */
+  public static CompletableFuture<Device> connect(EventLoopGroup loop, SwitchAddress address, boolean mayShutPorts) {
     return SwitchClient.connect(loop, address.openflow())
         .exceptionally(Device::explain)
         .thenCompose(
-            client -> inspect(client, address).whenComplete((_, e) -> closeIfFailed(client, e)));
+            client -> inspect(client, address, mayShutPorts).whenComplete((_, e) -> closeIfFailed(client, e)));
   }
 
   private static SwitchClient explain(Throwable failure) {
@@ -74,7 +81,7 @@ public final class Device implements AutoCloseable {
     throw failure instanceof CompletionException known ? known : new CompletionException(failure);
   }
 
-  private static CompletableFuture<Device> inspect(SwitchClient client, SwitchAddress address) {
+  private static CompletableFuture<Device> inspect(SwitchClient client, SwitchAddress address, boolean mayShutPorts) {
     CompletableFuture<DatapathId> datapath = client.datapathId().thenApply(DatapathId::new);
     Consumer<String> giveUp =
         why -> {
@@ -87,7 +94,7 @@ public final class Device implements AutoCloseable {
             maker ->
                 maker.equals(BuiltIn.MANUFACTURER)
                     ? CompletableFuture.completedFuture(new BuiltIn(address.id(), client))
-                    : OpenVswitch.inspect(address, giveUp))
+                    : shutPorts(client, mayShutPorts).thenCompose(_ -> OpenVswitch.inspect(address, giveUp)))
         .thenCompose(
             vendor -> {
               client.closed().thenRun(vendor::close);
@@ -95,6 +102,11 @@ public final class Device implements AutoCloseable {
                   .tableLimits()
                   .thenCombine(datapath, (all, id) -> new Device(client, vendor, id, all, giveUp));
             });
+  }
+
+  /** Before anything else, because it races with the script that restores the flows. */
+  private static CompletableFuture<Void> shutPorts(SwitchClient client, boolean may) {
+    return may ? new PortGate(client).shutIfRestarted() : CompletableFuture.completedFuture(null);
   }
 
   private static void closeIfFailed(SwitchClient client, @Nullable Throwable failure) {
@@ -112,6 +124,25 @@ public final class Device implements AutoCloseable {
     return client
         .requestRole(Role.NO_CHANGE, 0)
         .thenApply(state -> state.generation() != RoleState.NO_GENERATION);
+  }
+
+  /** Whether it may come back from a restart with flows that were saved earlier. */
+  public boolean savesFlows() {
+    return vendor instanceof OpenVswitch;
+  }
+
+  /** By this agent or another, for a restart. */
+  public CompletableFuture<Boolean> arePortsShut() {
+    return savesFlows() ? new PortGate(client).isShut() : CompletableFuture.completedFuture(false);
+  }
+
+  public CompletableFuture<Event.Reply> openPorts() {
+    return new PortGate(client).open().thenCompose(_ -> vendor.settle()).thenApply(_ -> new Event.Applied());
+  }
+
+  /** Closes, for an agent that gives way. A successor of the release before would open no port. */
+  public void openPortsAndClose() {
+    new PortGate(client).open().whenComplete((_, _) -> close());
   }
 
   /** Has the switch keep its present datapath id, where it might otherwise choose another. */

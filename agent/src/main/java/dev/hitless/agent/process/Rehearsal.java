@@ -120,6 +120,7 @@ final class Rehearsal {
           Effect.ReplaceEpoch _,
           Effect.StoreGeneration _ ->
           new Event.Stored();
+      case Effect.OpenPorts _ -> new Event.Applied();
       case Effect.SetLimits(int capacity) -> new Event.LimitsSet(capacity);
       case Effect.Apply apply -> {
         ByteBuf wire = Unpooled.buffer();

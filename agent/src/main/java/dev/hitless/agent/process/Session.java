@@ -65,6 +65,8 @@ final class Session {
   private final CompletableFuture<End> ended = new CompletableFuture<>();
   private long lastRequestNanos;
   private long replyCount;
+  private boolean mayLookAtPorts = true;
+  private boolean foundPortsShut;
   private boolean closed;
 
   Session(
@@ -131,6 +133,7 @@ final class Session {
 
   /** Completes when the agent serves, has to wait for a controller, or never will serve. */
   CompletableFuture<Void> takeOver() {
+    lookAtPorts();
     decide(() -> agent.start(device.datapath(), RANDOM.nextLong()));
     return CompletableFuture.anyOf(serving, waiting).thenAccept(_ -> {});
   }
@@ -139,6 +142,23 @@ final class Session {
   private void check() {
     handle(new Event.Checked(device.takeHeard()));
     device.checkFragmentMode();
+    lookAtPorts();
+  }
+
+  /** Again and again, because an agent that was paused may shut them late. */
+  private void lookAtPorts() {
+    if (mayLookAtPorts && device.savesFlows()) {
+      mayLookAtPorts = false;
+      device.arePortsShut().thenAcceptAsync(
+          shut -> {
+            mayLookAtPorts = true;
+            foundPortsShut = shut;
+            if (shut) {
+              handle(new Event.PortsShut());
+            }
+          },
+          loop);
+    }
   }
 
   private void handle(Event event) {
@@ -185,6 +205,7 @@ final class Session {
       case Effect.ReadFlows(FlowFilter filter) -> device.read(filter);
       case Effect.RequestRole(Role role, long generation) -> device.requestRole(role, generation);
       case Effect.Apply apply -> device.apply(apply);
+      case Effect.OpenPorts _ -> device.openPorts();
       case Effect.SetLimits(int capacity) -> device.setLimits(capacity);
       case Effect.ReadDisk _ -> onDisk(fence::read);
       case Effect.StoreGeneration(long generation) ->
@@ -263,7 +284,11 @@ final class Session {
     } else {
       loop.schedule(links::close, linger.toMillis(), TimeUnit.MILLISECONDS);
     }
-    device.close();
+    if (foundPortsShut && !linger.isZero()) {
+      device.openPortsAndClose();
+    } else {
+      device.close();
+    }
     serving.complete(null);
   }
 }

@@ -1,5 +1,7 @@
 package dev.hitless.agent.process;
 
+import java.net.SocketException;
+import java.io.FileNotFoundException;
 import dev.hitless.agent.disk.FenceFile;
 import java.io.IOException;
 import java.util.Set;
@@ -22,6 +24,11 @@ import org.slf4j.LoggerFactory;
 final class Station {
   private static final Logger log = LoggerFactory.getLogger(Station.class);
   private static final long RECONNECT_MS = 100;
+
+  /** A restarted Open vSwitch must be reached before its saved flows are, for some ten seconds. */
+  private static final long EAGER_RECONNECT_MS = 2;
+
+  private static final int EAGER_RECONNECTS = 5_000;
   private static final long RETRY_MS = 2_000;
 
   enum State {
@@ -46,6 +53,8 @@ final class Station {
   private Agent agent;
   private @Nullable Session session;
   private boolean hasServed;
+  private boolean savesFlows;
+  private int eagerReconnects;
   private String complaint = "";
   private String failure = "";
 
@@ -69,7 +78,7 @@ final class Station {
 
   void connect() {
     if (state.isRunning()) {
-      Device.connect(loop, assignment.address()).whenCompleteAsync(this::connected, loop);
+      Device.connect(loop, assignment.address(), agent.remembers()).whenCompleteAsync(this::connected, loop);
     }
   }
 
@@ -92,6 +101,7 @@ final class Station {
       device.close();
     } else {
       complaint = "";
+      savesFlows = device.savesFlows();
       var fresh = new Session(assignment, facilities, loop, agent, device);
       session = fresh;
       fresh.ended().thenAccept(end -> ended(fresh, end));
@@ -138,7 +148,13 @@ final class Station {
       complaint = why;
       log.warn("Waiting for switch {}: {}", assignment.id(), why);
     }
-    reconnectSoon();
+    boolean isDown = cause instanceof SocketException || cause instanceof FileNotFoundException;
+    if (isDown && eagerReconnects > 0) {
+      eagerReconnects--;
+      loop.schedule(this::connect, EAGER_RECONNECT_MS, TimeUnit.MILLISECONDS);
+    } else {
+      reconnectSoon();
+    }
   }
 
   private void ended(Session old, Session.End end) {
@@ -148,6 +164,7 @@ final class Station {
         state = State.STARTING;
         assignment = assignment.with(old.links().controllers());
         agent = agent.afterReconnect();
+        eagerReconnects = savesFlows && agent.remembers() ? EAGER_RECONNECTS : 0;
         reconnectSoon();
       }
       case Session.End.Replaced _ -> yieldSwitch();

@@ -260,6 +260,7 @@ final class Rig {
           flowMods += apply.bundle().size();
           yield new Event.Applied();
         }
+        case Effect.OpenPorts _ -> new Event.Applied();
         case Effect.SetLimits _ -> new Event.LimitsSet(tables.limit(Layout.RULES));
         case Effect.ReadDisk _ ->
             new Event.DiskRead(

@@ -1,5 +1,6 @@
 package dev.hitless.agent.process;
 
+import java.nio.file.StandardCopyOption;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Order;
 import java.util.regex.Pattern;
@@ -265,6 +266,60 @@ class OpenVswitchTest {
   }
 
   @Test
+  void noPacketMeetsSavedFlowsBeforeTheAgentHasPutThemRight() throws Exception {
+    ovs.addPorts(List.of(LINK), Map.of());
+    site.startAgentInCompany(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    peer.ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    Path saved = Files.write(folder.resolve("saved"), flows());
+    peer.ask(write(1, 7, settled(2, forwarding(3, 9)))).join();
+    restartWith(saved);
+    await().alias("ports that are shut").atMost(Site.PATIENCE).until(() -> ports().contains("NO_RECV"));
+    // The agent gets no further than its disk, so the saved flows stay for as long as the test needs.
+    Path fence = folder.resolve("disk/fence");
+    Path kept = Files.move(fence, folder.resolve("kept"));
+    Files.createDirectory(fence);
+    ovs.vsctl("remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait");
+    SocketChannel link = connect(LINK);
+    send(link, tagged(2, 0));
+    await().atMost(Site.PATIENCE).until(() -> ofctl("dump-ports", "" + LINK).contains("rx pkts=1,"));
+
+    Files.move(kept, fence, StandardCopyOption.REPLACE_EXISTING);
+    site.nextHello();
+    send(link, tagged(MARKER_VERSION, 4));
+    assertThat(nextVersion(link)).as("the first packet to pass").isEqualTo(MARKER_VERSION);
+  }
+
+  @Test
+  void portsThatADeadAgentLeftShutAreOpenedAndAnOperatorsAreNot() throws Exception {
+    ovs.addPorts(List.of(1, LINK), Map.of());
+    Host old = site.startAgent(ovs.openflow());
+    site.surveyed(1, CAPACITY);
+    restartWith(Files.write(folder.resolve("saved"), flows()));
+    await().atMost(Site.PATIENCE).until(() -> ports().contains("NO_RECV"));
+    old.stop(Site.ID);
+    ofctl("mod-port", "1", "packet-in");
+    ovs.vsctl("remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait");
+    site.startAgent(ovs.openflow());
+    site.nextHello();
+
+    await().atMost(Site.PATIENCE).until(() -> !ports().contains("NO_PACKET_IN"));
+    assertThat(ports()).containsOnlyOnce("NO_RECV");
+  }
+
+  /** As ovs-ctl does, up to its last step. */
+  private void restartWith(Path saved) throws IOException {
+    ovs.powerOff();
+    ovs.vsctl("--no-wait", "set", "Open_vSwitch", ".", "other_config:flow-restore-wait=true");
+    ovs.powerOn();
+    ofctl("replace-flows", saved.toString());
+  }
+
+  private String ports() throws IOException {
+    return ofctl("dump-ports-desc");
+  }
+
+  @Test
   void theFloodingThatAnotherFailModeBringsIsUndone() throws Exception {
     site.startAgent(ovs.openflow());
     site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
@@ -471,12 +526,10 @@ class OpenVswitchTest {
     return ofctl("dump-flows", "--no-stats").lines().collect(Collectors.toSet());
   }
 
-  private String ofctl(String command, String flow) throws IOException {
-    Process ofctl =
-        new ProcessBuilder(
-                "ovs-ofctl", "-O", "OpenFlow14", command, ovs.openflow().toString(), flow)
-            .redirectErrorStream(true)
-            .start();
+  private String ofctl(String command, String... arguments) throws IOException {
+    var words = new ArrayList<>(List.of("ovs-ofctl", "-O", "OpenFlow14", command, ovs.openflow().toString()));
+    words.addAll(List.of(arguments));
+    Process ofctl = new ProcessBuilder(words).redirectErrorStream(true).start();
     String output = new String(ofctl.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(ofctl.onExit().join().exitValue()).as(output).isZero();
     return output;

@@ -1,5 +1,8 @@
 package dev.hitless.openflow.connection;
 
+import dev.hitless.openflow.flow.PortState;
+import dev.hitless.openflow.wire.PortCodec;
+import java.util.ArrayList;
 import static dev.hitless.openflow.wire.Messages.FACTORY;
 
 import dev.hitless.openflow.flow.FlowFilter;
@@ -189,6 +192,18 @@ public final class SwitchClient implements AutoCloseable {
   public CompletableFuture<FragmentMode> setFragmentMode(FragmentMode mode) {
     return confirm((out, xid) -> SwitchConfigCodec.write(out, Messages.SET_CONFIG, xid, mode))
         .thenCompose(_ -> fragmentMode());
+  }
+
+  /** The built-in switch doesn't offer this. */
+  public CompletableFuture<List<PortState>> ports() {
+    var ports = new ArrayList<PortState>();
+    return stream(PortCodec::writeRequest, part -> ports.addAll(PortCodec.readPorts(part)))
+        .thenApply(_ -> ports);
+  }
+
+  /** Sets the bits of the mask in the port's configuration. */
+  public CompletableFuture<Void> configure(PortState port, int config, int mask) {
+    return confirm((out, xid) -> PortCodec.writeChange(out, xid, port, config, mask));
   }
 
   public CompletableFuture<Long> datapathId() {

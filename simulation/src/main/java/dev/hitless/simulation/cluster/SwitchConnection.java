@@ -185,6 +185,7 @@ final class SwitchConnection {
           site.apply(this, apply.bundle());
           yield new Event.Applied();
         }
+        case Effect.OpenPorts() -> new Event.Applied();
         case Effect.SetLimits(int capacity) -> setLimits(capacity);
         case Effect.ReadDisk() -> site.readDisk(agent);
         case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> site.replaceEpoch(stray, next);
