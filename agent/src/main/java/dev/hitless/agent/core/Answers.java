@@ -67,14 +67,14 @@ final class Answers {
     return declined(full ? Declined.Cause.FULL : Declined.Cause.FAILED, "answered: " + error);
   }
 
-  static Report.Builder echoed(Epoch epoch, Mark mark, int used, int capacity) {
+  static Report.Builder echoed(Epoch epoch, Mark mark, int used, int capacity, boolean unsurveyed) {
     return Report.newBuilder()
         .setEchoed(
             Echoed.newBuilder()
                 .setEpoch(epoch.value())
                 .setMark(mark)
                 .setUsed(used)
-                .setCapacity(capacity));
+                .setCapacity(capacity).setUnsurveyed(unsurveyed));
   }
 
   static Report.Builder surveyed(Survey survey, Tables tables) {

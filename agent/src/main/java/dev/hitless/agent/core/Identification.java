@@ -259,7 +259,7 @@ final class Identification {
     for (Asked each : asked) {
       send(
           each.inbox(),
-          Answers.echoed(Epoch.NONE, Mark.getDefaultInstance(), 0, 0)
+          Answers.echoed(Epoch.NONE, Mark.getDefaultInstance(), 0, 0, true)
               .setId(each.order().getId())
               .build());
     }

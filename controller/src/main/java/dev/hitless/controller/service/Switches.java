@@ -1,5 +1,6 @@
 package dev.hitless.controller.service;
 
+import dev.hitless.policy.Epoch;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
@@ -59,7 +60,7 @@ final class Switches {
   private SwitchList askAll() {
     List<SwitchStatus.Builder> all =
         desk.read(ledger -> recorded(ledger, ledger.fabric().switches()));
-    Map<SwitchId, Echoed> echoes = echo(agents.all());
+    Map<SwitchId, Echoed> echoes = caughtUp(echo(agents.all()));
     var list = SwitchList.newBuilder();
     all.forEach(status -> list.addSwitches(observed(status, echoes)));
     return list.build();
@@ -68,7 +69,7 @@ final class Switches {
   SwitchStatus get(Principal caller, String name) {
     var id = new SwitchId(name);
     SwitchStatus.Builder status = recorded(id);
-    observed(status, echo(agents.find(id).stream().toList()));
+    observed(status, caughtUp(echo(agents.find(id).stream().toList())));
     Paging.tenantsOn(desk, id)
         .filter(tenant -> tenant.committed().sliceOn(id).ruleCount() > 0)
         .filter(tenant -> caller.sees(tenant.id().value()))
@@ -156,6 +157,26 @@ final class Switches {
 
   private static String text(DatapathId datapath) {
     return datapath.equals(DatapathId.NONE) ? "" : datapath.toString();
+  }
+
+  /**
+   * An agent with an old or empty disk has lost its fence until its first survey, and counts as
+   * unreachable for that moment. A switch that is held or quarantined gets none, and is shown as it is.
+   */
+  private Map<SwitchId, Echoed> caughtUp(Map<SwitchId, Echoed> echoes) {
+    var unsurveyed = new HashMap<>(echoes);
+    unsurveyed.values().removeIf(echoed -> !echoed.getUnsurveyed());
+    if (!unsurveyed.isEmpty()) {
+      desk.read(ledger -> unsurveyed.entrySet().stream().filter(each -> isBehind(each.getKey(), each.getValue(), ledger)).toList())
+          .forEach(each -> echoes.remove(each.getKey()));
+    }
+    return echoes;
+  }
+
+  private static boolean isBehind(SwitchId id, Echoed echoed, Ledger ledger) {
+    return new Epoch(echoed.getEpoch()).isBefore(ledger.ownership().epoch())
+        && !ledger.quarantines().isHeld()
+        && !ledger.quarantines().current().containsKey(id);
   }
 
   private SwitchStatus.Builder observed(SwitchStatus.Builder status, Map<SwitchId, Echoed> echoes) {
