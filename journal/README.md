@@ -153,3 +153,4 @@ a commit of this repository. Read the first two entries first.
 - [A lone voter dropped commits after a zeroed sector (K19)](zeroed-sector-of-a-lone-voter.md)
 - [A silent name server cut an agent from all controllers (S7)](slow-names.md)
 - [An agent that had failed once stayed dead in a shared process (S8)](failed-agents.md)
+- [The documented set-up wiped another program's tables (K16)](set-up-wiped-a-bridge.md)

@@ -166,7 +166,7 @@ final class Takeover {
       outbox.stop(
           new Effect.Unfit(
               ("tables 0 to %d hold %d entries that no agent wrote. An agent needs those tables for"
-                      + " itself and wipes none: delete the entries, or move them to later tables")
+                      + " itself and wipes none: delete the entries, or give the agent another bridge")
                   .formatted(Layout.TABLE_COUNT - 1, strays)));
     } else if (identification.permits(disk.cluster(), this::chooseGeneration)) {
       if (disk.successor() != Successor.NONE || hasNewerMark()) {

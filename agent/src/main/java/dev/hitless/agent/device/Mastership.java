@@ -18,7 +18,7 @@ final class Mastership {
   private static final String USURPED =
       "a connection that is no agent has taken the master's role, which the agent now takes back."
           + " Stop that program; for a controller of Open vSwitch, run: ovs-vsctl del-controller"
-          + " BRIDGE";
+          + " BRIDGE (this clears all its tables)";
 
   private final SwitchClient client;
   private volatile long claimed;

@@ -1,5 +1,6 @@
 package dev.hitless.agent.process;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import dev.hitless.agent.disk.FenceFile;
@@ -296,10 +297,10 @@ class HostTest {
     Peer before = site.surveyed(1, CAPACITY);
     Path fence = folder.resolve("disk/fence");
     Path kept = Files.move(fence, folder.resolve("kept"));
-    Files.createDirectory(fence);
+    Files.createSymbolicLink(fence, folder);
     before.ask(survey(2, CAPACITY));
     await().atMost(Site.PATIENCE).until(() -> host.stateOf(Site.ID) == Station.State.FAILED);
-    Files.move(kept, fence, StandardCopyOption.REPLACE_EXISTING);
+    Files.move(kept, fence, StandardCopyOption.ATOMIC_MOVE);
 
     site.surveyed(2, CAPACITY);
   }
@@ -312,14 +313,16 @@ class HostTest {
         .send(FlowMod.add(new Flow(0, 0, 0, Match.ANY, List.of())))
         .join();
     Host host = site.startAgentInCompany(openflow);
-    // It looks at the disk before it tries again.
-    for (Station.State state : List.of(Station.State.FAILED, Station.State.STARTING)) {
-      await().atMost(Site.PATIENCE).pollInterval(Duration.ofMillis(1)).until(() -> host.stateOf(Site.ID) == state);
-    }
-    var successor = new FenceFile(folder.resolve("disk"));
-    site.own(successor::leave);
-    successor.storeGeneration(1);
+    await().atMost(Site.PATIENCE).until(() -> host.stateOf(Site.ID) == Station.State.FAILED);
 
-    await().atMost(Site.PATIENCE).until(() -> host.stateOf(Site.ID) == Station.State.DEMOTED);
+    // The first may come before it has looked at the disk, and so pass for a predecessor.
+    var generation = new AtomicLong();
+    await().atMost(Site.PATIENCE).pollInterval(Duration.ofSeconds(1)).until(
+        () -> {
+          var successor = new FenceFile(folder.resolve("disk"));
+          site.own(successor::leave);
+          successor.storeGeneration(generation.incrementAndGet());
+          return host.stateOf(Site.ID) == Station.State.DEMOTED;
+        });
   }
 }

@@ -274,17 +274,17 @@ class OpenVswitchTest {
     Path saved = Files.write(folder.resolve("saved"), flows());
     peer.ask(write(1, 7, settled(2, forwarding(3, 9)))).join();
     restartWith(saved);
-    await().alias("ports that are shut").atMost(Site.PATIENCE).until(() -> ports().contains("NO_RECV"));
+    awaitShutPorts(2);
     // The agent gets no further than its disk, so the saved flows stay for as long as the test needs.
     Path fence = folder.resolve("disk/fence");
     Path kept = Files.move(fence, folder.resolve("kept"));
-    Files.createDirectory(fence);
+    Files.createSymbolicLink(fence, folder);
     ovs.vsctl("remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait");
     SocketChannel link = connect(LINK);
     send(link, tagged(2, 0));
     await().atMost(Site.PATIENCE).until(() -> ofctl("dump-ports", "" + LINK).contains("rx pkts=1,"));
 
-    Files.move(kept, fence, StandardCopyOption.REPLACE_EXISTING);
+    Files.move(kept, fence, StandardCopyOption.ATOMIC_MOVE);
     site.nextHello();
     send(link, tagged(MARKER_VERSION, 4));
     assertThat(nextVersion(link)).as("the first packet to pass").isEqualTo(MARKER_VERSION);
@@ -296,7 +296,7 @@ class OpenVswitchTest {
     Host old = site.startAgent(ovs.openflow());
     site.surveyed(1, CAPACITY);
     restartWith(Files.write(folder.resolve("saved"), flows()));
-    await().atMost(Site.PATIENCE).until(() -> ports().contains("NO_RECV"));
+    awaitShutPorts(3);
     old.stop(Site.ID);
     ofctl("mod-port", "1", "packet-in");
     ovs.vsctl("remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait");
@@ -313,6 +313,11 @@ class OpenVswitchTest {
     ovs.vsctl("--no-wait", "set", "Open_vSwitch", ".", "other_config:flow-restore-wait=true");
     ovs.powerOn();
     ofctl("replace-flows", saved.toString());
+  }
+
+  /** The bridge's own port is one of them. */
+  private void awaitShutPorts(int count) {
+    await().atMost(Site.PATIENCE).until(() -> ports().lines().filter(line -> line.contains("NO_RECV")).count() == count);
   }
 
   private String ports() throws IOException {
@@ -443,6 +448,22 @@ class OpenVswitchTest {
           parts.get((int) Probe.idOf(in.readNBytes(in.readUnsignedShort())).orElseThrow()));
     } while (passed.getFirst() != Probe.Part.WHOLE);
     return passed.subList(1, passed.size());
+  }
+
+  @Test
+  void theDocumentedSetUpKeepsTheFlowsInOtherTables() throws Exception {
+    ovs.vsctl("set-controller", PrivateOvs.BRIDGE, "unix:" + folder.resolve("former"));
+    ofctl("add-flow", "table=20,in_port=1,actions=output:2");
+    String page = Files.readString(Path.of("../docs/agent.md"));
+    String commands = page.substring(page.indexOf("2. Set the bridge up")).split("```", 3)[1];
+    var shell = new ProcessBuilder("sh", "-ec", commands).directory(folder.toFile()).redirectErrorStream(true);
+    shell.environment().put("OVS_RUNDIR", folder.toString());
+    Process run = shell.start();
+    String output = new String(run.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(run.waitFor()).as(output).isZero();
+
+    assertThat(ovs.vsctl("get-controller", PrivateOvs.BRIDGE)).isBlank();
+    assertThat(ofctl("dump-flows", "table=20")).contains("output:2");
   }
 
   @Test
