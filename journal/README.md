@@ -154,3 +154,6 @@ a commit of this repository. Read the first two entries first.
 - [A silent name server cut an agent from all controllers (S7)](slow-names.md)
 - [An agent that had failed once stayed dead in a shared process (S8)](failed-agents.md)
 - [The documented set-up wiped another program's tables (K16)](set-up-wiped-a-bridge.md)
+- [Reading a large slice stopped Open vSwitch's forwarding (S3)](large-dumps.md)
+- [Saved flows mixed versions after `ovs-ctl restart` (K7)](saved-flows.md)
+- [A switch's epoch went back in the API (U6)](epoch-went-back.md)

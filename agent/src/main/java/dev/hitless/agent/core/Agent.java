@@ -19,7 +19,9 @@ public final class Agent {
   /** Repair and re-reads get every this-many-th turn even if commits never let up. */
   private static final int TURNS_PER_BACKGROUND_TURN = 16;
 
-  /** Every part has had its turn by then, and a writer who keeps on must not keep the ports shut. */
+  /**
+   * Every part has had its turn by then, and a writer who keeps on must not keep the ports shut.
+   */
   private static final int MAX_MENDS_WITH_PORTS_SHUT = 4 * Part.COUNT;
 
   private final SwitchId id;

@@ -74,7 +74,8 @@ final class Answers {
                 .setEpoch(epoch.value())
                 .setMark(mark)
                 .setUsed(used)
-                .setCapacity(capacity).setUnsurveyed(unsurveyed));
+                .setCapacity(capacity)
+                .setUnsurveyed(unsurveyed));
   }
 
   static Report.Builder surveyed(Survey survey, Tables tables) {

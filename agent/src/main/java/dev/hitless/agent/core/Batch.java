@@ -98,7 +98,13 @@ final class Batch {
       return Answers.fenced(epoch, tables.mark());
     }
     return switch (order.getKindCase()) {
-      case ECHO -> Answers.echoed(epoch, tables.mark(), tables.usage().rules(), upkeep.ruleLimit(), upkeep.settings().isEmpty());
+      case ECHO ->
+          Answers.echoed(
+              epoch,
+              tables.mark(),
+              tables.usage().rules(),
+              upkeep.ruleLimit(),
+              upkeep.settings().isEmpty());
       case SURVEY -> Answers.surveyed(order.getSurvey(), tables);
       case LIST_SLICES -> Answers.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite(), order.getMark());

@@ -32,7 +32,8 @@ public sealed interface Effect {
    *
    * @param mayUsePages whether every later agent will understand {@link Pages} in the cookies
    */
-  record Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, boolean mayUsePages) implements Request {
+  record Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, boolean mayUsePages)
+      implements Request {
     public Apply(List<FlowMod> bundle, List<ForeignFlow> foreign) {
       this(bundle, foreign, false);
     }

@@ -9,7 +9,8 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** A switch's part of the fabric. */
-record Settings(long revision, SortedSet<Integer> linkPorts, int capacity, DigestKey key, int level) {
+record Settings(
+    long revision, SortedSet<Integer> linkPorts, int capacity, DigestKey key, int level) {
   private static final int MOST_SHARDS = 1 << 16;
 
   Settings unrevised() {
@@ -21,7 +22,8 @@ record Settings(long revision, SortedSet<Integer> linkPorts, int capacity, Diges
         survey.getRevision(),
         new TreeSet<>(survey.getLinkPortsList()),
         survey.getCapacity(),
-        DigestKeys.read(survey.getDigestKey()), survey.getLevel());
+        DigestKeys.read(survey.getDigestKey()),
+        survey.getLevel());
   }
 
   static boolean isSensible(Survey survey) {

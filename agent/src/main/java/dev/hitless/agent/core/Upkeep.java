@@ -1,6 +1,5 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.agent.pipeline.Fixtures;
 import dev.hitless.agent.pipeline.FlowDiff;
 import dev.hitless.agent.pipeline.MarkEntry;
@@ -12,6 +11,7 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.FormatLevel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;

@@ -1,9 +1,9 @@
 package dev.hitless.agent.device;
 
-import dev.hitless.agent.pipeline.Pages;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.agent.pipeline.Pages;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
@@ -64,13 +64,17 @@ public final class Device implements AutoCloseable {
   }
 
   /**
-   * @param mayShutPorts whether the agent could put saved flows right, should the switch have restarted
+   * @param mayShutPorts whether the agent could put saved flows right, should the switch have
+   *     restarted
    */
-  public static CompletableFuture<Device> connect(EventLoopGroup loop, SwitchAddress address, boolean mayShutPorts) {
+  public static CompletableFuture<Device> connect(
+      EventLoopGroup loop, SwitchAddress address, boolean mayShutPorts) {
     return SwitchClient.connect(loop, address.openflow())
         .exceptionally(Device::explain)
         .thenCompose(
-            client -> inspect(client, address, mayShutPorts).whenComplete((_, e) -> closeIfFailed(client, e)));
+            client ->
+                inspect(client, address, mayShutPorts)
+                    .whenComplete((_, e) -> closeIfFailed(client, e)));
   }
 
   private static SwitchClient explain(Throwable failure) {
@@ -81,7 +85,8 @@ public final class Device implements AutoCloseable {
     throw failure instanceof CompletionException known ? known : new CompletionException(failure);
   }
 
-  private static CompletableFuture<Device> inspect(SwitchClient client, SwitchAddress address, boolean mayShutPorts) {
+  private static CompletableFuture<Device> inspect(
+      SwitchClient client, SwitchAddress address, boolean mayShutPorts) {
     CompletableFuture<DatapathId> datapath = client.datapathId().thenApply(DatapathId::new);
     Consumer<String> giveUp =
         why -> {
@@ -94,7 +99,8 @@ public final class Device implements AutoCloseable {
             maker ->
                 maker.equals(BuiltIn.MANUFACTURER)
                     ? CompletableFuture.completedFuture(new BuiltIn(address.id(), client))
-                    : shutPorts(client, mayShutPorts).thenCompose(_ -> OpenVswitch.inspect(address, giveUp)))
+                    : shutPorts(client, mayShutPorts)
+                        .thenCompose(_ -> OpenVswitch.inspect(address, giveUp)))
         .thenCompose(
             vendor -> {
               client.closed().thenRun(vendor::close);
@@ -137,7 +143,10 @@ public final class Device implements AutoCloseable {
   }
 
   public CompletableFuture<Event.Reply> openPorts() {
-    return new PortGate(client).open().thenCompose(_ -> vendor.settle()).thenApply(_ -> new Event.Applied());
+    return new PortGate(client)
+        .open()
+        .thenCompose(_ -> vendor.settle())
+        .thenApply(_ -> new Event.Applied());
   }
 
   /** Closes, for an agent that gives way. A successor of the release before would open no port. */
@@ -182,7 +191,10 @@ public final class Device implements AutoCloseable {
 
   public CompletableFuture<Event.Reply> read(FlowFilter filter) {
     var dump = new FlowDump();
-    CompletableFuture<Void> read = vendor.stallsForDumps() ? new GentleDump(client, filter, dump).run() : client.dump(filter, dump);
+    CompletableFuture<Void> read =
+        vendor.stallsForDumps()
+            ? new GentleDump(client, filter, dump).run()
+            : client.dump(filter, dump);
     return read.thenApply(_ -> new Event.FlowsRead(dump));
   }
 

@@ -7,8 +7,8 @@ import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.wire.FlowDump;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Dumps large tables in pieces, with pauses. Open vSwitch builds a whole answer on its main thread,
@@ -23,9 +23,7 @@ record GentleDump(SwitchClient client, FlowFilter filter, FlowDump into) {
   /** Rules that were written before there were pages are all on page 0, so that is no sample. */
   private static final int SAMPLED_PAGE = 1;
 
-  /** Every request has the switch walk all its entries, so the ports need this after each. */
-  private static final Executor AFTER_A_PAUSE =
-      CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   CompletableFuture<Void> run() {
     return client
@@ -34,13 +32,13 @@ record GentleDump(SwitchClient client, FlowFilter filter, FlowDump into) {
   }
 
   private static boolean isSmall(Map<Integer, Integer> sizes) {
-    return Layout.TENANT_TABLES.stream().allMatch(table -> sizes.getOrDefault(table, 0) <= SMALL_ENTRIES);
+    return Layout.TENANT_TABLES.stream()
+        .allMatch(table -> sizes.getOrDefault(table, 0) <= SMALL_ENTRIES);
   }
 
   private CompletableFuture<Void> inPieces() {
-    return client
-        .aggregate(Pages.piece(filter, SAMPLED_PAGE, Pages.COUNT))
-        .thenComposeAsync(sample -> dumpFrom(0, piecesFor(sample.flows() * Pages.COUNT)), AFTER_A_PAUSE);
+    return withPause(() -> client.aggregate(Pages.piece(filter, SAMPLED_PAGE, Pages.COUNT)))
+        .thenCompose(sample -> dumpFrom(0, piecesFor(sample.flows() * Pages.COUNT)));
   }
 
   private static int piecesFor(long entries) {
@@ -54,8 +52,20 @@ record GentleDump(SwitchClient client, FlowFilter filter, FlowDump into) {
   private CompletableFuture<Void> dumpFrom(int index, int pieces) {
     return index == pieces
         ? CompletableFuture.completedFuture(null)
-        : client
-            .dump(Pages.piece(filter, index, pieces), into)
-            .thenComposeAsync(_ -> dumpFrom(index + 1, pieces), AFTER_A_PAUSE);
+        : withPause(() -> client.dump(Pages.piece(filter, index, pieces), into))
+            .thenCompose(_ -> dumpFrom(index + 1, pieces));
+  }
+
+  /** Each request has the switch walk all its entries. Then its ports get as much time. */
+  private static <T> CompletableFuture<T> withPause(Supplier<CompletableFuture<T>> request) {
+    long start = System.nanoTime();
+    return request
+        .get()
+        .thenCompose(
+            answer -> {
+              long pause = Math.min(System.nanoTime() - start, MAX_PAUSE_NANOS);
+              return new CompletableFuture<T>()
+                  .completeOnTimeout(answer, pause, TimeUnit.NANOSECONDS);
+            });
   }
 }

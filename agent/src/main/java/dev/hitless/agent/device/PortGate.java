@@ -14,7 +14,9 @@ import java.util.function.Predicate;
  * flows. A restore of flows leaves the ports' configuration alone.
  */
 record PortGate(SwitchClient client) {
-  /** The second bit has no effect here, and tells these ports from any that an operator has shut. */
+  /**
+   * The second bit has no effect here, and tells these ports from any that an operator has shut.
+   */
   private static final int SHUT = PortState.NO_RECV | PortState.NO_PACKET_IN;
 
   /** A switch that has had a master since it started may be forwarding rightly. */
@@ -48,7 +50,11 @@ record PortGate(SwitchClient client) {
                 CompletableFuture.allOf(
                     ports.stream()
                         .filter(which)
-                        .map(port -> client.configure(port, config, SHUT).exceptionally(PortGate::passOverRefusal))
+                        .map(
+                            port ->
+                                client
+                                    .configure(port, config, SHUT)
+                                    .exceptionally(PortGate::passOverRefusal))
                         .toArray(CompletableFuture[]::new)));
   }
 

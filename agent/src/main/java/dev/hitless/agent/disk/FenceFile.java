@@ -110,7 +110,9 @@ public final class FenceFile {
     var claimants = new ArrayList<Long>();
     Event.DiskRead values = readValues(claimants);
     Set<Long> running = runningAmong(claimants);
-    return expectsOwnLine ? values.with(Successor.of(presence.name(), claimants, running::contains)) : values;
+    return expectsOwnLine
+        ? values.with(Successor.of(presence.name(), claimants, running::contains))
+        : values;
   }
 
   /** A number for each other agent that has stored a generation, and may still run. */

@@ -1,7 +1,5 @@
 package dev.hitless.agent.link;
 
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import dev.hitless.agent.core.Event;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Reports;
@@ -10,6 +8,8 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

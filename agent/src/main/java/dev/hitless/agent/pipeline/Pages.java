@@ -26,7 +26,9 @@ public final class Pages {
 
   /** As it was before {@link #spread}. */
   public static Flow plain(Flow flow) {
-    return (flow.cookie() & MASK) != 0 && hasRoom(flow) ? withCookie(flow, flow.cookie() & ~MASK) : flow;
+    return (flow.cookie() & MASK) != 0 && hasRoom(flow)
+        ? withCookie(flow, flow.cookie() & ~MASK)
+        : flow;
   }
 
   /** One of that many pieces, a power of two. Every entry, whoever wrote it, is in exactly one. */

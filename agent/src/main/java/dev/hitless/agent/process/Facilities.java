@@ -1,8 +1,8 @@
 package dev.hitless.agent.process;
 
-import dev.hitless.agent.link.Names;
 import dev.hitless.agent.disk.Witness;
 import dev.hitless.agent.link.ConnectWait;
+import dev.hitless.agent.link.Names;
 import dev.hitless.agent.link.Redialer;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;

@@ -1,15 +1,15 @@
 package dev.hitless.agent.process;
 
-import dev.hitless.agent.link.Names;
-import java.net.InetAddress;
 import dev.hitless.agent.disk.Witness;
 import dev.hitless.agent.link.ConnectWait;
+import dev.hitless.agent.link.Names;
 import dev.hitless.agent.link.Redialer;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.policy.SwitchId;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -59,7 +59,14 @@ final class Host implements AutoCloseable {
     var redialer = new Redialer(linkLoops, assignments.size());
     facilities =
         new Facilities(
-            disk, linkLoops, redialer, new Names(InetAddress::getByName), new ConnectWait(), witness, rereadPeriod, rehearsed);
+            disk,
+            linkLoops,
+            redialer,
+            new Names(InetAddress::getByName),
+            new ConnectWait(),
+            witness,
+            rereadPeriod,
+            rehearsed);
     List<Turnstile> turnstiles =
         Stream.generate(() -> new Turnstile(loops.next())).limit(threads).toList();
     for (Assignment assignment : assignments) {

@@ -81,7 +81,8 @@ final class Session {
             assignment.id(),
             assignment.tls(),
             facilities.linkLoops().next(),
-            facilities.redialer(), facilities.names());
+            facilities.redialer(),
+            facilities.names());
     links =
         new Links(
             dialer,
@@ -149,15 +150,17 @@ final class Session {
   private void lookAtPorts() {
     if (mayLookAtPorts && device.savesFlows()) {
       mayLookAtPorts = false;
-      device.arePortsShut().thenAcceptAsync(
-          shut -> {
-            mayLookAtPorts = true;
-            foundPortsShut = shut;
-            if (shut) {
-              handle(new Event.PortsShut());
-            }
-          },
-          loop);
+      device
+          .arePortsShut()
+          .thenAcceptAsync(
+              shut -> {
+                mayLookAtPorts = true;
+                foundPortsShut = shut;
+                if (shut) {
+                  handle(new Event.PortsShut());
+                }
+              },
+              loop);
     }
   }
 

@@ -1,16 +1,15 @@
 package dev.hitless.agent.process;
 
-import java.net.SocketException;
-import java.io.FileNotFoundException;
-import dev.hitless.agent.disk.FenceFile;
-import java.io.IOException;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.device.Device;
 import dev.hitless.agent.device.UnfitSwitchException;
+import dev.hitless.agent.disk.FenceFile;
 import io.netty.channel.EventLoop;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.SocketException;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +77,8 @@ final class Station {
 
   void connect() {
     if (state.isRunning()) {
-      Device.connect(loop, assignment.address(), agent.remembers()).whenCompleteAsync(this::connected, loop);
+      Device.connect(loop, assignment.address(), agent.remembers())
+          .whenCompleteAsync(this::connected, loop);
     }
   }
 
@@ -180,7 +180,9 @@ final class Station {
     loop.schedule(this::connect, RECONNECT_MS, TimeUnit.MILLISECONDS);
   }
 
-  /** No supervisor restarts a process that runs on for its other agents, so this one tries again. */
+  /**
+   * No supervisor restarts a process that runs on for its other agents, so this one tries again.
+   */
   private void fail(String whatToFix) {
     if (!whatToFix.equals(failure)) {
       failure = whatToFix;
@@ -195,15 +197,17 @@ final class Station {
 
   private void lookForRivals(boolean thenRetry) {
     FenceFile fence = assignment.fence();
-    facilities.disk().execute(
-        () -> {
-          try {
-            Set<Long> others = fence.otherAgents();
-            loop.execute(() -> onRivals(others, thenRetry));
-          } catch (IOException stillFailing) {
-            retryLater();
-          }
-        });
+    facilities
+        .disk()
+        .execute(
+            () -> {
+              try {
+                Set<Long> others = fence.otherAgents();
+                loop.execute(() -> onRivals(others, thenRetry));
+              } catch (IOException stillFailing) {
+                retryLater();
+              }
+            });
   }
 
   /** An agent that has stored no generation has no other way to know of a successor. */

@@ -1,7 +1,7 @@
 package dev.hitless.agent.tables;
 
-import dev.hitless.agent.pipeline.Pages;
 import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.agent.pipeline.Pages;
 import dev.hitless.agent.pipeline.SliceReader;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowSink;

@@ -67,12 +67,15 @@ final class DumpTap implements AutoCloseable {
       long header = in.readLong();
       var message = ByteBuffer.allocate((int) (header >>> 32) & 0xffff).putLong(0, header);
       in.readFully(message.array(), HEADER_BYTES, message.limit() - HEADER_BYTES);
-      if (message.get(1) == Messages.MULTIPART_REPLY && message.getShort(HEADER_BYTES) == Multipart.FLOWS) {
+      if (message.get(1) == Messages.MULTIPART_REPLY
+          && message.getShort(HEADER_BYTES) == Multipart.FLOWS) {
         for (int at = FIRST_ENTRY_AT; at < message.limit(); at += message.getShort(at)) {
           entriesByRequest.merge((int) header, 1, Integer::sum);
         }
       }
-      to.write(message);
+      while (message.hasRemaining()) {
+        to.write(message);
+      }
     }
   }
 

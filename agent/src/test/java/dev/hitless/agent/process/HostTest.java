@@ -1,18 +1,5 @@
 package dev.hitless.agent.process;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.nio.file.StandardCopyOption;
-import java.time.Duration;
-import dev.hitless.agent.disk.FenceFile;
-import dev.hitless.openflow.connection.SwitchClient;
-import dev.hitless.openflow.flow.Flow;
-import dev.hitless.openflow.flow.FlowMod;
-import dev.hitless.openflow.flow.Match;
-import dev.hitless.agent.link.Names;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.BlockingQueue;
 import static dev.hitless.agent.Examples.forwarding;
 import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.Examples.survey;
@@ -24,13 +11,19 @@ import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.device.Device;
 import dev.hitless.agent.device.SwitchAddress;
+import dev.hitless.agent.disk.FenceFile;
 import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.agent.link.Controllers;
 import dev.hitless.agent.link.Dialer;
 import dev.hitless.agent.link.Links;
+import dev.hitless.agent.link.Names;
 import dev.hitless.agent.link.Redialer;
 import dev.hitless.agent.process.FakeController.Peer;
 import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.flow.Match;
 import dev.hitless.openflow.plane.Command;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
@@ -46,17 +39,24 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.UnixDomainSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -218,7 +218,12 @@ class HostTest {
     var events = new LinkedBlockingQueue<Event>();
     var links =
         new Links(
-            new Dialer(Site.ID, tls, loops.next(), new Redialer(loops, 1), new Names(InetAddress::getByName)),
+            new Dialer(
+                Site.ID,
+                tls,
+                loops.next(),
+                new Redialer(loops, 1),
+                new Names(InetAddress::getByName)),
             new Controllers(List.of(site.controller.address()), true),
             event -> CompletableFuture.runAsync(() -> events.add(event), Runnable::run),
             () -> 0);
@@ -317,12 +322,15 @@ class HostTest {
 
     // The first may come before it has looked at the disk, and so pass for a predecessor.
     var generation = new AtomicLong();
-    await().atMost(Site.PATIENCE).pollInterval(Duration.ofSeconds(1)).until(
-        () -> {
-          var successor = new FenceFile(folder.resolve("disk"));
-          site.own(successor::leave);
-          successor.storeGeneration(generation.incrementAndGet());
-          return host.stateOf(Site.ID) == Station.State.DEMOTED;
-        });
+    await()
+        .atMost(Site.PATIENCE)
+        .pollInterval(Duration.ofSeconds(1))
+        .until(
+            () -> {
+              var successor = new FenceFile(folder.resolve("disk"));
+              site.own(successor::leave);
+              successor.storeGeneration(generation.incrementAndGet());
+              return host.stateOf(Site.ID) == Station.State.DEMOTED;
+            });
   }
 }

@@ -1,9 +1,5 @@
 package dev.hitless.agent.process;
 
-import java.nio.file.StandardCopyOption;
-import dev.hitless.protocol.FormatLevel;
-import dev.hitless.wire.agent.Order;
-import java.util.regex.Pattern;
 import static dev.hitless.agent.Examples.LINK;
 import static dev.hitless.agent.Examples.attachment;
 import static dev.hitless.agent.Examples.forwarding;
@@ -31,7 +27,9 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Claim;
+import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Surveyed;
 import io.netty.channel.EventLoopGroup;
 import java.io.DataInputStream;
@@ -42,6 +40,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +108,8 @@ class OpenVswitchTest {
     Host old = site.startAgent(ovs.openflow());
     Peer peer = site.nextHello();
     peer.ask(survey).join();
-    assertThat(peer.ask(write(1, 7, settled(1, forwarding(0, rules)))).join().hasWritten()).isTrue();
+    assertThat(peer.ask(write(1, 7, settled(1, forwarding(0, rules)))).join().hasWritten())
+        .isTrue();
     Surveyed before = peer.ask(survey).join().getSurveyed();
     old.stop(Site.ID);
     var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
@@ -275,14 +275,17 @@ class OpenVswitchTest {
     peer.ask(write(1, 7, settled(2, forwarding(3, 9)))).join();
     restartWith(saved);
     awaitShutPorts(2);
-    // The agent gets no further than its disk, so the saved flows stay for as long as the test needs.
+    // The agent gets no further than its disk, so the saved flows stay for as long as the test
+    // needs.
     Path fence = folder.resolve("disk/fence");
     Path kept = Files.move(fence, folder.resolve("kept"));
     Files.createSymbolicLink(fence, folder);
     ovs.vsctl("remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait");
     SocketChannel link = connect(LINK);
     send(link, tagged(2, 0));
-    await().atMost(Site.PATIENCE).until(() -> ofctl("dump-ports", "" + LINK).contains("rx pkts=1,"));
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ofctl("dump-ports", "" + LINK).contains("rx pkts=1,"));
 
     Files.move(kept, fence, StandardCopyOption.ATOMIC_MOVE);
     site.nextHello();
@@ -317,7 +320,9 @@ class OpenVswitchTest {
 
   /** The bridge's own port is one of them. */
   private void awaitShutPorts(int count) {
-    await().atMost(Site.PATIENCE).until(() -> ports().lines().filter(line -> line.contains("NO_RECV")).count() == count);
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ports().lines().filter(line -> line.contains("NO_RECV")).count() == count);
   }
 
   private String ports() throws IOException {
@@ -456,7 +461,10 @@ class OpenVswitchTest {
     ofctl("add-flow", "table=20,in_port=1,actions=output:2");
     String page = Files.readString(Path.of("../docs/agent.md"));
     String commands = page.substring(page.indexOf("2. Set the bridge up")).split("```", 3)[1];
-    var shell = new ProcessBuilder("sh", "-ec", commands).directory(folder.toFile()).redirectErrorStream(true);
+    var shell =
+        new ProcessBuilder("sh", "-ec", commands)
+            .directory(folder.toFile())
+            .redirectErrorStream(true);
     shell.environment().put("OVS_RUNDIR", folder.toString());
     Process run = shell.start();
     String output = new String(run.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
@@ -548,7 +556,9 @@ class OpenVswitchTest {
   }
 
   private String ofctl(String command, String... arguments) throws IOException {
-    var words = new ArrayList<>(List.of("ovs-ofctl", "-O", "OpenFlow14", command, ovs.openflow().toString()));
+    var words =
+        new ArrayList<>(
+            List.of("ovs-ofctl", "-O", "OpenFlow14", command, ovs.openflow().toString()));
     words.addAll(List.of(arguments));
     Process ofctl = new ProcessBuilder(words).redirectErrorStream(true).start();
     String output = new String(ofctl.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

@@ -64,10 +64,13 @@ final class Site implements AutoCloseable {
     var absent = new Endpoint.Unix(folder.resolve("absent"));
     List<ControllerAddress> controllers = List.of(controller.address());
     return start(
-        List.of(assignment(ID, openflow, controllers), assignment(new SwitchId("leaf-2"), absent, controllers)));
+        List.of(
+            assignment(ID, openflow, controllers),
+            assignment(new SwitchId("leaf-2"), absent, controllers)));
   }
 
-  private Assignment assignment(SwitchId id, Endpoint openflow, List<ControllerAddress> controllers) {
+  private Assignment assignment(
+      SwitchId id, Endpoint openflow, List<ControllerAddress> controllers) {
     return new Assignment(
         new SwitchAddress(id, openflow, Optional.empty()),
         new Controllers(controllers, false),

@@ -1,11 +1,11 @@
 package dev.hitless.controller.identity;
 
-import dev.hitless.wire.agent.Hello;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.SwitchBinding;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
+import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.agent.TurnAway.Reason;
 import java.util.Optional;

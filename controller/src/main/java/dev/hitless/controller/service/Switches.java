@@ -1,6 +1,5 @@
 package dev.hitless.controller.service;
 
-import dev.hitless.policy.Epoch;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
@@ -10,6 +9,7 @@ import dev.hitless.controller.link.AgentLink;
 import dev.hitless.controller.link.AgentPort;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.DatapathId;
+import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Echo;
@@ -161,13 +161,18 @@ final class Switches {
 
   /**
    * An agent with an old or empty disk has lost its fence until its first survey, and counts as
-   * unreachable for that moment. A switch that is held or quarantined gets none, and is shown as it is.
+   * unreachable for that moment. A switch that is held or quarantined gets none, and is shown as it
+   * is.
    */
   private Map<SwitchId, Echoed> caughtUp(Map<SwitchId, Echoed> echoes) {
     var unsurveyed = new HashMap<>(echoes);
     unsurveyed.values().removeIf(echoed -> !echoed.getUnsurveyed());
     if (!unsurveyed.isEmpty()) {
-      desk.read(ledger -> unsurveyed.entrySet().stream().filter(each -> isBehind(each.getKey(), each.getValue(), ledger)).toList())
+      desk.read(
+              ledger ->
+                  unsurveyed.entrySet().stream()
+                      .filter(each -> isBehind(each.getKey(), each.getValue(), ledger))
+                      .toList())
           .forEach(each -> echoes.remove(each.getKey()));
     }
     return echoes;

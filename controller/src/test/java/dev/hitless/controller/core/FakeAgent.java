@@ -1,12 +1,12 @@
 package dev.hitless.controller.core;
 
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.DigestKeys;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Declined;

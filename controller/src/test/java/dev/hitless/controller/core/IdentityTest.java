@@ -1,6 +1,5 @@
 package dev.hitless.controller.core;
 
-import dev.hitless.protocol.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.ledger.state.ControllerId;
@@ -11,6 +10,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.TurnAway.Reason;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.rehearsal.StandIn;
+import dev.hitless.trust.Authority;
 import dev.hitless.trust.Identity;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Report;
@@ -16,6 +17,7 @@ import io.grpc.ClientInterceptors;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.MethodDescriptor;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,11 +27,13 @@ class SwitchStatusTest {
   private CompletableFuture<?> stream = CompletableFuture.completedFuture(null);
 
   @Test
-  void anAgentThatHasLostItsEpochIsUnreachableUntilItIsSurveyed(@TempDir Path folder) throws Exception {
+  void anAgentThatHasLostItsEpochIsUnreachableUntilItIsSurveyed(@TempDir Path folder)
+      throws Exception {
     try (var cluster = new TestCluster(folder, "c1")) {
+      Authority.in(cluster.certificates()).issueAgents(List.of("dead"));
       Channel channel =
           ClientInterceptors.intercept(
-              cluster.dial(cluster.listening(0).agents(), Identity.agent("spare")), new Echoing());
+              cluster.dial(cluster.listening(0).agents(), Identity.agent("dead")), new Echoing());
       awaitReachable(cluster, channel);
 
       echo = Echoed.newBuilder().setUnsurveyed(true).build();
@@ -57,12 +61,15 @@ class SwitchStatusTest {
 
   private final class Echoing implements ClientInterceptor {
     @Override
-    public <Q, A> ClientCall<Q, A> interceptCall(MethodDescriptor<Q, A> method, CallOptions options, Channel next) {
+    public <Q, A> ClientCall<Q, A> interceptCall(
+        MethodDescriptor<Q, A> method, CallOptions options, Channel next) {
       return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
         @Override
         public void sendMessage(Q message) {
           Reports.Builder reports = ((Reports) message).toBuilder();
-          reports.getReportsBuilderList().stream().filter(Report.Builder::hasEchoed).forEach(report -> report.setEchoed(echo));
+          reports.getReportsBuilderList().stream()
+              .filter(Report.Builder::hasEchoed)
+              .forEach(report -> report.setEchoed(echo));
           super.sendMessage(method.parseRequest(reports.build().toByteString().newInput()));
         }
       };

@@ -1,8 +1,5 @@
 package dev.hitless.openflow.connection;
 
-import dev.hitless.openflow.flow.PortState;
-import dev.hitless.openflow.wire.PortCodec;
-import java.util.ArrayList;
 import static dev.hitless.openflow.wire.Messages.FACTORY;
 
 import dev.hitless.openflow.flow.FlowFilter;
@@ -12,6 +9,7 @@ import dev.hitless.openflow.flow.FlowTotals;
 import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.ForeignFlow;
 import dev.hitless.openflow.flow.FragmentMode;
+import dev.hitless.openflow.flow.PortState;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.wire.FlowDump;
@@ -20,11 +18,13 @@ import dev.hitless.openflow.wire.FlowMonitorCodec;
 import dev.hitless.openflow.wire.FlowStatsCodec;
 import dev.hitless.openflow.wire.Messages;
 import dev.hitless.openflow.wire.Multipart;
+import dev.hitless.openflow.wire.PortCodec;
 import dev.hitless.openflow.wire.SwitchConfigCodec;
 import dev.hitless.openflow.wire.TableFeaturesCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

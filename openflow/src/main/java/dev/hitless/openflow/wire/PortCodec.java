@@ -27,7 +27,8 @@ public final class PortCodec {
       int length = in.getUnsignedShort(in.readerIndex() + LENGTH_AT);
       OpenFlowError.BAD_LENGTH.unless(length >= MIN_LENGTH);
       ByteBuf port = in.readSlice(length);
-      ports.add(new PortState(port.getInt(0), port.getLong(ADDRESS_AT) >>> 16, port.getInt(CONFIG_AT)));
+      ports.add(
+          new PortState(port.getInt(0), port.getLong(ADDRESS_AT) >>> 16, port.getInt(CONFIG_AT)));
     }
     return ports;
   }

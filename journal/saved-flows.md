@@ -1,0 +1,18 @@
+# Saved flows mixed versions after `ovs-ctl restart` (K7)
+
+**How it showed.** A deny moved from one leaf to the other between the save and the stop. Both versions denied the packet, and about 100
+got through at each restart.
+
+**Cause.** Forwarding begins when `flow-restore-wait` is cleared, and the agent only began then. The saved newest row serves every later stamp.
+
+**Fix.** An agent that remembers its tables, and finds an Open vSwitch that has had no master since it started, shuts all ports before
+anything else (`PortGate`). A restore leaves ports alone. Whichever agent serves opens them once its tables are mended, and looks again every 0.8 s,
+in case a paused agent shuts them late. A second bit tells them from ports that an operator has shut.
+
+**Tests.** `OpenVswitchTest.noPacketMeetsSavedFlowsBeforeTheAgentHasPutThemRight`, and the one after it. The review's script exits 0.
+
+**Cost.** The bridge takes no packets until the agent has read and mended it, even if the saved flows were right. If the agent dies just then, it takes
+none until the next one serves, and one of the release before never opens them: run `ovs-ofctl mod-port BRIDGE PORT receive`.
+
+**What is left.** It is a race against the restoring script, which an agent that is down or starved loses. A new agent shuts nothing, since no controller tells it
+when its switch is reconciled, and it must forward without one. Open vSwitch has no setting that outlasts a restart and is harmless until then.
