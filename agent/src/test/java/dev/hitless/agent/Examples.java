@@ -14,6 +14,7 @@ import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.DigestKeys;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Survey;
@@ -87,7 +88,11 @@ public final class Examples {
     var survey = Survey.newBuilder().setShardCount(SHARDS).setRevision(1).addLinkPorts(LINK);
     return Order.newBuilder()
         .setEpoch(epoch)
-        .setSurvey(survey.setCapacity(capacity).setDigestKey(DigestKeys.write(KEY)));
+        .setSurvey(
+            survey
+                .setLevel(FormatLevel.SUPPORTED)
+                .setCapacity(capacity)
+                .setDigestKey(DigestKeys.write(KEY)));
   }
 
   public static byte[] frame(int vlan, int host) {

@@ -61,14 +61,15 @@ public record Reading(
         cookie -> fingerprints.containsKey(Layout.tenantOf(cookie)),
         new FlowSink() {
           @Override
-          public void accept(Flow flow, long packets) {
+          public void accept(Flow found, long packets) {
+            Flow flow = Pages.plain(found);
             if (part.holds(flow.table(), flow.cookie())) {
               int tenant = Layout.tenantOf(flow.cookie());
               List<Flow> owner =
                   SliceReader.belongsToTenant(flow)
                       ? byTenant.computeIfAbsent(tenant, _ -> new ArrayList<>())
                       : unowned;
-              owner.add(Pages.plain(flow));
+              owner.add(flow);
             }
           }
 

@@ -104,12 +104,11 @@ class OpenVswitchTest {
   void aLargeSliceIsReadBackInSmallDumps() throws Exception {
     int rules = 24_000;
     Order.Builder survey = survey(1, rules);
-    survey.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE);
     Host old = site.startAgent(ovs.openflow());
     Peer peer = site.nextHello();
     peer.ask(survey).join();
-    assertThat(peer.ask(write(1, 7, settled(1, forwarding(0, rules)))).join().hasWritten())
-        .isTrue();
+    Slice slice = forwarding(0, rules).with(Slice.of(attachment(1, 20), attachment(1, 21)));
+    assertThat(peer.ask(write(1, 7, settled(1, slice))).join().hasWritten()).isTrue();
     Surveyed before = peer.ask(survey).join().getSurveyed();
     old.stop(Site.ID);
     var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
@@ -123,11 +122,12 @@ class OpenVswitchTest {
   @Test
   void cookiesAreAsTheReleaseBeforeWroteThemUntilTheLevelIsRaised() throws Exception {
     site.startAgent(ovs.openflow());
-    Peer peer = site.surveyed(1, CAPACITY);
+    Peer peer = site.nextHello();
+    Order.Builder before = survey(1, CAPACITY);
+    before.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE - 1);
+    peer.ask(before).join();
     peer.ask(write(1, 7, settled(1, forwarding(0, 20)))).join();
-    Order.Builder raised = survey(2, CAPACITY);
-    raised.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE);
-    peer.ask(raised).join();
+    peer.ask(survey(2, CAPACITY)).join();
     peer.ask(write(2, 8, settled(1, forwarding(0, 20)))).join();
 
     assertThat(ofctl("dump-aggregate", "table=5,cookie=7/-1")).contains("flow_count=20");
