@@ -9,20 +9,25 @@ and so did each routine re-read.
 |---|---|
 | a dump of all | 190 |
 | a dump of a 32nd, by a cookie mask | 22 |
+| a dump of a 64th, by a whole cookie | 5 |
 | a dump that finds nothing, by a cookie mask | 14 |
 | a bundle of 2,000, 5,000, 20,000 and 173,000 rules, from its first message to its commit | 20, 35, 130, 1,100 |
 
-**Fix.** On Open vSwitch, six bits of a cookie hold a hash of the entry (`Pages`). If a table has over 20,000 entries, `GentleDump` counts one
-page of a part, reads the part in pieces of up to 8,000, and pauses after each request for as long as it took. A write between two pieces
-makes the part suspect, as any other does. Splitting by match can't work, since rules may differ in their priority alone.
+**Fix.** On Open vSwitch, the rules of a slice of over 2,000 have a hash in six bits of their cookies (`Pages`). A rule table of over 20,000 is
+dumped one whole cookie at a time, which the switch has an index for, with a pause after each (`GentleDumps`). `CookieCensus` knows the cookies: it counts the
+pages of each tenant until they add up to the table's size, and then follows the writes. If they don't add up there are strays, and masks are used. A write between two
+pieces makes the part suspect, as any other does.
+
+**What failed.** Pieces by cookie mask alone (the first commit of this fix) still lost 250 to 3,000 packets at each restart on a busy machine, since each request walks the whole table.
+Splitting by match can't work: rules may differ in their priority alone.
 
 The release before would take such entries for damage. So they are written only from format level 5, which turns its agents away.
 
-**Tests.** `OpenVswitchTest.aLargeSliceIsReadBackInSmallDumps` and the one after it, and `IdentityTest`. SCRIPT
+**Tests.** `OpenVswitchTest.aLargeSliceIsReadBackInSmallDumps` and the two after it, and `IdentityTest`. SCRIPT
 
 **Cost.** Beside 200,000 rules a takeover is about 3 s longer, and a re-read holds that switch's commits up for about 1.5 s more.
 Every read of Open vSwitch asks for the tables' sizes first.
 
-**What is left.** Rules that were written at level 4 are all on one page until they are written again. Each request still walks all entries, so the
-stall grows with the tables. And a bundle stalls the thread too. It must be atomic, so a large write would have to become several bundles with states between
+**What is left.** Rules that were written at level 4 are all on one page until they are written again. A stray that was there before
+an upgrade under commits can hide in the sum until the next re-read of its part. A bundle stalls the thread too. It must be atomic, so a large write would have to become several bundles with states between
 them that a successor can read back. That was not attempted.

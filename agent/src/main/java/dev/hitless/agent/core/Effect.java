@@ -8,6 +8,7 @@ import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.Report;
 import java.util.List;
+import java.util.Set;
 
 /** What an {@link Agent} wants done, in order. */
 public sealed interface Effect {
@@ -30,12 +31,12 @@ public sealed interface Effect {
    * Deletes the foreign entries, then applies the rest as one atomic bundle. Answered by {@link
    * Event.Applied} or {@link Event.Refused}.
    *
-   * @param mayUsePages whether every later agent will understand {@link Pages} in the cookies
+   * @param paged the tenants whose rules may be spread over {@link Pages}
    */
-  record Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, boolean mayUsePages)
+  record Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, Set<Integer> paged)
       implements Request {
     public Apply(List<FlowMod> bundle, List<ForeignFlow> foreign) {
-      this(bundle, foreign, false);
+      this(bundle, foreign, Set.of());
     }
   }
 

@@ -131,7 +131,7 @@ final class Fence {
     if (bundle.isEmpty()) {
       outbox.confirmMaster(() -> answer(batch));
     } else {
-      var apply = new Effect.Apply(bundle, List.of(), upkeep.mayUsePages());
+      var apply = new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle));
       outbox.apply(apply, () -> answer(batch), error -> takeBack(batch, error));
     }
   }

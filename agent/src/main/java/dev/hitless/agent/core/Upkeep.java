@@ -2,7 +2,9 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.pipeline.Fixtures;
 import dev.hitless.agent.pipeline.FlowDiff;
+import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.pipeline.MarkEntry;
+import dev.hitless.agent.pipeline.Pages;
 import dev.hitless.agent.tables.Holding;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Reading;
@@ -14,10 +16,12 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.FormatLevel;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -83,8 +87,19 @@ final class Upkeep {
   }
 
   /** The release before would take such entries for damage, and have them all written again. */
-  boolean mayUsePages() {
-    return level >= FormatLevel.SECOND_RELEASE;
+  Set<Integer> pagedIn(List<FlowMod> bundle) {
+    if (level < FormatLevel.SECOND_RELEASE || tables.usage().rules() <= Pages.MAX_UNPAGED_RULES) {
+      return Set.of();
+    }
+    var tenants = new HashSet<Integer>();
+    for (FlowMod mod : bundle) {
+      if (mod instanceof FlowMod.Add(Flow flow) && flow.table() == Layout.RULES) {
+        tenants.add(Layout.tenantOf(flow.cookie()));
+      }
+    }
+    tenants.removeIf(
+        tenant -> tables.of(new TenantNumber(tenant)).usage().rules() <= Pages.MAX_UNPAGED_RULES);
+    return tenants;
   }
 
   /** It may be of a lost history, whose revisions the ledger has yet to reach. */
@@ -277,7 +292,7 @@ final class Upkeep {
           int entries = bundle.size() + foreign.size();
           if (entries > 0) {
             outbox.apply(
-                new Effect.Apply(bundle, foreign, mayUsePages()),
+                new Effect.Apply(bundle, foreign, pagedIn(bundle)),
                 () -> onMended.accept(entries),
                 error -> onRefusal.accept(reading, error));
           }

@@ -38,6 +38,7 @@ public final class Device implements AutoCloseable {
   private final Vendor vendor;
   private final DatapathId datapath;
   private final Mastership mastership;
+  private final CookieCensus census;
   private final Consumer<String> giveUp;
   private volatile boolean mayCheckFragmentMode;
 
@@ -54,6 +55,7 @@ public final class Device implements AutoCloseable {
     this.client = client;
     this.giveUp = giveUp;
     mastership = new Mastership(client);
+    census = new CookieCensus(client);
     this.vendor = vendor;
     this.limits = new ConcurrentHashMap<>(limits);
   }
@@ -185,7 +187,11 @@ public final class Device implements AutoCloseable {
     return orRefused(
         client
             .monitor(
-                Layout.TABLE_COUNT, updates -> listener.accept(new Event.TablesChanged(updates)))
+                Layout.TABLE_COUNT,
+                updates -> {
+                  census.follow(updates);
+                  listener.accept(new Event.TablesChanged(updates));
+                })
             .thenApply(_ -> new Event.Monitoring()));
   }
 
@@ -193,7 +199,7 @@ public final class Device implements AutoCloseable {
     var dump = new FlowDump();
     CompletableFuture<Void> read =
         vendor.stallsForDumps()
-            ? new GentleDump(client, filter, dump).run()
+            ? new GentleDumps(client, census).dump(filter, dump)
             : client.dump(filter, dump);
     return read.thenApply(_ -> new Event.FlowsRead(dump));
   }
@@ -250,9 +256,10 @@ public final class Device implements AutoCloseable {
 
   public CompletableFuture<Event.Reply> apply(Effect.Apply apply) {
     List<FlowMod> bundle =
-        apply.mayUsePages() && vendor.stallsForDumps()
-            ? apply.bundle().stream().map(Pages::spread).toList()
+        !apply.paged().isEmpty() && vendor.stallsForDumps()
+            ? apply.bundle().stream().map(mod -> Pages.spread(mod, apply.paged())).toList()
             : apply.bundle();
+    census.followOwn(bundle);
     return orRefused(
         all(apply.foreign(), client::deleteForeign)
             .thenCompose(_ -> commit(bundle))

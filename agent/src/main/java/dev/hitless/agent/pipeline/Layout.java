@@ -22,7 +22,7 @@ import java.util.List;
  * metadata 32-47         the output port, from RULES on
  * cookie    0-31         the tenant's number; 0 for a fixture
  * cookie   32-63         in VERSIONS, half of the digest of the row's slice
- * cookie   32-37         in the other tables of Open vSwitch, one of the {@link Pages}
+ * cookie   32-37         in RULES on Open vSwitch, one of the {@link Pages}
  * </pre>
  */
 public final class Layout {

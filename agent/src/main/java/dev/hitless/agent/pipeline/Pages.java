@@ -4,20 +4,27 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Set;
 
 /**
- * Spreads a tenant's entries over pages, by a few bits of their cookies, so that a large slice can
- * be dumped in pieces. A page means nothing else: an entry is as right on one as on any other.
+ * Spreads a large slice's rules over pages, by a few bits of their cookies, so that it can be
+ * dumped in pieces. A page means nothing else: an entry is as right on one as on any other.
  */
 public final class Pages {
   public static final int COUNT = 64;
+
+  /** The rules that are written to a slice of up to this size go on page 0. */
+  public static final int MAX_UNPAGED_RULES = 2_000;
+
   private static final int SHIFT = 32;
   private static final long MASK = (COUNT - 1L) << SHIFT;
 
   private Pages() {}
 
-  public static FlowMod spread(FlowMod mod) {
-    if (mod instanceof FlowMod.Add(Flow flow) && hasRoom(flow)) {
+  public static FlowMod spread(FlowMod mod, Set<Integer> tenants) {
+    if (mod instanceof FlowMod.Add(Flow flow)
+        && hasRoom(flow)
+        && tenants.contains(Layout.tenantOf(flow.cookie()))) {
       long hash = HashCommon.murmurHash3((long) flow.match().hashCode() << 16 | flow.priority());
       return FlowMod.add(withCookie(flow, flow.cookie() | (hash & MASK)));
     }
@@ -31,6 +38,10 @@ public final class Pages {
         : flow;
   }
 
+  public static long cookie(int tenant, int page) {
+    return (long) page << SHIFT | Integer.toUnsignedLong(tenant);
+  }
+
   /** One of that many pieces, a power of two. Every entry, whoever wrote it, is in exactly one. */
   public static FlowFilter piece(FlowFilter whole, int index, int pieces) {
     return whole.withCookie(
@@ -38,7 +49,7 @@ public final class Pages {
   }
 
   private static boolean hasRoom(Flow flow) {
-    return Layout.tenantOf(flow.cookie()) > 0 && flow.table() != Layout.VERSIONS;
+    return Layout.tenantOf(flow.cookie()) > 0 && flow.table() == Layout.RULES;
   }
 
   private static Flow withCookie(Flow flow, long cookie) {

@@ -1,8 +1,12 @@
 package dev.hitless.agent.process;
 
+import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.wire.FlowStatsCodec;
 import dev.hitless.openflow.wire.Messages;
 import dev.hitless.openflow.wire.Multipart;
+import io.netty.buffer.Unpooled;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -12,8 +16,10 @@ import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Passes one OpenFlow connection on, and counts the entries in the answer to each dump. */
 final class DumpTap implements AutoCloseable {
@@ -21,6 +27,7 @@ final class DumpTap implements AutoCloseable {
   private static final int FIRST_ENTRY_AT = 16;
 
   private final Map<Integer, Integer> entriesByRequest = new ConcurrentHashMap<>();
+  private final AtomicInteger walks = new AtomicInteger();
   private final ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
   private final SocketChannel toSwitch;
   private final Path socket;
@@ -44,6 +51,10 @@ final class DumpTap implements AutoCloseable {
 
   Endpoint endpoint() {
     return new Endpoint.Unix(socket);
+  }
+
+  int walksOfTheRules() {
+    return walks.get();
   }
 
   int largestDump() {
@@ -71,6 +82,14 @@ final class DumpTap implements AutoCloseable {
           && message.getShort(HEADER_BYTES) == Multipart.FLOWS) {
         for (int at = FIRST_ENTRY_AT; at < message.limit(); at += message.getShort(at)) {
           entriesByRequest.merge((int) header, 1, Integer::sum);
+        }
+      }
+      if (message.get(1) == Messages.MULTIPART_REQUEST
+          && message.getShort(HEADER_BYTES) == Multipart.FLOWS) {
+        FlowFilter filter = FlowStatsCodec.readRequest(Unpooled.wrappedBuffer(message.array()));
+        if (filter.cookieMask() != -1
+            && List.of(Layout.RULES, FlowFilter.ALL_TABLES).contains(filter.table())) {
+          walks.incrementAndGet();
         }
       }
       while (message.hasRemaining()) {

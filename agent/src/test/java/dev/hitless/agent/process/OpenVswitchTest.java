@@ -116,6 +116,7 @@ class OpenVswitchTest {
 
     assertThat(site.nextHello().ask(survey).join().getSurveyed()).isEqualTo(before);
     assertThat(tap.largestDump()).as("entries in one dump").isBetween(1, rules / 2);
+    assertThat(tap.walksOfTheRules()).as("requests that walk the rule table").isZero();
     assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
   }
 
@@ -126,13 +127,37 @@ class OpenVswitchTest {
     Order.Builder before = survey(1, CAPACITY);
     before.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE - 1);
     peer.ask(before).join();
-    peer.ask(write(1, 7, settled(1, forwarding(0, 20)))).join();
+    peer.ask(write(1, 7, settled(1, forwarding(0, 3000)))).join();
     peer.ask(survey(2, CAPACITY)).join();
-    peer.ask(write(2, 8, settled(1, forwarding(0, 20)))).join();
+    peer.ask(write(2, 8, settled(1, forwarding(0, 3000)))).join();
 
-    assertThat(ofctl("dump-aggregate", "table=5,cookie=7/-1")).contains("flow_count=20");
-    assertThat(ofctl("dump-aggregate", "table=5,cookie=8/0xffffffff")).contains("flow_count=20");
-    assertThat(ofctl("dump-aggregate", "table=5,cookie=8/-1")).doesNotContain("flow_count=20");
+    assertThat(ofctl("dump-aggregate", "table=5,cookie=7/-1")).contains("flow_count=3000");
+    assertThat(ofctl("dump-aggregate", "table=5,cookie=8/0xffffffff")).contains("flow_count=3000");
+    assertThat(ofctl("dump-aggregate", "table=5,cookie=8/-1")).doesNotContain("flow_count=3000");
+  }
+
+  @Test
+  void straysBesideALargeSliceAreFoundWhoeverWroteThemAndWhen() throws Exception {
+    int capacity = 30_000;
+    Host old = site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, capacity);
+    peer.ask(write(1, 7, settled(1, forwarding(0, 21_000)))).join();
+    peer.ask(write(1, 8, settled(1, forwarding(0, 2_000)))).join();
+    peer.ask(write(1, 8, settled(1, forwarding(0, 2_003)))).join();
+    Surveyed before = peer.ask(survey(1, capacity)).join().getSurveyed();
+    String stray = "table=5,cookie=0x9900000000c,arp";
+    ofctl("add-flow", stray + ",actions=drop");
+    await().atMost(Site.PATIENCE).until(() -> !ofctl("dump-flows", "arp").contains("drop"));
+
+    for (boolean withStray : List.of(false, true)) {
+      old.stop(Site.ID);
+      if (withStray) {
+        ofctl("add-flow", stray + ",actions=drop");
+      }
+      old = site.startAgent(ovs.openflow());
+      assertThat(site.nextHello().ask(survey(1, capacity)).join().getSurveyed()).isEqualTo(before);
+      assertThat(ofctl("dump-flows", "arp")).doesNotContain("drop");
+    }
   }
 
   @Test
