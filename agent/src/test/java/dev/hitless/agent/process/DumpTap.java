@@ -21,12 +21,14 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Passes one OpenFlow connection on, and counts the entries in the answer to each dump. */
+/** Passes one OpenFlow connection on, and counts the entries in each dump and bundle. */
 final class DumpTap implements AutoCloseable {
   private static final int HEADER_BYTES = 8;
+  private static final int BUNDLE_ADD = 34;
   private static final int FIRST_ENTRY_AT = 16;
 
   private final Map<Integer, Integer> entriesByRequest = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> entriesByBundle = new ConcurrentHashMap<>();
   private final AtomicInteger walks = new AtomicInteger();
   private final ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
   private final SocketChannel toSwitch;
@@ -55,6 +57,10 @@ final class DumpTap implements AutoCloseable {
 
   int walksOfTheRules() {
     return walks.get();
+  }
+
+  int largestBundle() {
+    return entriesByBundle.values().stream().reduce(0, Math::max);
   }
 
   int largestDump() {
@@ -91,6 +97,9 @@ final class DumpTap implements AutoCloseable {
             && List.of(Layout.RULES, FlowFilter.ALL_TABLES).contains(filter.table())) {
           walks.incrementAndGet();
         }
+      }
+      if (message.get(1) == BUNDLE_ADD) {
+        entriesByBundle.merge(message.getInt(HEADER_BYTES), 1, Integer::sum);
       }
       while (message.hasRemaining()) {
         to.write(message);

@@ -17,6 +17,7 @@ import dev.hitless.agent.Examples;
 import dev.hitless.agent.device.Device;
 import dev.hitless.agent.device.SwitchAddress;
 import dev.hitless.agent.process.FakeController.Peer;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Headers;
@@ -158,6 +159,19 @@ class OpenVswitchTest {
       assertThat(site.nextHello().ask(survey(1, capacity)).join().getSurveyed()).isEqualTo(before);
       assertThat(ofctl("dump-flows", "arp")).doesNotContain("drop");
     }
+  }
+
+  /** The user-space datapath forwards nothing while it commits a bundle. */
+  @Test
+  void aLargeSliceIsWrittenInSmallBundles() throws Exception {
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    site.startAgent(tap.endpoint());
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, CAPACITY)))).join();
+
+    KnownBug.shows(
+        "S3",
+        "entries in one bundle",
+        () -> assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(CAPACITY / 2));
   }
 
   @Test
@@ -333,6 +347,26 @@ class OpenVswitchTest {
 
     await().atMost(Site.PATIENCE).until(() -> !ports().contains("NO_PACKET_IN"));
     assertThat(ports()).containsOnlyOnce("NO_RECV");
+  }
+
+  @Test
+  void noPacketMeetsSavedFlowsWhileTheAgentIsDown() throws Exception {
+    ovs.addPorts(List.of(LINK), Map.of());
+    Host agent = site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    peer.ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    Path saved = Files.write(folder.resolve("saved"), flows());
+    peer.ask(write(1, 7, settled(2, forwarding(3, 9)))).join();
+    agent.stop(Site.ID);
+    restartWith(saved);
+    ovs.vsctl("remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait");
+    send(connect(LINK), tagged(2, 0));
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ofctl("dump-ports", "" + LINK).contains("rx pkts=1,"));
+
+    String counts = ofctl("dump-ports", "" + LINK);
+    KnownBug.shows("K7", "tx pkts=1,", () -> assertThat(counts).contains("tx pkts=0,"));
   }
 
   /** As ovs-ctl does, up to its last step. */
