@@ -169,6 +169,9 @@ public final class FenceFile {
     if (Files.notExists(file)) {
       return List.of();
     }
+    if (!Files.isRegularFile(file)) {
+      throw new IOException(file + " is not a regular file");
+    }
     String text = Files.readString(file, StandardCharsets.ISO_8859_1);
     // A predecessor may have appended a line and not yet synced it.
     force(file);
