@@ -9,4 +9,6 @@ A process with some agents demoted and the others failed used to exit with 1, an
 
 **Tests.** `HostTest`: `anAgentThatSharesItsProcessServesAgainOnceItsDiskDoes`, and the one after it. The review's script exits 0.
 
+The first try read a fence file that had been swapped for `/dev/full` until the heap was gone, so only a regular file is read.
+
 **Cost.** None that was seen. The error is logged once, until it changes or the agent has served.
