@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.rehearsal.PrivateCluster;
 import dev.hitless.controller.service.Restoration;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -94,6 +95,30 @@ class LostRevocationTest {
 
       admin.send("POST", "/v1/cluster/resume", "{}").ok();
       leaver.get("/v1/tokens").ok();
+    }
+  }
+
+  /** No disk and no switch has seen the revocation, so nothing shows that it was ever made. */
+  @Test
+  void aRevocationOutlivesOldDisksThatNoSwitchIsAheadOf() throws Exception {
+    Path data = settings.dataDirectory();
+    Path old = folder.resolve("old");
+    try (var files = Files.walk(data)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, old.resolve(data.relativize(file)));
+      }
+    }
+    try (var _ = start()) {
+      admin.send("DELETE", "/v1/tokens/leaver", "").ok();
+    }
+    Files.move(data, folder.resolve("lost"));
+    Files.move(old, data);
+    try (var _ = start()) {
+      int status = leaver.get("/v1/tokens").status();
+      KnownBug.shows(
+          "K11",
+          "the revoked token",
+          () -> assertThat(status).as("the revoked token's answer").isNotEqualTo(200));
     }
   }
 
