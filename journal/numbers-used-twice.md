@@ -14,7 +14,9 @@ million to the version it skips to, at random, so two restores meet only if a te
 switch silent, and judges their numbers; `old-disks-reuse-tenant-numbers` plants the count again. Its own second restore still needs a witness: its margin
 is too small for chance, and epochs still repeat without one.
 
-**Cost.** Numbers have ten digits, and take two bytes more on the wire. The versions last for about 370 restores, in place of the epochs' 400.
+In the review's script none of 250 new tenants got the lost number. In an earlier run of it the cluster was held, which shows nothing.
+
+**Cost.** Numbers have ten digits, and take two bytes more on the wire. The versions last for 200 restores or more, where the epochs last for 400.
 
 ## What is left
 

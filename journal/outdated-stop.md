@@ -13,7 +13,8 @@ have kept them, but only by trusting clocks with an acknowledged commit, and by 
 A roll call still names the asker and its start, so that a witness of the first release uses up a stop that it holds. This release
 ignores such a stop, and refuses a notice of one, which that release takes as having found no witness.
 
-**Test.** `ForceStartTest.nobodyVouchesForAStopThatAForcedStartHasOutdated`, which failed before the fix: the member served.
+**Test.** `ForceStartTest.nobodyVouchesForAStopThatAForcedStartHasOutdated`, which failed before the fix: the member served. In the review's
+script, on real processes, it now waits at the gate for the voter that holds the commit.
 
 **Cost.** With one machine of three gone, the other two can no longer be restarted in turn. Commits stop until the third is back or the start
 is forced. An upgrade waits until all are ready before each controller but the first, so the lab's is touched only if its first

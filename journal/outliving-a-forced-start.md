@@ -11,6 +11,7 @@ the era begin proposes the hold itself, which leaves only the records that it ha
 
 Refusing a forced start beside a running voter was the other option. It misses a voter that is paused at that moment, and costs a restart.
 
-**Test.** `ForceStartTest.aControllerThatOutlivesAForcedStartIsHeldBeforeItAnswersAnything`, which failed before the fix.
+**Test.** `ForceStartTest.aControllerThatOutlivesAForcedStartIsHeldBeforeItAnswersAnything`, which failed before the fix. In one run of the
+review's script, 0 of 12 commits got in.
 
 **Cost.** One more read of the store for each entry.
