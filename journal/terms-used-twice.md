@@ -11,7 +11,7 @@ The member that returns is then an ordinary one with a conflicting log: it is pu
 
 **Test.** `LostHistoryTest`, whose three cases failed before the fix, on a term that was used again. The review's own test is its forced case.
 
-**Cost.** A cold start takes one or two more election time-outs. `term` in the API is the low 32 bits. No format changes.
+**Cost.** A cold start should take one or two more election time-outs, which was not measured. `term` in the API is the low 32 bits. No format changes.
 
 **Limits.** Two starts from the same disks get the same terms if a clock was set back to within a few milliseconds of the first. A cold start
 whose clock is behind the stored term skips nothing. A lone voter skips only in a restore or a forced start.
