@@ -17,7 +17,8 @@ its disk may be from before that listener's promotion.
 leaves the gate to open a cold start of one.
 
 **The tests.** `OutdatedMembersTest.aRefilledFounderDoesNotElectItselfOnTheFirstPartOfTheLog`, `aNameThatReturnsAsAListenerOutlastsTheLeadersSilence`
-and `aLoneVoterRestartsOnceItsListenerHasAnswered`. Each failed without the fix.
+and `aLoneVoterRestartsOnceItsListenerHasAnswered`. Each failed without the fix. Afterwards the review's cases on real processes
+were run again: the founder came back with the acknowledged commit, with and without a paused third controller, and the name that returned ran on.
 
 **The cost.** One more thread. A removed voter that reaches no leader runs on. A founder that is restarted while it has only the part of the log
 from when it was alone is still refused, and must be emptied again.

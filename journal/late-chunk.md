@@ -22,6 +22,7 @@ but that is safe, since a list follows only a committed one, whose voters refuse
 works at every format level and beside the release before.
 
 **The tests.** `MemberListTest` has one for each of these, and all seven failed without the fix. `ChangingMembersUnderFaultsTest` is the random one.
+On real processes the follower now keeps the right voters when the chunk arrives.
 
 **The cost.** Two small synced writes for each snapshot that is received. More of Ratis is reached by reflection (`RatisInternals`), so these tests
 must pass before it is upgraded.

@@ -10,6 +10,7 @@ term, Ratis went on with a gap, and refused the next start. A kill between its t
 checked. `LogSegments` then deletes whatever lies below a gap that the snapshot covers. The list of members is
 [stored before the snapshot is put in place](late-chunk.md), so it doesn't go with those segments.
 
-**The tests.** The first four of `InterruptedDiskWorkTest`, which all failed without the fix.
+**The tests.** The first four of `InterruptedDiskWorkTest`, which all failed without the fix. On real processes, a controller that was killed at that
+moment and one with a zeroed sector both caught up, and started again.
 
 **The cost.** The open segment, of 8 MiB at most, is read once more at a start.

@@ -8,7 +8,13 @@ that restarted in the middle of its promotion refused all ballots, and three vot
 **The fix.** Every member runs as a follower in Ratis from its start, listeners too, and `Candidacy` keeps those that don't vote from standing.
 `UnlistedVote` answers whenever the list lacks either side. It refuses a stranger while it hears a leader, so a removed member raises no term.
 
+A voter that is being removed can't stand in Ratis. If it alone had the entry that removes it when the leader died, the others needed its vote and
+never got it. So the `Replicator` sends it no entry from there on that a voter which stays still lacks. It may then never get that entry, so a
+voter that hears no leader asks whether it was removed.
+
 **The tests.** `OutdatedMembersTest.aVoterThatMissedAChangeVotesForTheNewcomer` and `aNewcomerThatRestartsInItsPromotionStillVotes`. Both timed out
-without the fix.
+without the fix, and so did `aVoterThatIsBeingRemovedNeverHasTheOnlyLogThatCouldWin` and `aVoterThatMissedItsRemovalStops`.
+
+On real processes, c3 and c4 now elect a leader.
 
 **The cost.** None that we know of.

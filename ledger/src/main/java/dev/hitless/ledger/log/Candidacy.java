@@ -6,6 +6,7 @@ import dev.hitless.wire.replication.RollCallAnswer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Holds back the elections in which Ratis would ask nobody, so that {@link GatedRpc} can't stop
@@ -14,12 +15,16 @@ import java.util.List;
  * the cluster has had.
  */
 final class Candidacy implements Runnable {
+  /** Two election time-outs. */
+  private static final int REVIEWS_PER_QUESTION = 16;
+
   private final LocalRaft raft;
   private final RatisInternals ratis;
   private final RollCall rollCall;
   private final Standing standing;
   private final Alarm alarm;
   private final Duration interval;
+  private long silentReviews;
 
   // Under the division's lock.
   private boolean listIsChanging;
@@ -76,20 +81,18 @@ final class Candidacy implements Runnable {
   }
 
   private void review() throws IOException {
-    boolean mayBeRemoved = false;
+    boolean mayBeRemoved;
     synchronized (raft.division()) {
       holdOrRelease();
       if (ratis.isHeldCandidate()) {
         // The gate's term, as a candidate that asks it learns from a refusal.
         ratis.follow(Math.max(raft.term(), standing.gate().termFloor()));
-        mayBeRemoved = wasVoter && raft.roster().find(raft.name()).isEmpty();
       }
+      mayBeRemoved = wasVoter && !raft.leads() && !standing.hearsLeader();
     }
-    if (mayBeRemoved && rollCall.askAll(voters()).join().values().stream().anyMatch(this::omits)) {
-      alarm.raise(
-          "the ledger has shut down, because %s was removed from the cluster"
-              .formatted(raft.name()),
-          null);
+    silentReviews = mayBeRemoved ? silentReviews + 1 : 0;
+    if (mayBeRemoved && silentReviews % REVIEWS_PER_QUESTION == 0) {
+      voters().forEach(voter -> rollCall.ask(voter).thenAcceptAsync(this::stopIfRemoved));
     }
   }
 
@@ -97,18 +100,31 @@ final class Candidacy implements Runnable {
     StartGate gate = standing.gate();
     List<String> voters = voters();
     boolean votes = voters.contains(raft.name());
-    wasVoter |= votes && gate.phase() == Phase.OPEN;
+    // A promotion that is undone by a change of leader is no removal: it is tried again.
+    boolean committed = raft.division().getRaftConf().getLogEntryIndex() <= raft.commitIndex();
+    wasVoter |= votes && committed && gate.phase() == Phase.OPEN;
     // Ratis also elects a lone voter that is half way through adding the second.
     boolean asksOthers = voters.size() > 1 && raft.outgoingVoters().size() != 1;
     boolean mayStand = votes && (asksOthers || gate.mayBack(raft.term() + 1, raft.lastPosition()));
     ratis.holdElections(listIsChanging || !mayStand);
   }
 
-  /** The entry that removes this member may never be committed, so it takes a leader's word. */
-  private boolean omits(RollCallAnswer answer) {
-    return answer.getLeads()
-        && answer.getTerm() >= raft.term()
-        && !RollCall.forGate(answer).voters().all().contains(raft.name());
+  /**
+   * The entry that removes this member may never reach it, or never be committed, so it takes a
+   * leader's word.
+   */
+  private void stopIfRemoved(Optional<RollCallAnswer> answer) {
+    String self = raft.name();
+    boolean removed =
+        answer
+            .filter(leader -> leader.getLeads() && leader.getTerm() >= raft.term())
+            .filter(leader -> !RollCall.forGate(leader).voters().all().contains(self))
+            .isPresent();
+    if (removed) {
+      alarm.raise(
+          "the ledger has shut down, because %s was removed from the cluster".formatted(self),
+          null);
+    }
   }
 
   private List<String> voters() {

@@ -62,7 +62,8 @@ final class GatedRpc implements RaftServerRpc {
       throw new IOException("a vote in term " + term + " came too late to count");
     }
     // Ratis ignores the vote of an empty log, which would block a cold start. The gate is exact.
-    return reply.toBuilder().clearLastEntry().build();
+    // And it would stop a newcomer whose promotion was undone. Candidacy decides that.
+    return reply.toBuilder().clearLastEntry().clearShouldShutdown().build();
   }
 
   @Override

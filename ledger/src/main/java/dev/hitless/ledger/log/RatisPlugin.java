@@ -1,7 +1,9 @@
 package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.log.transport.Transport;
+import java.util.Map;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
@@ -21,7 +23,8 @@ public final class RatisPlugin implements RpcType {
       Standing standing,
       Snapshotter snapshotter,
       LogFolder folder,
-      Alarm alarm)
+      Alarm alarm,
+      Map<RaftPeerId, FollowerInfo> followers)
       implements ServerFactory {
 
     Parameters asParameters() {
@@ -38,6 +41,7 @@ public final class RatisPlugin implements RpcType {
     @Override
     public LogAppender newLogAppender(
         RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+      followers.put(follower.getId(), follower);
       return new Replicator(division, leader, follower, this);
     }
 

@@ -6,6 +6,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -64,13 +65,15 @@ final class Replication {
     snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
     var label = new FolderLabel(settings.directory(), alarm);
     driver = new StateDriver(decidingThread, state, label, packer, standing, snapshotter, alarm);
-    receiver = new SnapshotReceiver(shelf, folder);
+    receiver = new SnapshotReceiver(shelf, folder, alarm);
     applier = new Applier(shelf, folder, receiver, driver, packer, standing, snapshotter, alarm);
     transport = new Transport(name, tls(settings));
     settings
         .members()
         .forEach(each -> transport.learn(each.name(), each.address(), each.addedAt()));
-    var plugin = new RatisPlugin.Factory(settings, transport, standing, snapshotter, folder, alarm);
+    var plugin =
+        new RatisPlugin.Factory(
+            settings, transport, standing, snapshotter, folder, alarm, new ConcurrentHashMap<>());
     raft =
         new LocalRaft(
             RaftServer.newBuilder()

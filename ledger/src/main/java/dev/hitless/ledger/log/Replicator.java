@@ -7,22 +7,27 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +57,7 @@ final class Replicator extends LogAppenderBase {
   private final LogFolder folder;
   private final Alarm alarm;
   private final Standing standing;
+  private final Map<RaftPeerId, FollowerInfo> followers;
   private final Duration heartbeat;
   private final Semaphore wakeUps = new Semaphore(0);
 
@@ -73,6 +79,7 @@ final class Replicator extends LogAppenderBase {
     folder = parts.folder();
     alarm = parts.alarm();
     standing = parts.standing();
+    followers = parts.followers();
     heartbeat = parts.settings().tuning().heartbeat();
     sentNanos = System.nanoTime() - heartbeat.toNanos();
     // Ratis admits a newcomer only after this. Whether it needs a snapshot is decided below.
@@ -127,13 +134,40 @@ final class Replicator extends LogAppenderBase {
     long bytes = 0;
     for (long index = from; index < end && bytes < BATCH_BYTES; index++) {
       LogEntryProto entry = readUnlessPurged(index);
-      if (entry == null) {
+      if (entry == null || wouldOutrunThoseWhoStay(entry)) {
         break;
       }
       entries.add(entry);
       bytes += entry.getSerializedSize();
     }
     return entries;
+  }
+
+  /**
+   * A voter that is being removed can't stand. With a better log than all who stay it would refuse
+   * them its vote too, and nobody could succeed this leader.
+   */
+  private boolean wouldOutrunThoseWhoStay(LogEntryProto entry) {
+    RaftConfiguration members = getServer().getRaftConf();
+    if (entry.getIndex() < members.getLogEntryIndex()
+        || entry.getIndex() <= getRaftLog().getLastCommittedIndex()) {
+      return false;
+    }
+    // Ratis appends a list before it takes it up.
+    RaftConfiguration list =
+        entry.hasConfigurationEntry() ? LogProtoUtils.toRaftConfiguration(entry) : members;
+    if (!list.getPreviousPeers().contains(getFollower().getPeer())
+        || list.getCurrentPeers().contains(getFollower().getPeer())) {
+      return false;
+    }
+    long held =
+        list.getCurrentPeers().stream()
+            .filter(voter -> !voter.getId().equals(getServer().getId()))
+            .flatMap(voter -> Stream.ofNullable(followers.get(voter.getId())))
+            .mapToLong(FollowerInfo::getMatchIndex)
+            .max()
+            .orElseGet(getRaftLog()::getFlushIndex);
+    return entry.getIndex() > held;
   }
 
   private @Nullable LogEntryProto readUnlessPurged(long index) throws RaftLogIOException {

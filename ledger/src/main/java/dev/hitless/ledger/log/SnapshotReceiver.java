@@ -19,10 +19,12 @@ final class SnapshotReceiver {
 
   private final Shelf shelf;
   private final LogFolder folder;
+  private final Alarm alarm;
   private String transfer = "";
   private volatile @Nullable Arrival arrival;
 
-  SnapshotReceiver(Shelf shelf, LogFolder folder) {
+  SnapshotReceiver(Shelf shelf, LogFolder folder, Alarm alarm) {
+    this.alarm = alarm;
     this.shelf = shelf;
     this.folder = folder;
   }
@@ -58,8 +60,16 @@ final class SnapshotReceiver {
             .setIndex(end.getIndex())
             .build();
     arrival = new Arrival(raft, end, members);
-    return raft.server()
-        .installSnapshot(request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
+    try {
+      return raft.server()
+          .installSnapshot(request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
+    } catch (IOException e) {
+      if (raft.isLoading()) {
+        // It could not be put in place, and only a start can undo the preparations.
+        alarm.diskFailed(e);
+      }
+      throw e;
+    }
   }
 
   /**

@@ -5,6 +5,7 @@ import static dev.hitless.ledger.log.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.ledger.gate.Phase;
+import dev.hitless.wire.replication.RoleChange.Role;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -96,6 +97,44 @@ class OutdatedMembersTest {
       cluster.heal();
 
       others.getFirst().commit("with three voters of four");
+    }
+  }
+
+  @Test
+  void aVoterThatIsBeingRemovedNeverHasTheOnlyLogThatCouldWin() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c", "d").startAll()) {
+      Node leader = cluster.leader();
+      Node leaving = cluster.others(leader).getFirst();
+      List<Node> staying = cluster.others(leader).subList(1, 3);
+      leader.log.tolerateSilence(Cluster.PATIENCE);
+      staying.forEach(node -> cluster.setCut(leader.name, node.name, true));
+      LocalRaft raft = leader.log.parts.raft;
+      Roster without = raft.roster().with(cluster.newcomer(leaving.name), Role.NONE);
+      var _ = raft.changeMembers(raft.roster(), without, raft.removals());
+
+      // Time for the entry to reach whom it can.
+      Thread.sleep(500);
+      cluster.nodes().forEach(node -> cluster.crash(node.name));
+      for (Node node : List.of(leaving, staying.getFirst(), staying.getLast())) {
+        cluster.start(node.name).log.overrideGate();
+      }
+
+      cluster.node(staying.getFirst().name).commit("with three voters of four");
+    }
+  }
+
+  /** Under TLS the others take no ballot from it, so no leader tells it in reply to one. */
+  @Test
+  void aVoterThatMissedItsRemovalStops() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Node leader = cluster.leader();
+      Node removed = cluster.others(leader).getFirst();
+      removed.log.parts.standing.standAside(Cluster.PATIENCE.multipliedBy(2));
+      cluster.others(removed).forEach(node -> cluster.relay(node.name, removed.name).setCut(true));
+
+      leader.log.remove(removed.name).join();
+
+      assertThat(removed.awaitFailure()).contains("was removed");
     }
   }
 
