@@ -2,6 +2,7 @@ package dev.hitless.simulation.check;
 
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
@@ -208,6 +209,14 @@ public final class Referee implements Observer {
             .distinct()
             .toList();
     owners.forEach(owner -> owner.bundleApplied(on, of(owner, removed), of(owner, added)));
+    if (!restores.hasGoneBack()) {
+      for (TenantWatch owner : owners) {
+        Pin pin = ledger().tenantOrUnborn(owner.history().id()).pins().get(on);
+        if (pin != null) {
+          owner.on(on).requireStampWithin(pin.through().value());
+        }
+      }
+    }
     noteMending(on, bundle, removed, added);
     links.bundleApplied(on, removed, added);
     links.judge(ledger());

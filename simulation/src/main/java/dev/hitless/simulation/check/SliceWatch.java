@@ -196,6 +196,13 @@ final class SliceWatch {
     return version <= evictedThrough;
   }
 
+  /** No owner keeps a version for a pinned edge beyond the end of its range. */
+  void requireStampWithin(int pinnedThrough) {
+    Check.NO_COMMITTED_FLOW_REMOVED.require(
+        isExcused() || holding.stamp() <= pinnedThrough,
+        () -> this + " stamps past its pin, which ends at version " + pinnedThrough);
+  }
+
   void requireInForce(int version) {
     if (version > inForce && !disowned && !isStale() && !restoring) {
       inForce = version;
