@@ -11,9 +11,11 @@ declined changed nothing. So it collects the other versions of the range. A sile
 At the bound, `Admission` holds commits back, and the refusal is `SWITCH_UNREACHABLE` with the edges and the command. The owner raises an alarm. `evict` takes any switch that is pinned, reachable or not,
 and the eviction lasts until that switch pins nothing. Nothing is evicted by itself, since that drops the edge's packets.
 
-**Tests.** `PinnedVersionsTest`, whose four cases fail without the fix. One of them guards a flip whose answer was lost. As a planted bug, forgetting that flip was not caught in 1,000 seeds, so only that test guards it.
+**Tests.** `PinnedVersionsTest`, whose first four cases fail without the fix. One of them guards a flip whose answer was lost. As a planted bug, forgetting that flip was not caught in 1,000 seeds, so only that test guards it.
+
+The review's scripts passed once each: nine silent edges left 19 live versions, and 40 of 40 commits went through beside a declining edge on Open vSwitch.
 
 **Cost.** None was found.
 
 **What is left.** The bound itself: 16 to 31 edges that fall silent between different commits still reach it, as each may stamp another version. A new owner doesn't know what its predecessor sent, so it
-keeps all that is live in the range. Several handovers beside an edge that answers and takes no write can therefore reach the bound too.
+keeps all that is live in the range. Several handovers beside an edge that answers and takes no write can therefore reach the bound too, which a test that is marked as a known bug shows.

@@ -27,4 +27,9 @@ and `StalledTransit` also freezes a switch for 10 s with its agent alive, dead, 
 - A pause loses packets if a commit that can't wait needs their room or row. With bounded tables one of the two must give way.
 - A stall of under 250 ms doesn't count as late. So a packet that it delays can still meet a second switch that stalled just after answering.
 - A restore's own collection waits only for the plain period.
-- A packet that waits in a link, while every switch answers, has only the plain period.
+- A packet that waits in a link, while every switch answers, has only the plain period. That stays open, and `KnownCablingBugsIT` shows it.
+
+**The slow link.** Only a frame that crosses each link could show that it has drained, and agents can't send one. We tried the other way: keep every version for 4 s, unless a client waits for `COLLECTED` or
+a commit for room. Five of the core's tests then failed, two of them older ones that give collection a second. And one waiting client would bring the loss back. That trial was dropped before it met real processes.
+
+**The review's scripts**, once each on real processes: no packet was lost in any of the six kinds of stalled switch, and 3 of 3 in the slow link. Seed 105961 passes, though a seed proves little once the code has changed.

@@ -2,6 +2,7 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -104,6 +105,21 @@ class PinnedVersionsTest {
 
     evict(EDGES.get(1));
     assertThat(commit().hasCommitted()).isTrue();
+  }
+
+  @Test
+  void handoversBesideAnEdgeThatDeclinesItsWritesStopNoCommit() {
+    bench.agent(EDGES.get(1)).declinesWrites = true;
+    for (int i = 1; i < LiveSlice.MOST_ROWS; i++) {
+      assertThat(commit().hasCommitted()).isTrue();
+      // After a snapshot the owner knows as little as a new one.
+      bench.controllers.keySet().forEach(bench::restore);
+    }
+
+    Answer next = commit();
+
+    KnownBug.shows(
+        "C1", "SWITCH_UNREACHABLE", () -> assertThat(next.hasCommitted()).as("%s", next).isTrue());
   }
 
   private Answer evict(SwitchId id) {
