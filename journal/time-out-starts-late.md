@@ -8,6 +8,9 @@
 sender's stopwatch. The owner knows from the quickest clock reading how far its own stopwatch is ahead at most (`PeerStopwatch`), so it never ends a call
 early. One that arrives too late gets a 503 that is not recorded, so a live retry of its id is not refused.
 
+At first every call that arrived too late got that 503. Seed 2713 of the simulation then told a commit of 1 ms to try again for ever. So one that has
+lost no more than the usual way, 250 ms and the time to read it, is refused as `TIMED_OUT`.
+
 The agreed time was considered, and not used: an owner has none after a pause of a minute, which is when it is needed.
 
 **The test.** `DeadlineTest`.

@@ -39,9 +39,6 @@ import java.util.function.Supplier;
 final class Backlog {
   private static final int MAX_MESSAGE_LENGTH = 1_000;
 
-  /** A call that has lost more than this on its way here has been kept waiting. */
-  private static final long USUAL_WAY_MS = 50;
-
   private static final Answer TOO_LATE =
       Answers.undecided(
           "so many commits are queued that this one would miss its deadline, so it was not begun."
@@ -104,7 +101,7 @@ final class Backlog {
     String requestId = call.getRequestId();
     var request = newRequest(call);
     if (requests.putIfAbsent(requestId, request) == null && !Rollback.isReserved(requestId)) {
-      request.queued = call.getTimeoutUsedMs() > Math.min(USUAL_WAY_MS, request.quarterMs());
+      request.queued = Request.wasHeldUp(call);
       request.early = around.switches().awaitsAgents();
       var room = new Shares.Claim(call, call.getSerializedSize(), () -> shed(requestId));
       request.room = Optional.of(room);

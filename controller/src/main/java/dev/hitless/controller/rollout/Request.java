@@ -12,6 +12,9 @@ final class Request {
   /** A commit is let out of the queue only with time for this many waves like the last. */
   private static final int WAVES_OF_SLACK = 3;
 
+  private static final long USUAL_WAY_MS = 250;
+  private static final int BYTES_READ_PER_MS = 1_024;
+
   private final Call call;
   private final long arrivedMs;
   private final Drafter drafter;
@@ -51,7 +54,15 @@ final class Request {
     this.drafter = drafter;
     queuedSinceMs = arrivedMs;
     appealedMs = arrivedMs;
-    delayMs = call.getTimeoutUsedMs();
+    delayMs = wasHeldUp(call) ? call.getTimeoutUsedMs() : 0;
+  }
+
+  /**
+   * Whether it lost more time on its way here than a repeat would. A time-out that is too short for
+   * the usual way must end in a refusal, or its caller would be told to try again for ever.
+   */
+  static boolean wasHeldUp(Call call) {
+    return call.getTimeoutUsedMs() > USUAL_WAY_MS + call.getSerializedSize() / BYTES_READ_PER_MS;
   }
 
   Call call() {

@@ -48,6 +48,13 @@ class DeadlineTest extends ThreeSwitches {
     assertThat(bench.await(submit(commit)).getCommitted().getVersion()).isEqualTo(2);
   }
 
+  @Test
+  void aTimeoutThatIsShorterThanTheWayToTheOwnerEndsInARefusal() {
+    bench.lag(owner(), 20);
+
+    assertThat(bench.await(submit(change().setTimeoutMs(5))).hasRefused()).isTrue();
+  }
+
   private Call.Builder change() {
     return call(new Change.Builder().put(CORE, rule(2)), Stage.COMMITTED);
   }
