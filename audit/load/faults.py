@@ -61,8 +61,9 @@ async def until(test, seconds):
 
 
 class Faults:
-    def __init__(self, folder, lab, clients, note, build=ROOT):
+    def __init__(self, folder, lab, clients, note, build=ROOT, is_upgrade=False):
         self.dir, self.lab, self.clients, self.note, self.build = folder, lab, clients, note, build
+        self.is_upgrade = is_upgrade
         self.class_path, self.more_members = None, []  # What a process gets at its next start.
         names = {json.loads(file.read_text())["pid"]: file.stem for file in (folder / "pids").glob("*.json")}
         self.controllers, self.switches = list(clients.ports), clients.switches
@@ -93,6 +94,9 @@ class Faults:
         (self.dir / "draft").write_text(json.dumps((process or self.process(name)) | {"command": command}))
         (self.dir / "draft").rename(self.dir / "pids" / f"{name}.json")
 
+    def runs_earlier_build(self, name):
+        return self.is_upgrade and f"{self.build}/cli/target/lib/*" not in self.process(name)["command"]
+
     def port(self, name, kind):
         return next(int(word.rpartition(":")[2]) for word in self.process(name)["command"] if word.startswith(f"--{kind}-listen="))
 
@@ -105,11 +109,13 @@ class Faults:
             shutil.rmtree(synced), synced.mkdir()
 
     async def command(self, *words, must=False):
-        """The exit code and the output of `hitless`."""
+        """The exit code and the output of `hitless`, which is killed after 150 s."""
         words = [*map(str, words)] + ["--lab", str(self.dir)] * (words[0] != "certs")
         child = await asyncio.create_subprocess_exec(self.build / "hitless", *words, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
                                                      stderr=subprocess.STDOUT, env=os.environ | {"HITLESS_JAVA_OPTS": self.quick_start})
+        overdue = asyncio.get_running_loop().call_later(150, child.kill)
         said = (await child.communicate())[0].decode().strip()
+        overdue.cancel()
         if must and child.returncode:
             raise RuntimeError(f"hitless {' '.join(words)} exited with {child.returncode}: {said}")
         return child.returncode, said

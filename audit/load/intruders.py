@@ -49,7 +49,9 @@ class Intruders:
     async def haunt(self, at):
         while self.clients.running:
             for holder in HOLDERS:
-                t0, answered = time.time(), await asyncio.to_thread(self.knock, holder, at, self.clients.revision)
-                self.faults.note({"k": "knock", "holder": holder, "at": at, "t0": t0, "answered": answered, "revoked": True})
+                if not self.faults.runs_earlier_build(at):
+                    t0, answered = time.time(), await asyncio.to_thread(self.knock, holder, at, self.clients.revision)
+                    if not self.faults.runs_earlier_build(at):
+                        self.faults.note({"k": "knock", "holder": holder, "at": at, "t0": t0, "answered": answered, "revoked": True})
                 await asyncio.sleep(.3)
         await self.clients.insist("intrusion", "GET", "/v1/tokens", key=("intruder", SECRET))
