@@ -14,3 +14,7 @@ Keeping only the difference was not built: a `replace` of a few bytes has a diff
 In the case that first showed it, the owner had 154 MiB live, and none of 1,995 commits of others failed.
 
 **The cost.** Fewer commits of a large tenant may wait for a switch: about 140 that touch 20,000 rules, and 7 that touch 400,000. The others get a 503.
+
+**A second reader** found two kinds of draft that still counted for nothing, both of rollbacks. One of a few rules holds its version's source, of up to 2 MiB, and
+2,000 could wait. And many tenants' rollbacks were all worked out before any was examined, each as large as a version that no table holds any more. Both now
+count, and one draft takes three quarters of its tenant's share at most, to leave room for its call's repeats. Two cases of `LargeChangeTest` showed them; no heap was filled.

@@ -85,7 +85,9 @@ public final class Shares {
     }
 
     public void moveTo(Shares other) {
-      long needed = Math.min(calls + draftCalls, other.maxPerTenant);
+      // The largest draft leaves room for the repeats of its own call.
+      long draft = Math.min(draftCalls, other.maxPerTenant * 3L / 4);
+      long needed = Math.min(calls + draft, other.maxPerTenant);
       if ((shares != other || size != needed) && !evicted) {
         release();
         shares = other;
@@ -98,6 +100,13 @@ public final class Shares {
     public void moveTo(Shares other, long draftBytes) {
       draftCalls = draftBytes / DRAFT_BYTES;
       moveTo(other);
+    }
+
+    /** The same, in the budget that it is in. */
+    public void holdDraft(long draftBytes) {
+      if (shares != null) {
+        moveTo(shares, draftBytes);
+      }
     }
 
     public void release() {

@@ -126,7 +126,12 @@ final class Backlog {
             find(call.getRequestId())
                 .filter(request -> request.call() == call && around.nowMs() < request.deadlineMs())
                 .isPresent();
-    return new Request(call, around.nowMs(), new Drafter(around, call, isWanted, onNews));
+    Runnable onDrafted =
+        () -> {
+          find(call.getRequestId()).ifPresent(Request::onDrafted);
+          onNews.run();
+        };
+    return new Request(call, around.nowMs(), new Drafter(around, call, isWanted, onDrafted));
   }
 
   Optional<ByteString> fingerprintOf(String requestId) {

@@ -93,13 +93,18 @@ sealed interface Draft {
       }
     }
 
-    /** About what it holds that the committed policy doesn't: a copy of each slice it touches. */
+    /**
+     * About what it holds that the committed policy doesn't: a copy of each slice it touches, and a
+     * source that a rollback's call didn't bring.
+     */
     long bytes() {
       long entries = asked.entryCount() + 2L * difference.entryCount();
       for (SwitchId id : difference.edits().keySet()) {
         entries += result.sliceOn(id).size();
       }
-      return entries * Slice.ENTRY_BYTES + (long) result.switches().size() * BYTES_PER_SWITCH;
+      return entries * Slice.ENTRY_BYTES
+          + (long) result.switches().size() * BYTES_PER_SWITCH
+          + (long) source.length() * Character.BYTES;
     }
 
     Edits on(Basis alike) {

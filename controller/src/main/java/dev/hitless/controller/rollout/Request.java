@@ -99,6 +99,15 @@ final class Request {
     queued = false;
   }
 
+  /**
+   * Neither its call nor the room in the tables bounds a rollback's draft, so it counts at once.
+   */
+  void onDrafted() {
+    if (call.hasRollbackTo()) {
+      room.ifPresent(claim -> claim.holdDraft(drafter.bytesHeld()));
+    }
+  }
+
   void onUnblocked() {
     waitingFor = Optional.empty();
     waitingForSwitches = List.of();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Tuning;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
@@ -17,12 +18,14 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.util.ArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What is too long for the deciding thread goes to workers, which these tests hold up. */
@@ -189,6 +192,59 @@ class LargeChangeTest {
         .allMatch(answer -> answer.getUndecided().getRetryAfterMs() > 0);
     bench.connect(OTHER);
     assertThat(bench.await(waiting.getFirst()).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void theSourcesOfRollbacksThatWaitCountTowardsTheirTenantsShare() {
+    var megabyte = Provenance.newBuilder().setSource("#".repeat(1 << 20));
+    bench.await(submit(call(ACME, drops(OTHER, 1)).setProvenance(megabyte)));
+    bench.await(submit(call(ACME, drops(OTHER, 2))));
+    bench.disconnect(OTHER);
+    var waiting = new ArrayList<CallId>();
+    for (int each = 0; each < 100; each++) {
+      waiting.add(submit(rollback(ACME).setTimeoutMs(600_000)));
+    }
+    bench.run(2_000);
+
+    assertThat(waiting.stream().filter(id -> !bench.isAnswered(id)).count()).isBetween(16L, 64L);
+  }
+
+  @Test
+  void theDraftsOfManyTenantsRollbacksCountBeforeTheyAreExamined() {
+    var usual = Tuning.DEFAULT;
+    var small =
+        new Bench(
+            fabric(false, 100),
+            new Tuning(
+                usual.shardCount(),
+                usual.silenceMs(),
+                usual.graceMs(),
+                usual.repairEntriesPerSecond(),
+                usual.refillEntriesPerSecond(),
+                60,
+                usual.fewEdges(),
+                usual.window(),
+                usual.retention(),
+                usual.restoreMargin(),
+                0),
+            0);
+    var at = new ControllerId("c1");
+    var tenants = IntStream.range(0, 16).mapToObj(each -> new TenantId("t" + each)).toList();
+    for (TenantId tenant : tenants) {
+      Change nothing = new Change.Builder().build(true);
+      small.await(small.call(at, call(tenant, drops(LEAF, 5_000))));
+      small.await(small.call(at, Bench.commitOf(tenant, "empty", nothing, Stage.COLLECTED)));
+    }
+
+    var calls = tenants.stream().map(tenant -> small.call(at, rollback(tenant))).toList();
+
+    assertThat(calls.stream().map(small::await))
+        .anyMatch(Answer::hasCommitted)
+        .anyMatch(answer -> answer.getUndecided().getRetryAfterMs() > 0);
+  }
+
+  private Call.Builder rollback(TenantId tenant) {
+    return call(tenant, new Change.Builder()).clearChange().setRollbackTo(1);
   }
 
   @Test
