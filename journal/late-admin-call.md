@@ -30,3 +30,7 @@ no longer show their bugs.
 **Cost.** Three more reads of the ledger for each call, and a record for one that changes nothing. Up to 128 MiB of the store. An attempt that is later than
 64 MiB of other calls is not recognised. At level 4 a change no longer survives the failure of its controller. If a controller dies for good while it
 adds or removes another, the command ends as unknown, and must be run again under a new id.
+
+**A second reader** read the client, the handlers and the record, and delivered two steps late that a controller asks of another. A handover undid a later `resume`, and a
+removal undid a later `add`. A handover now names its attempt, which its receiver looks up in the ledger, and the leader refuses a removal of a member that has been removed and
+added again since it was asked for (`MembershipApiTest.aHandoverThatWasHeldUp…`, `MembershipTest.aRemovalThatWasHeldUp…`). That costs a handover one more read of the ledger.

@@ -18,6 +18,7 @@ import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.CallNote;
 import dev.hitless.wire.ledger.CallState;
 import dev.hitless.wire.ledger.Member;
+import dev.hitless.wire.peer.HandOverOrder;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ final class AdminCall {
   private final ByteString fingerprint;
   private final Semaphore operatorsRecords;
   private ByteString salt = ByteString.EMPTY;
+  private long claimedRevision;
 
   AdminCall(
       Parts parts,
@@ -122,9 +124,17 @@ final class AdminCall {
       state = claim(state);
     }
     if (!isDecided(state)) {
+      claimedRevision = state.getRevision();
       state = record(state, outcomeOf(work, state));
     }
     replay(state, Empty.parser());
+  }
+
+  /** For the work of {@link #alone}. It is void once this attempt has ended. */
+  HandOverOrder.Builder order() {
+    return HandOverOrder.newBuilder()
+        .setCallKey(id.map(RequestId::key).orElse(ByteString.EMPTY))
+        .setCallRevision(claimedRevision);
   }
 
   private CallState claim(CallState read) {
@@ -152,7 +162,7 @@ final class AdminCall {
     boolean resumed = claimed.getRevision() > 1;
     try {
       ByteString key = id.orElseThrow().key();
-      if (resumed && !parts.desk().read(ledger -> ledger.calls().isLatestWork(key))) {
+      if (resumed && !parts.desk().read(ledger -> ledger.calls().latestWork()).equals(key)) {
         throw ProblemException.unfinished(
             "an earlier attempt may have done it, and to go on now might undo a later change of"
                 + " the controllers. See hitless cluster status, and use a new request id");

@@ -18,6 +18,7 @@ import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.RemoveControllerRequest;
+import dev.hitless.wire.peer.HandOverOrder;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -126,16 +127,16 @@ final class Cluster {
     call.alone(
         resumed -> {
           if (!resumed || parts.peers().others().contains(new ControllerId(name))) {
-            remove(name);
+            remove(call, name);
           }
         });
     return status();
   }
 
-  private void remove(String name) {
+  private void remove(AdminCall call, String name) {
     ControllerId id = member(name);
     boolean running = parts.peers().channelTo(id).isPresent();
-    var handOver = HandOverRequest.newBuilder().setName(name);
+    var handOver = call.order().setName(name);
     boolean handedOverForThis = running && handOver(handOver.build()).getMessage().isEmpty();
     try {
       OwnPart.awaitMembership(parts.log().remove(name), MEMBERSHIP_PATIENCE);
@@ -148,15 +149,18 @@ final class Cluster {
   }
 
   ClusterStatus handOver(AdminCall call, HandOverRequest request) {
-    call.alone(_ -> handOver(request));
+    call.alone(
+        _ ->
+            handOver(
+                call.order().setName(request.getName()).setResume(request.getResume()).build()));
     return status();
   }
 
-  private Notice handOver(HandOverRequest request) {
-    ControllerId id = member(request.getName());
+  private Notice handOver(HandOverOrder order) {
+    ControllerId id = member(order.getName());
     return id.equals(parts.self())
-        ? parts.own().handOver(request)
-        : colleagues.ask(id, HANDOVER_PATIENCE, peer -> peer.handOver(request));
+        ? parts.own().handOver(order)
+        : colleagues.ask(id, HANDOVER_PATIENCE, peer -> peer.handOver(order));
   }
 
   private ControllerId member(String name) {

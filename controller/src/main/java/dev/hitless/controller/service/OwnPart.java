@@ -13,13 +13,13 @@ import dev.hitless.wire.api.Activity;
 import dev.hitless.wire.api.AuditTrail;
 import dev.hitless.wire.api.GetActivityRequest;
 import dev.hitless.wire.api.GetAuditRequest;
-import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.ListTurnedAwayRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.TurnedAwayList;
 import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.HandOverOrder;
 import dev.hitless.wire.peer.PeerQueriesGrpc;
 import dev.hitless.wire.peer.QueueQuery;
 import io.grpc.stub.StreamObserver;
@@ -62,10 +62,18 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
     return handedOver.get();
   }
 
-  /** The notice is empty unless it was handed over already. A failure leaves that as it was. */
-  Notice handOver(HandOverRequest request) {
+  /**
+   * The notice is empty unless it was handed over already. A failure leaves that as it was. Orders
+   * are carried out one at a time, so one that has passed its check can't be overtaken.
+   */
+  synchronized Notice handOver(HandOverOrder order) {
+    if (!order.getCallKey().isEmpty()
+        && desk.read(ledger -> ledger.calls().find(order.getCallKey())).getRevision()
+            != order.getCallRevision()) {
+      throw ProblemException.askLater("the attempt that asked for this has ended");
+    }
     boolean already = isHandedOver();
-    if (request.getResume()) {
+    if (order.getResume()) {
       resume();
     } else {
       try {
@@ -119,8 +127,8 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
   }
 
   @Override
-  public void handOver(HandOverRequest request, StreamObserver<Notice> reply) {
-    answer(reply, () -> handOver(request));
+  public void handOver(HandOverOrder order, StreamObserver<Notice> reply) {
+    answer(reply, () -> handOver(order));
   }
 
   @Override

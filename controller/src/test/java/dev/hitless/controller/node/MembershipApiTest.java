@@ -4,26 +4,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import dev.hitless.controller.link.ControllerAddresses;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.protocol.Problems;
 import dev.hitless.trust.Identity;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.ledger.Founding;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Member;
 import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.HandOverOrder;
 import dev.hitless.wire.peer.Heartbeat;
 import dev.hitless.wire.peer.PeerMessage;
 import dev.hitless.wire.peer.PeerMessages;
+import dev.hitless.wire.peer.PeerQueriesGrpc;
 import dev.hitless.wire.peer.PeerStreamGrpc;
 import io.grpc.StatusException;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -86,6 +93,43 @@ class MembershipApiTest {
           .until(() -> early.sendOnce("POST", handover, "{}").json().has("unfinished"));
 
       assertThat(cluster.node(2).parts.own().isHandedOver()).isFalse();
+    }
+  }
+
+  @Test
+  void aHandoverThatWasHeldUpBetweenControllersUndoesNoLaterResume() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1")) {
+      Rest api = cluster.api(0);
+      add(api, cluster.startJoiner(folder, "c2")).ok();
+      var peers = cluster.node(0).parts.peers();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> shardsOfSecond(api.get("/v1/cluster")) > 0 && peers.isMeshed());
+      String handover = "/v1/cluster/controllers/c2/handover";
+      api.under("early").send("POST", handover, "{}").ok();
+      ByteString key = cluster.node(0).parts.desk().read(ledger -> ledger.calls().latestWork());
+      api.under("later").send("POST", handover, "{'resume': true}").ok();
+
+      var ofTheFirstAttempt =
+          HandOverOrder.newBuilder().setName("c2").setCallKey(key).setCallRevision(1).build();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> answerOfSecond(cluster, ofTheFirstAttempt), Optional::isPresent)
+          .ifPresent(answer -> assertThat(answer).contains("has ended"));
+    }
+  }
+
+  /** Empty if it didn't get through. */
+  private static Optional<String> answerOfSecond(TestCluster cluster, HandOverOrder order) {
+    try {
+      return cluster
+          .node(0)
+          .parts
+          .peers()
+          .channelTo(new ControllerId("c2"))
+          .map(channel -> "done" + PeerQueriesGrpc.newBlockingStub(channel).handOver(order));
+    } catch (StatusRuntimeException e) {
+      return Problems.in(e).map(Problem::getMessage).filter(why -> why.contains("has ended"));
     }
   }
 

@@ -154,7 +154,7 @@ final class Membership {
     }
     Role had = current.roleOf(member.name());
     Removals removals = raft.removals();
-    Optional<String> overtaken = overtaken(change, had, removals);
+    Optional<String> overtaken = overtaken(change, member, had, removals);
     if (overtaken.isPresent()) {
       return CompletableFuture.completedFuture(result(member.name() + overtaken.get()));
     }
@@ -194,13 +194,17 @@ final class Membership {
   }
 
   /** A promotion removes its listener too, but only an operator's removal is noted. */
-  private static Optional<String> overtaken(RoleChange change, Role had, Removals removals) {
+  private static Optional<String> overtaken(
+      RoleChange change, Member member, Role had, Removals removals) {
     if (!change.hasKnownRemoval()) {
       return Optional.empty();
     }
-    boolean removed = removals.indexOf(change.getMember().getName()) > change.getKnownRemoval();
+    long removal = removals.indexOf(member.name());
+    boolean removed = removal > change.getKnownRemoval();
     if (change.getRole() != Role.NONE) {
       return removed ? Optional.of(JUST_REMOVED) : Optional.empty();
+    } else if (removed && had != Role.NONE && member.addedAt() > removal) {
+      return Optional.of(" has been removed and added again meanwhile. If it must go, ask again");
     }
     return had == Role.NONE && !removed
         ? Optional.of(" is not a member. If it is being made a voter, remove it after that")

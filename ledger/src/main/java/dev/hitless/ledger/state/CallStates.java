@@ -29,9 +29,9 @@ public final class CallStates {
     return Keys.parse(CallState.parser(), store.get(Keys.callState(key.toByteArray())));
   }
 
-  /** Whether no other call has begun work outside the ledger since this one did. */
-  public boolean isLatestWork(ByteString key) {
-    return queue(false).getLatestWork().equals(key);
+  /** The key of the call that was the last to begin work outside the ledger. */
+  public ByteString latestWork() {
+    return queue(false).getLatestWork();
   }
 
   boolean isAsRead(CallNote note) {

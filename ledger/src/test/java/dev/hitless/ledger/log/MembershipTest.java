@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.hitless.ledger.gate.Phase;
+import dev.hitless.wire.replication.RoleChange;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -183,6 +184,32 @@ class MembershipTest {
 
       assertThatThrownBy(adding::join).hasMessageContaining("d has just been removed");
       assertThat(Roster.names(asking.log.parts.raft.roster().all())).containsExactly("a", "b", "c");
+    }
+  }
+
+  @Test
+  void aRemovalThatWasHeldUpOnItsWayUndoesNoLaterAdd() throws Exception {
+    try (var cluster = new Cluster(root, "a").startAll()) {
+      Node leader = cluster.leader();
+      cluster.start("b");
+      leader.log.add(cluster.newcomer("b"), false).join();
+      var heldUp =
+          RoleChange.newBuilder()
+              .setMember(new Member("b", "", "").toWire())
+              .setRole(RoleChange.Role.NONE)
+              .setKnownRemoval(0)
+              .build();
+      leader.log.remove("b").join();
+      cluster.stop("b");
+      cluster.emptyDisk("b");
+      cluster.start("b");
+      leader.log.add(cluster.newcomer("b"), false).join();
+
+      var answer =
+          leader.log.parts.transport.call("a", Calls.CHANGE_ROLE, heldUp, Cluster.PATIENCE);
+
+      assertThat(answer.join().getRefusal()).contains("added again");
+      assertThat(Roster.names(leader.log.parts.raft.roster().all())).containsExactly("a", "b");
     }
   }
 
