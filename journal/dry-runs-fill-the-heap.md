@@ -11,3 +11,6 @@ builds a large plan only in a turn of `LargeAnswers`. Without that second bound 
 In the case that first showed it no controller ended. 2 of 258 commits of others failed, on three shared cores; why was not looked into.
 
 **The cost.** A token's fifth dry run waits for one of its first four, also if it is another tenant's.
+
+**A second reader** gave one tenant 3,000,000 rules, beside heaps of 4,800 MiB. Its dry runs were refused by the limit on a change. Its diffs had no limit: six at once ended no
+controller, but nobody committed for 15 s, on four busy cores. A diff now has the limit of a change, so a larger one must be read in steps (`PoliciesTest`).

@@ -6,6 +6,7 @@ import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Change;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
@@ -169,10 +170,18 @@ final class Policies {
     LargeAnswers.awaitTurn();
     Policy after = view.policyAt(to);
     int from = request.hasFromVersion() ? request.getFromVersion() : Math.max(0, view.before(to));
-    return PolicyWriter.difference(view.policyAt(from).differenceTo(after))
-        .setFromVersion(from)
-        .setToVersion(to)
-        .build();
+    return difference(view.policyAt(from), after).setFromVersion(from).setToVersion(to).build();
+  }
+
+  /** It has no pages, and takes many times more memory written out than packed. */
+  static Difference.Builder difference(Policy from, Policy to) {
+    Change difference = from.differenceTo(to);
+    if (difference.entryCount() > Change.MOST_ENTRIES) {
+      throw ProblemException.invalid(
+          "those versions differ in %,d rules and attachments, and the limit is %,d. Compare versions that are closer, or read each in pages"
+              .formatted(difference.entryCount(), Change.MOST_ENTRIES));
+    }
+    return PolicyWriter.difference(difference);
   }
 
   private TenantView view(String tenant) {
