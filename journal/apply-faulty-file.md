@@ -11,3 +11,5 @@ given in both its spellings, of which the last won. Now both refuse it.
 **Test.** `HitlessTest.aFileThatTheApiWouldRefuseIsNotSent`. The review's script no longer shows the bug.
 
 **Cost.** A file that only protobuf's parser took, such as one with comments or unquoted names, must be mended.
+
+**A second reader** read the other ways in for a file, and ran the review's script again. A network file's reader already refuses a repeated key and a second document.

@@ -11,3 +11,5 @@ time, for each pair of versions alone, so that all owners agree. A takeover read
 In the case that first showed it, others waited 0.3 s at most, and no shard moved.
 
 **The cost.** Such a commit is in force only once all its tenant's edges have flipped.
+
+**A second reader** read the search, and found no step outside the count but the comparison of the changed slices, which applying the commit makes too.

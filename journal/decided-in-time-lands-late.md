@@ -12,3 +12,6 @@ diverge from one that had taken it, which Raft can't allow.
 **What holds.** No commit is [begun or decided](time-out-starts-late.md) after its deadline. A lookup or a cancellation says what became of it.
 
 **The test.** `KnownDeadlineBugsTest.aCommitRecordThatIsHeldUpPastTheTimeoutHasNoEffect` is expected to fail.
+
+**A second reader** agrees for a record that has reached a log. One that has not yet left its author is still sent after the deadline, by `Replica` and by the log's
+`Proposer`. Withdrawing it there would make the case rarer, and has not been tried.

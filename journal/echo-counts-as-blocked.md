@@ -11,3 +11,5 @@ budget for blocked calls, which was full.
 In the case that first showed it, the deny went through at once.
 
 **The cost.** None that is known.
+
+**A second reader** read the change and ran its test, and found nothing.

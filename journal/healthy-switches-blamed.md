@@ -11,3 +11,5 @@ reason is `TIMED_OUT`. An echo [is no obstacle](echo-counts-as-blocked.md) until
 **The test.** `SilentSwitchTest.aSwitchThatHasOnlyJustBeenAskedIsNotCalledUnreachable` and `aSwitchThatCameBackIsNotBlamedForACommitThatRanOutOfTimeBehindAnother`.
 
 **The cost.** None that is known.
+
+**A second reader** read the change and ran its tests, and found nothing. It was not tried under load.

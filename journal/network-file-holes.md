@@ -15,3 +15,5 @@ In the case that first showed it, the file with a shared port is refused, and no
 
 **What is left.** A reply still reaches every port of the client that no `deny` names. For TCP that needs a match on the flags, which has not been
 tried yet (`FilterHolesTest.repliesOpenNoServiceOfTheClient` is expected to fail). For UDP it needs state.
+
+**A second reader** read the compiler for nested prefixes, shared ports and fragments, and found no new hole. With the first or the last part of the fix taken out, `CompilerTest` fails.

@@ -10,3 +10,5 @@
 In the case that first showed it, the commit took 1 s.
 
 **The cost.** On a machine so starved that a prepare takes over 2 s, more waves are let out at once than before.
+
+**A second reader** read the change and ran its test, and found nothing.

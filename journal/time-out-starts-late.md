@@ -20,3 +20,5 @@ In the case that first showed it, none of three commits was begun.
 
 **What is left.** An owner that has yet to hear a clock reading from a restarted sender has only the duration. Time that a request spends in the
 socket of a paused controller can't be known there.
+
+**A second reader** sent commits with 1 to 60 ms to an idle cluster, and to the release before, and so also found the endless 503: 30 of 30 with 1 ms. `PeerStopwatch` was only read.
