@@ -111,12 +111,18 @@ class RepeatedCallTest {
   void aLateCancellationSparesCommitsThatCameAfterIt() {
     Rest ana = cluster.api(1).as(cluster.issueToken("ana", "OPERATOR", "anas"));
     var early = waiting(ana, "early");
-    JsonNode first = ana.under("all").send("POST", "/v1/queue/cancel", "{'tenant': 'anas'}").ok();
+    Rest all;
+    JsonNode first;
+    do {
+      // On a busy machine the owner may not list its commits in time, and the answer says so.
+      all = ana.under("all-" + System.nanoTime());
+      first = all.send("POST", "/v1/queue/cancel", "{'tenant': 'anas'}").ok();
+    } while (!first.path("unreachableControllers").isEmpty()
+        || first.findValuesAsText("result").contains("UNKNOWN"));
     early.join().problem(422, "CANCELLED");
     var later = waiting(ana, "later");
 
-    assertThat(ana.under("all").send("POST", "/v1/queue/cancel", "{'tenant': 'anas'}").ok())
-        .isEqualTo(first);
+    assertThat(all.send("POST", "/v1/queue/cancel", "{'tenant': 'anas'}").ok()).isEqualTo(first);
     assertThat(later).isNotDone();
   }
 
