@@ -12,3 +12,5 @@ log and the reserve. It is copied under the name `NAME.unfinished`, and such fol
 The case that first showed it is now refused, and stops nobody.
 
 **The cost.** A backup needs twice the size of the store and 96 MiB to be free. With `backups/` on a disk of its own it needs only its size.
+
+**A second reader** read the two checks of room and the dropping of unfinished copies, and ran their tests, but filled no disk.

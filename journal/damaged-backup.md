@@ -11,3 +11,6 @@ damaged too, the controller stops as for any damage, and the client asks another
 The case that first showed it now gets no 200.
 
 **The cost.** A backup reads the store twice. A backup can now be what stops a controller whose damage had gone unnoticed.
+
+**A second reader** damaged the live store's manifest, and not a table. The backup was reported as made, and restored without the latest commit: [beginning a new manifest](partial-backup.md)
+had turned the damage into a sound, earlier state. The checkpoint's manifest is now checked first, and the controller stops as for other damage. `BadDiskTest` has the case.

@@ -15,3 +15,5 @@ harm a backup three times, and not once.
 
 **What can't be mended.** A backup that the release before made, and a snapshot that has lost its name, hold nothing that says how they
 should end. Take a new backup after the upgrade.
+
+**A second reader** found that the new manifest [could hide damage to the old one](damaged-backup.md), and mended that.

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Takes a backup, and turns one into the first snapshot of a new cluster. */
@@ -52,6 +51,10 @@ final class Backups {
    * backup. Opening the store begins a new manifest, whose first state is the present one.
    */
   private static Path withoutEarlierStates(Path checkpoint) {
+    // Otherwise a damaged manifest would be rewritten as a sound one of an earlier state.
+    try (var store = RocksStore.inspect(checkpoint)) {
+      store.verifyManifest();
+    }
     Path rewritten = checkpoint.resolve("rewritten");
     try (var store = RocksStore.open(checkpoint)) {
       store.checkpoint(rewritten);
@@ -125,17 +128,12 @@ final class Backups {
     return RocksStore.open(copy);
   }
 
-  /** RocksDB takes a damaged manifest for one torn by a crash, and opens an older state. */
   private static void verify(Path copy, Path backup) throws IOException {
     try (var store = RocksStore.inspect(copy)) {
       store.verify();
-      Set<String> listed = store.tableFiles();
-      boolean listsAll =
-          Folders.storeFiles(copy).stream()
-              .map(file -> file.toFile().getName())
-              .allMatch(name -> !name.endsWith(".sst") || listed.contains(name));
+      store.verifyManifest();
       long index = new Unpacker(store).position().index();
-      if (listed.isEmpty() || !listsAll || Shelf.indexNamedBy(backup).orElse(index) != index) {
+      if (Shelf.indexNamedBy(backup).orElse(index) != index) {
         throw new IOException("the backup " + backup + " is damaged: its manifest is incomplete");
       }
     }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -194,11 +195,19 @@ public final class RocksStore implements Store, AutoCloseable {
     use("verify", database::verifyChecksum);
   }
 
-  /** The names of the table files that the manifest lists. */
-  public Set<String> tableFiles() {
-    return query("inspect", database::getLiveFilesMetaData).stream()
-        .map(file -> new File(file.fileName()).getName())
-        .collect(Collectors.toSet());
+  /**
+   * For a checkpoint. RocksDB takes a damaged manifest for one torn by a crash, and opens an older
+   * state, which doesn't list the newer table files.
+   */
+  public void verifyManifest() {
+    Set<String> listed =
+        query("inspect", database::getLiveFilesMetaData).stream()
+            .map(file -> new File(file.fileName()).getName())
+            .collect(Collectors.toSet());
+    String[] present = directory.toFile().list((_, name) -> name.endsWith(".sst"));
+    if (listed.isEmpty() || present == null || !listed.containsAll(List.of(present))) {
+      throw new StoreFailure("verify", directory, new IOException("its manifest is incomplete"));
+    }
   }
 
   @Override

@@ -143,6 +143,30 @@ class BadDiskTest {
     }
   }
 
+  /** A record that seems to end after the file is taken for a torn one, and all after it too. */
+  @Test
+  void aStoreWithADamagedManifestIsNotBackedUpAsItOnceWas() throws Exception {
+    try (var cluster = new Cluster(root, "a")) {
+      Node holder = cluster.startAll().node("a");
+      holder.commit("early");
+      holder.log.backUp(root.resolve("first")).join();
+      Path manifest = largest(cluster.disk("a"), "live-.*MANIFEST.*");
+      long nextRecord = Files.size(manifest);
+      holder.commit("late");
+      holder.log.backUp(root.resolve("second")).join();
+      try (var open = new RandomAccessFile(manifest.toFile(), "rw")) {
+        // The high byte of its length.
+        open.seek(nextRecord + 5);
+        open.write(0x40);
+      }
+
+      assertThatThrownBy(() -> holder.log.backUp(root.resolve("backups/third")).join());
+
+      assertThat(holder.awaitFailure()).contains(MESSAGE);
+      assertThat(Folders.list(root.resolve("backups"))).isEmpty();
+    }
+  }
+
   @Test
   void aBackupThatWouldLeaveNoRoomForTheNextSnapshotIsRefused() throws Exception {
     try (var cluster = new Cluster(root, "a")) {
