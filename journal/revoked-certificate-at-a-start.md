@@ -21,3 +21,9 @@ The review's script is now answered by no controller, and gets no token.
 its own ledger address can't be reached from a member that has never heard it. A member that was away while all the others were replaced must be restarted with their addresses.
 
 **Not chosen.** The union of all lists would never forget a reinstated certificate. Comparing a caller's certificate with the one that its port shows fails after a renewal, when the two connections differ in age.
+
+**A second reader** ran 62 of the ledger's tests of members, starts, old disks and snapshots once with TLS on, and all passed. Two renewals did shut a true member out for good.
+
+- A controller was renewed while it ran, and its old certificate revoked. The others dropped its answers and dialled again, but resumed the TLS session, which shows the old certificate.
+  Those who dial a controller now resume no session, so each reconnection costs a full handshake. `StolenCertificateTest` has the case.
+- A listener restarted with a new certificate, 30 ms away. The roll call that would have learnt the certificate was cancelled with the refused call that caused it. `ReplicatedLogTest` has the case.

@@ -3,6 +3,7 @@ package dev.hitless.trust;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.SimpleKeyManagerFactory;
@@ -71,10 +72,16 @@ public final class Credentials {
 
   /** For a gRPC client. The handshake fails unless the server is a controller. */
   public SslContext forDialingControllers() {
-    return build(
-        SslContextBuilder.forClient()
-            .keyManager(keys)
-            .trustManager(trusting(Identity.Kind.CONTROLLER)));
+    SslContext context =
+        build(
+            SslContextBuilder.forClient()
+                .keyManager(keys)
+                .trustManager(trusting(Identity.Kind.CONTROLLER)));
+    // A resumed session shows both ends the certificates of the first, though they were renewed.
+    if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+      sessions.setSessionCacheEnabled(false);
+    }
+    return context;
   }
 
   /** For a gRPC server. The handshake fails unless the client is of this kind. */

@@ -111,6 +111,22 @@ class StolenCertificateTest {
     }
   }
 
+  /** A resumed session would show the old certificate again, at both ends. */
+  @Test
+  void aMemberThatRenewsWhileItRunsIsHeardOnceItsOldCertificateIsRevoked() throws Exception {
+    try (var cluster = new TestCluster(settings, _ -> {})) {
+      Credentials old = stealAndRenew("c2");
+      SerialNumber renewed = genuine("c2").serial();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> cluster.node(1).parts.credentials().serial().equals(renewed));
+      revoke(cluster, old);
+      cluster.node(2).close();
+
+      cluster.api(1).commit("shop", "{}").ok();
+    }
+  }
+
   private Credentials genuine(String name) {
     return Credentials.load(certificates, Identity.controller(name));
   }

@@ -12,6 +12,7 @@ import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
 import dev.hitless.wire.replication.RollCallRequest;
+import io.grpc.Context;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +91,8 @@ final class Callers {
       return true;
     }
     if (beingAsked.add(name)) {
-      ask.apply(name).whenComplete((_, _) -> beingAsked.remove(name));
+      // Otherwise gRPC would cancel it with the call that is being refused.
+      Context.ROOT.run(() -> ask.apply(name).whenComplete((_, _) -> beingAsked.remove(name)));
     }
     return false;
   }

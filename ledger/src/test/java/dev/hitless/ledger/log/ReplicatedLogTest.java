@@ -174,6 +174,26 @@ class ReplicatedLogTest {
     }
   }
 
+  /** No routine roll call reaches a listener, so its own refused calls must bring one about. */
+  @Test
+  void aListenerThatRestartsWithARenewedCertificateCatchesUp() throws Exception {
+    Path certificates = root.resolve("certificates");
+    Authority authority = Authority.in(certificates);
+    List.of("a", "d").forEach(name -> authority.issueController(name, List.of()));
+    try (var cluster = new Cluster(root, "a")) {
+      cluster.credentials =
+          name -> Optional.of(Credentials.load(certificates, Identity.controller(name)));
+      cluster.startAll().start("d");
+      cluster.node("a").log.add(cluster.newcomer("d"), false).join();
+      cluster.stop("d");
+      authority.issueController("d", List.of());
+      // So that the roll call outlasts the call that caused it.
+      cluster.relay("d", "d").setDelayMs(30);
+
+      cluster.start("d").commit("renewed");
+    }
+  }
+
   @Test
   void anAgentsCertificateOpensNothing() throws Exception {
     Path certificates = root.resolve("certificates");

@@ -73,10 +73,9 @@ public final class Transport implements AutoCloseable {
       var keys = credentials.keys();
       var trust = credentials.trusting(Identity.Kind.CONTROLLER);
       var server = SslContextBuilder.forServer(keys).clientAuth(ClientAuth.REQUIRE);
-      var client = SslContextBuilder.forClient().keyManager(keys);
       return new Tls(
           GrpcSslContexts.configure(server.trustManager(trust)).build(),
-          GrpcSslContexts.configure(client.trustManager(trust)).build(),
+          credentials.forDialingControllers(),
           credentials.revocations());
     }
   }
@@ -217,7 +216,7 @@ public final class Transport implements AutoCloseable {
     return link;
   }
 
-  /** A handshake sees only new connections, and not even those if they resume a session. */
+  /** A handshake sees only new connections. */
   private boolean isRevoked(Peer peer) {
     return tls.orElseThrow().revocations().list().serials().contains(peer.certificate());
   }
