@@ -15,3 +15,7 @@ switch until it is revoked again, and nothing is written to any switch before th
 
 **Cost.** During such a hold, viewers and operators can't read, and the first admin token is needed. After a start of all controllers with agents missing, other tokens'
 first calls wait for up to 3 s. A plain `restore --confirm` now revokes all tokens, which its plan lists.
+
+**A second reader** narrowed what was left. Old disks that lacked only a revocation brought no hold, since no switch had seen that record. From level 5 a revocation has every
+switch surveyed, as a change of the fabric does, so each keeps its mark. That costs one survey and one flow for each switch, and such disks now need an operator.
+`LostRevocationTest.everyRevocationIsNewsForTheSwitches` fails without it. A revocation that too few switches hear of still leaves no trace. Answering only once they have would refuse revocations while the fabric is out of reach.

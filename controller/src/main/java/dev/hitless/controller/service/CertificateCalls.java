@@ -48,7 +48,8 @@ final class CertificateCalls {
             .setRevokedBy(call.caller().name())
             .setRevoked(Timestamps.now())
             .build();
-    return call.make(storing(settingOf(serial).setValue(revoked.toByteString())), revoked);
+    return call.make(
+        storing(settingOf(serial).setValue(revoked.toByteString()).setRevokes(true)), revoked);
   }
 
   private void check(SerialNumber serial, String comment) {

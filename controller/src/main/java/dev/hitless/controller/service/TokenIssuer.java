@@ -109,12 +109,16 @@ final class TokenIssuer {
     if (last == null) {
       throw ProblemException.notFound("there is no token %.80s".formatted(name));
     }
-    named.keySet().forEach(key -> call.makePart(storing(Setting.newBuilder().setKey(key))));
-    return call.make(storing(Setting.newBuilder().setKey(last.getKey())), last.getValue());
+    named.keySet().forEach(key -> call.makePart(revoking(key)));
+    return call.make(revoking(last.getKey()), last.getValue());
   }
 
   private Map<String, TokenInfo> tokens() {
     return Tokens.in(desk.read(Ledger::settings));
+  }
+
+  private static AdminRecord.Builder revoking(String key) {
+    return storing(Setting.newBuilder().setKey(key).setRevokes(true));
   }
 
   private static AdminRecord.Builder storing(Setting.Builder setting) {

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.hitless.controller.rehearsal.PrivateCluster;
 import dev.hitless.controller.service.Restoration;
 import dev.hitless.knownbug.KnownBug;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,9 +100,25 @@ class LostRevocationTest {
     }
   }
 
+  /** A switch keeps the mark of a survey with a new revision, and so shows that disks are old. */
+  @Test
+  void everyRevocationIsNewsForTheSwitches() throws Exception {
+    try (var node = start()) {
+      LongSupplier revision = () -> node.parts.desk().read(Ledger::surveyRevision);
+      long before = revision.getAsLong();
+      admin.send("POST", "/v1/tokens", NEW_ADMIN).ok();
+      assertThat(revision.getAsLong()).isEqualTo(before);
+
+      admin.send("DELETE", "/v1/tokens/leaver", "").ok();
+      assertThat(revision.getAsLong()).isEqualTo(before + 1);
+      admin.send("POST", "/v1/revoked-certificates", "{'id': '1234'}").ok();
+      assertThat(revision.getAsLong()).isEqualTo(before + 2);
+    }
+  }
+
   /** No disk and no switch has seen the revocation, so nothing shows that it was ever made. */
   @Test
-  void aRevocationOutlivesOldDisksThatNoSwitchIsAheadOf() throws Exception {
+  void aRevocationThatNoSwitchHeardOfOutlivesOldDisks() throws Exception {
     Path data = settings.dataDirectory();
     Path old = folder.resolve("old");
     try (var files = Files.walk(data)) {

@@ -208,6 +208,12 @@ final class Administration {
     save();
   }
 
+  /** So that each switch keeps the mark of the record that has just applied. */
+  void surveyAll() {
+    surveyRevision++;
+    save();
+  }
+
   void finishRestore() {
     revision++;
     surveyRevision++;

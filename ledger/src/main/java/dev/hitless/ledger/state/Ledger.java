@@ -155,6 +155,11 @@ public final class Ledger {
 
   private Applied administer(LedgerRecord record) {
     Applied applied = administration.apply(record.getAdmin(), record.getTimeMs(), tenants);
+    if (record.getAdmin().getSetting().getRevokes()
+        && applied instanceof Applied.Administered
+        && ownership.level() >= FormatLevel.SECOND_RELEASE) {
+      administration.surveyAll();
+    }
     Epoch least = quarantines().leastEpoch(record.getAdmin().getRelease(), ownership.epoch());
     if (ownership.epoch().isBefore(least)) {
       ownership = ownership.skippedTo(least);
