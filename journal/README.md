@@ -157,3 +157,4 @@ a commit of this repository. Read the first two entries first.
 - [Reading a large slice stopped Open vSwitch's forwarding (S3)](large-dumps.md)
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](saved-flows.md)
 - [A switch's epoch went back in the API (U6)](epoch-went-back.md)
+- [The lab's relays stopped passing connections, for good](relays-wedge.md)
