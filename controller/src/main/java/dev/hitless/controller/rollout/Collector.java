@@ -126,7 +126,7 @@ final class Collector {
 
   /** A busy tenant's versions are collected several at a time, as each collection costs writes. */
   private void collect(Tenant tenant, Progress.Builder progress) {
-    if (!unstamped.isEmpty() && timer.reached(nextCollectionMs)) {
+    if (!unstamped.isEmpty() && (pressedForRows || timer.reached(nextCollectionMs))) {
       unstamped.forEach(
           (version, grace) -> {
             if (grace.checkOver(needOf(tenant, version))) {

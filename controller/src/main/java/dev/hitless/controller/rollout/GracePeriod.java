@@ -39,6 +39,7 @@ final class GracePeriod {
   private int rounds;
   private long roundBeganMs;
   private long askedMs;
+  private long heardMs;
   private boolean asked;
   private boolean missed;
   private boolean stretched;
@@ -62,14 +63,18 @@ final class GracePeriod {
     if (!asked) {
       asked = true;
       askedMs = nowMs;
+      heardMs = nowMs;
       unheard.addAll(rounds < MAX_ROUNDS ? version.switches() : List.of());
       askUnheard(tenant);
+    }
+    if (!unheard.isEmpty() && timer.reached(askedMs + lengthMs / 4)) {
+      askUnheard(tenant);
+      heardMs = nowMs;
     }
     // However late they were sent, the echoes get their time.
     if (!timer.reached(Math.max(roundBeganMs + lengthMs, askedMs + lengthMs / 2))) {
       return;
     }
-    askUnheard(tenant);
     if (!unheard.isEmpty()) {
       if (nowMs - askedMs >= AnswerTimes.LATE_MS) {
         missed = true;
@@ -85,7 +90,8 @@ final class GracePeriod {
       missed = false;
       timer.reached(nowMs + Math.max(1, lengthMs / 2));
     } else {
-      over = true;
+      // A pause that is too short to make an answer late may have only just ended.
+      over = timer.reached(heardMs + lengthMs / 4);
     }
   }
 

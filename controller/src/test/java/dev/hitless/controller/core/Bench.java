@@ -70,6 +70,7 @@ final class Bench {
   private final Deque<Runnable> inFlight = new ArrayDeque<>();
   private final Map<ControllerId, Inbox> lagging = new HashMap<>();
   private final Map<ControllerId, HealthMonitor> monitors = new HashMap<>();
+  private final Map<FakeAgent, Long> pausedUntilMs = new HashMap<>();
   private final Tuning tuning;
   private long nowMs = 1_800_000_000_000L;
   private long lastId;
@@ -165,6 +166,11 @@ final class Bench {
             tellAll(new Event.AgentLost(stream));
           }
         });
+  }
+
+  /** The switch stands still, and then answers what it was sent meanwhile. */
+  void pause(SwitchId id, long forMs) {
+    pausedUntilMs.put(agent(id), nowMs + forMs);
   }
 
   void kill(ControllerId id) {
@@ -324,6 +330,8 @@ final class Bench {
                 : agent(Objects.requireNonNull(streams.get(stream)));
         if (order.hasAdmit() || order.hasTurnAway()) {
           agent.verdicts.add(order);
+        } else if (nowMs < pausedUntilMs.getOrDefault(agent, 0L)) {
+          inFlight.add(() -> carryOut(from, effect));
         } else if (agent.connected) {
           tell(from, new Event.AgentSaid(stream, agent.answer(order)));
         }

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Core may be holding packets of acme's version 1, which need that version's rules on east. */
 class StalledSwitchTest extends ThreeSwitches {
@@ -53,6 +54,31 @@ class StalledSwitchTest extends ThreeSwitches {
     assertThat(acme().live()).hasSize(1);
   }
 
+  /** Too short for its answer to be late, it may end just before the period would. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 300, 400, 450, 490})
+  void packetsHaveTimeToArriveAfterAShortPause(int pauseMs) {
+    commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    bench.pause(CORE, pauseMs);
+    bench.run(pauseMs + 100);
+
+    assertThat(oldest()).isEqualTo(FIRST);
+    assertSettles();
+  }
+
+  @Test
+  void aNewOwnerWaitsForAPausedSwitchToo() {
+    bench.disconnect(CORE);
+    commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    bench.run(2_000);
+    bench.kill(owner());
+    bench.run(10_000);
+    assertThat(oldest()).isEqualTo(FIRST);
+
+    bench.connect(CORE);
+    assertSettles();
+  }
+
   @Test
   void anEdgeThatStallsJustAfterItsFlipIsWaitedFor() {
     commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
@@ -88,6 +114,19 @@ class StalledSwitchTest extends ThreeSwitches {
     }
 
     assertThat(calls).allMatch(call -> bench.await(call).hasCommitted());
+  }
+
+  /** Rollbacks go to the workers, so each takes a wave and a row of its own. */
+  @Test
+  void commitsThatShareNoWaveKeepTheirPaceBesideADeadSwitch() {
+    var calls = new ArrayList<CallId>();
+    bench.disconnect(CORE);
+    for (int i = 0; i < 400; i++) {
+      calls.add(submit(call(new Change.Builder(), Stage.COMMITTED).clearChange().setRollbackTo(1)));
+      bench.run(50);
+    }
+
+    assertThat(calls.stream().map(bench::await)).allMatch(Answer::hasCommitted);
   }
 
   @Test
