@@ -11,6 +11,7 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.ListSlices;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Write;
@@ -48,6 +49,8 @@ final class Restore {
     /** Write that version beside the rows that packets are using. */
     PREPARE,
     FLIP,
+    /** Hear from the group's switches, since one that is paused may hold packets of those rows. */
+    ECHO,
     COLLECT,
     /** Record that the group is back. */
     CONFIRM,
@@ -97,7 +100,8 @@ final class Restore {
   /** Packets of a version that no edge stamps any more get the grace period to arrive (rule 5). */
   private long pauseAfterStepMs() {
     return switch (step) {
-      case LIST, FLIP -> around.tuning().graceMs();
+      case LIST -> around.tuning().graceMs();
+      case FLIP, ECHO -> Math.ceilDiv(around.tuning().graceMs(), 2);
       case SURVEY, WITHDRAW -> RETRY_MS;
       case RENEW, PREPARE, COLLECT, CONFIRM, FINISH -> 0;
     };
@@ -109,7 +113,8 @@ final class Restore {
       case LIST -> anyUnanswered ? survey() : begin();
       case RENEW -> write(Step.PREPARE);
       case PREPARE -> write(Step.FLIP);
-      case FLIP -> write(Step.COLLECT);
+      case FLIP -> echo();
+      case ECHO -> write(Step.COLLECT);
       case COLLECT -> confirm();
       case CONFIRM, WITHDRAW, FINISH -> nextGroup();
     };
@@ -241,6 +246,15 @@ final class Restore {
       write.addAllKeptStamps(differences.stampsToKeep(number));
     }
     return next == Step.PREPARE ? write.clearStamp().setKeepStamp(true) : write;
+  }
+
+  private Step echo() {
+    var switches = new TreeSet<SwitchId>();
+    group.forEach(number -> switches.addAll(differences.switchesToWrite(number)));
+    for (SwitchId id : switches) {
+      orders.add(id, () -> Order.newBuilder().setEcho(Echo.getDefaultInstance()), _ -> {});
+    }
+    return Step.ECHO;
   }
 
   private Step confirm() {

@@ -98,6 +98,26 @@ class RestoreTest extends ThreeSwitches {
   }
 
   @Test
+  void theLostRowsStayWhileASwitchMayHoldTheirPackets() {
+    startByForce();
+    var lost =
+        new LiveSlice(
+            List.of(new LiveSlice.Row(LOST, Slice.of(HOST, rule(9)))), true, Stamp.firstOf(LOST));
+    Map<Integer, LiveSlice> west = bench.agent(WEST).slices;
+    int number = acme().number().value();
+    west.put(number, lost);
+    accept();
+    bench.runUntil(() -> !west.getOrDefault(number, lost).stamp().equals(lost.stamp()));
+
+    bench.pause(CORE, 2_000);
+    bench.run(2_100);
+    assertThat(west.getOrDefault(number, LiveSlice.ABSENT).at(LOST)).isEqualTo(lost.at(LOST));
+
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
+    assertThat(west).containsValue(acme().sliceOn(WEST));
+  }
+
+  @Test
   void aLostMarkIsNoEvidenceAfterwardsThoughTheSwitchHasTakenTheNewEpoch() {
     startByForce();
     accept();
