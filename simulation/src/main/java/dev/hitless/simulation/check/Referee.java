@@ -149,7 +149,7 @@ public final class Referee implements Observer {
     if (applied instanceof Applied.Advanced(TenantId id, var outcomes) && !restores.hasGoneBack()) {
       collections.recorded(ledger(), outcomes);
       for (int version : record.getTenant().getProgress().getCollectList()) {
-        collections.collected(watch(id), version, ledger().fabric());
+        collections.collected(watch(id), version, ledger());
       }
     }
     // A late copy of a quarantine that was right before the restore is no false alarm.
