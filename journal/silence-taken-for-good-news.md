@@ -24,12 +24,20 @@ and `StalledTransit` also freezes a switch for 10 s with its agent alive, dead, 
 
 **What is left.**
 
-- A pause loses packets if a commit that can't wait needs their room or row. With bounded tables one of the two must give way.
+- A pause loses packets if a commit that can't wait needs their room or row. With bounded tables one of the two must give way. `KnownStalledSwitchBugsTest` shows that, and the next.
 - A stall of under 250 ms doesn't count as late. So a packet that it delays can still meet a second switch that stalled just after answering.
-- A restore's own collection waits only for the plain period.
+- A restore's own collection asks its switches once, so it allows for one pause on a path and not for two.
 - A packet that waits in a link, while every switch answers, has only the plain period. That stays open, and `KnownCablingBugsIT` shows it.
 
 **The slow link.** Only a frame that crosses each link could show that it has drained, and agents can't send one. We tried the other way: keep every version for 4 s, unless a client waits for `COLLECTED` or
 a commit for room. Five of the core's tests then failed, two of them older ones that give collection a second. And one waiting client would bring the loss back. That trial was dropped before it met real processes.
 
 **The review's scripts**, once each on real processes: no packet was lost in any of the six kinds of stalled switch, and 3 of 3 in the slow link. Seed 105961 passes, though a seed proves little once the code has changed.
+
+**A second reader** found three faults, and mended each with a test that failed before.
+
+- A pause that ended just before the period did made no answer late, so its packets had a few milliseconds left. They now get a quarter of the period after the last answer.
+- Beside a dead switch, a tenant that was out of rows got one back every 125 ms. Commits that share no wave were refused at 20 a second. A commit that is pressed now gets its row at once.
+- A restore removed the lost rows while a paused switch held their packets. It now hears from the group's switches in between.
+
+A takeover during a pause lost nothing. `CollectionWatch` no longer takes a commit of another tenant on other switches as an excuse.
