@@ -12,4 +12,5 @@ reason is `TIMED_OUT`. An echo [is no obstacle](echo-counts-as-blocked.md) until
 
 **The cost.** None that is known.
 
-**A second reader** read the change and ran its tests, and found nothing. It was not tried under load.
+**A second reader** read the change and ran its tests, and found nothing. In one rerun of the load that had shown 17 such refusals, none named a switch that was well.
+That run still failed on late answers, late refills and commits that timed out on starved controllers (U7, U8).
