@@ -26,3 +26,7 @@ A second line for "I am master" was considered and not built: the successor can 
 A reconnection reads the file once more. After an abandoned upgrade, the next restart of the switch is refilled by the controllers
 and not from memory. A successor that holds no lock in this folder, because it has another or is of the release before, can't be seen to
 have died, so the old agent yields to it as it would to a demotion.
+
+**A second reader** made the only agent exit. It lost its connection while it wrote the mark of a release from quarantine, and took that mark for a successor's. The mark
+is now noted before it is written (`MarkTest`). Restores, emptied disks and reboots were only read through, and showed no other way but with three faults or a disk that is put back under a running agent.
+Both scripts still exit 0.

@@ -47,6 +47,7 @@ final class Releasing {
                   Answers.declined(Declined.Cause.FAILED, "has changed since its hello")));
       return;
     }
+    tables.expectMark(order.getMark());
     outbox.apply(
         new Effect.Apply(List.of(FlowMod.add(MarkEntry.of(order.getMark()))), List.of()),
         () -> {

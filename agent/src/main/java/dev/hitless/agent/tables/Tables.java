@@ -61,6 +61,11 @@ public final class Tables {
 
   public void setMark(Mark next) {
     mark = next;
+    expectMark(next);
+  }
+
+  /** It is being written, and the answer may never come. */
+  public void expectMark(Mark next) {
     newestMark = isNewer(next, newestMark) ? next : newestMark;
   }
 

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.pipeline.MarkEntry;
+import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Release;
 import dev.hitless.wire.agent.Report;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,6 +91,21 @@ class MarkTest {
 
     assertThat(agent.reports.getFirst().hasHello()).isTrue();
     assertThat(agent.reports.getFirst().getHello().getHighest().getRevision()).isZero();
+  }
+
+  @Test
+  void theMarkOfAReleaseThatWasNeverAnsweredIsNotTakenForASuccessors() {
+    Rig.Running agent = rig.serving();
+    Order.Builder release = release(1, 5);
+    release.getReleaseBuilder().setMark(MarkEntry.among(rig.flows()));
+    agent.send(1, release);
+    agent.runUntil(Effect.Apply.class::isInstance);
+    rig.tables.apply(List.of(FlowMod.add(MarkEntry.of(release.getMark()))));
+    Rig.Running again = agent.reconnected();
+    again.settle();
+
+    assertThat(again.seen).doesNotContain(new Effect.Replaced());
+    assertThat(again.reports).anyMatch(Report::hasHello);
   }
 
   @Test
