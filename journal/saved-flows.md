@@ -16,3 +16,7 @@ none until the next one serves, and one of the release before never opens them: 
 
 **What is left.** It is a race against the restoring script, which an agent that is down or starved loses. A new agent shuts nothing, since no controller tells it
 when its switch is reconciled, and it must forward without one. Open vSwitch has no setting that outlasts a restart and is harmless until then.
+
+**A second reader** found two ways to ports that stayed shut. Another bridge at the same address was shut, though no controller might ever admit it: now only the remembered
+datapath is. And an agent that had been demoted couldn't open the ports for a successor of the release before, since a slave may change nothing: it now takes a new connection.
+Both have a test in `OpenVswitchTest`, and the review's script still exits 0. Ports that a dead or failed agent leaves to one of the release before must still be [opened by hand](../docs/agent.md#restarting-open-vswitch).

@@ -62,9 +62,9 @@ public final class Agent {
     return new Agent(id, takeover.tenure(), memory.orElse(null), identification.served());
   }
 
-  /** Whether it would put back what it had written, with no controller. */
-  public boolean remembers() {
-    return takeover.memory().isPresent();
+  /** The switch on which it would put back what it had written, with no controller. */
+  public Optional<DatapathId> remembered() {
+    return takeover.memory().map(_ -> identification.served()).map(Identification.Served::datapath);
   }
 
   /**

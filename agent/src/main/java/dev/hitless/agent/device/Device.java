@@ -17,6 +17,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,20 +63,20 @@ public final class Device implements AutoCloseable {
 
   /** Fails with {@link UnfitSwitchException} if the switch answers but has to be set up first. */
   public static CompletableFuture<Device> connect(EventLoopGroup loop, SwitchAddress address) {
-    return connect(loop, address, false);
+    return connect(loop, address, Optional.empty());
   }
 
   /**
-   * @param mayShutPorts whether the agent could put saved flows right, should the switch have
+   * @param remembered the switch whose saved flows the agent could put right, should it have
    *     restarted
    */
   public static CompletableFuture<Device> connect(
-      EventLoopGroup loop, SwitchAddress address, boolean mayShutPorts) {
+      EventLoopGroup loop, SwitchAddress address, Optional<DatapathId> remembered) {
     return SwitchClient.connect(loop, address.openflow())
         .exceptionally(Device::explain)
         .thenCompose(
             client ->
-                inspect(client, address, mayShutPorts)
+                inspect(client, address, remembered)
                     .whenComplete((_, e) -> closeIfFailed(client, e)));
   }
 
@@ -88,7 +89,7 @@ public final class Device implements AutoCloseable {
   }
 
   private static CompletableFuture<Device> inspect(
-      SwitchClient client, SwitchAddress address, boolean mayShutPorts) {
+      SwitchClient client, SwitchAddress address, Optional<DatapathId> remembered) {
     CompletableFuture<DatapathId> datapath = client.datapathId().thenApply(DatapathId::new);
     Consumer<String> giveUp =
         why -> {
@@ -101,7 +102,8 @@ public final class Device implements AutoCloseable {
             maker ->
                 maker.equals(BuiltIn.MANUFACTURER)
                     ? CompletableFuture.completedFuture(new BuiltIn(address.id(), client))
-                    : shutPorts(client, mayShutPorts)
+                    : datapath
+                        .thenCompose(id -> shutPorts(client, remembered.equals(Optional.of(id))))
                         .thenCompose(_ -> OpenVswitch.inspect(address, giveUp)))
         .thenCompose(
             vendor -> {
@@ -151,9 +153,14 @@ public final class Device implements AutoCloseable {
         .thenApply(_ -> new Event.Applied());
   }
 
-  /** Closes, for an agent that gives way. A successor of the release before would open no port. */
-  public void openPortsAndClose() {
-    new PortGate(client).open().whenComplete((_, _) -> close());
+  /**
+   * For an agent that gives way, since a successor of the release before would open no port. It
+   * takes a new connection, because a demoted one may change nothing.
+   */
+  public CompletableFuture<Void> closeAndOpenPorts(EventLoopGroup loop, SwitchAddress address) {
+    close();
+    return SwitchClient.connect(loop, address.openflow())
+        .thenCompose(fresh -> new PortGate(fresh).open().whenComplete((_, _) -> fresh.close()));
   }
 
   /** Has the switch keep its present datapath id, where it might otherwise choose another. */

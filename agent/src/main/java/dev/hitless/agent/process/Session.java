@@ -288,7 +288,7 @@ final class Session {
       loop.schedule(links::close, linger.toMillis(), TimeUnit.MILLISECONDS);
     }
     if (foundPortsShut && !linger.isZero()) {
-      device.openPortsAndClose();
+      device.closeAndOpenPorts(loop, assignment.address());
     } else {
       device.close();
     }

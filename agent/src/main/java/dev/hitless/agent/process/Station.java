@@ -77,7 +77,7 @@ final class Station {
 
   void connect() {
     if (state.isRunning()) {
-      Device.connect(loop, assignment.address(), agent.remembers())
+      Device.connect(loop, assignment.address(), agent.remembered())
           .whenCompleteAsync(this::connected, loop);
     }
   }
@@ -164,7 +164,7 @@ final class Station {
         state = State.STARTING;
         assignment = assignment.with(old.links().controllers());
         agent = agent.afterReconnect();
-        eagerReconnects = savesFlows && agent.remembers() ? EAGER_RECONNECTS : 0;
+        eagerReconnects = savesFlows && agent.remembered().isPresent() ? EAGER_RECONNECTS : 0;
         reconnectSoon();
       }
       case Session.End.Replaced _ -> yieldSwitch();
