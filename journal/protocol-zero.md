@@ -14,3 +14,6 @@ entry, so that one policy means one thing. `trace`, `probe` and the checker say 
 
 **Cost.** Protocol 0 is no longer carried. A rule with `ipProto: 0` is still accepted and read back, and matches nothing. The entry needs no
 format level: an agent adds it at its first survey, one of the release before removes it at its own, and neither touches a tenant's entries.
+
+**A second reader** looked for a narrower fix, and found none. Dropping only where a rule marks the packet or sends it over a link would still overrule a matching rule, and
+dropping only on Open vSwitch would leave `trace` wrong for one kind of switch. `plan` shows rules, and promises no delivery. The page on network files now names the exception too.
