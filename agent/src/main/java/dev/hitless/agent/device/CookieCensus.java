@@ -9,10 +9,12 @@ import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.wire.FlowDump;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,15 +30,21 @@ final class CookieCensus {
   private static final Duration WHEN_IN_DOUBT = Duration.ofSeconds(8);
   private static final int MAX_COOKIES = 200_000;
 
-  /** A tenant with no more on one page is asked about all the others at once. */
-  private static final int FEW_PER_PAGE = 50;
+  /** Of the tenants with nothing on page 1, only the largest are asked about all their pages. */
+  private static final int MAX_SEARCHED_TENANTS = 64;
+
+  /** A sum counts only if nobody has written since its last part was counted. */
+  private static final int MAX_TRIES_OF_A_SUM = 20;
 
   private final SwitchClient client;
-  private final Set<Long> cookies = new HashSet<>();
+
+  /** By cookie, the entries that were counted and the writes since. */
+  private final Map<Long, Long> sizes = new HashMap<>();
+
+  private final Set<Long> uncounted = new HashSet<>();
   private boolean following;
   private boolean complete;
   private long dueNanos;
-  private long changes;
 
   CookieCensus(SwitchClient client) {
     this.client = client;
@@ -47,7 +55,6 @@ final class CookieCensus {
       if (!(update instanceof FlowUpdate.Changed changed)) {
         following = false;
       } else if (changed.table() == Layout.RULES) {
-        changes++;
         add(changed.cookie());
       }
     }
@@ -61,66 +68,82 @@ final class CookieCensus {
     }
   }
 
+  /** So the next count knows the cookies that this one didn't find. */
+  void learnFrom(FlowDump dump) {
+    dump.skim(
+        (table, cookie, _) -> {
+          if (table == Layout.RULES) {
+            add(cookie);
+          }
+        });
+  }
+
   private synchronized void add(long cookie) {
-    following &= cookies.size() < MAX_COOKIES;
+    following &= sizes.size() < MAX_COOKIES;
     if (following) {
-      cookies.add(cookie);
+      sizes.merge(cookie, 1L, Long::sum);
+      uncounted.add(cookie);
     }
   }
 
-  /** Empty if the table has others too. Blocks, and is for one caller at a time. */
+  /** Empty if the table may have others too. Blocks, and is for one caller at a time. */
   Optional<List<Long>> cookies() {
     if (beginIfDue()) {
-      long size = tableSize();
-      long counted = count(size);
-      finish(counted, size);
+      finish(addsUpWith(List.of()) || search());
     }
     synchronized (this) {
-      return following && complete ? Optional.of(List.copyOf(cookies)) : Optional.empty();
+      return following && complete ? Optional.of(List.copyOf(sizes.keySet())) : Optional.empty();
     }
+  }
+
+  /** A page that was never counted is taken to be as large as its tenant's page 1. */
+  synchronized long likelySize(long cookie) {
+    return sizes.getOrDefault(cookie, sizeOf(Layout.tenantOf(cookie), 1));
+  }
+
+  private synchronized long sizeOf(int tenant, int page) {
+    return sizes.getOrDefault(Pages.cookie(tenant, page), 0L);
   }
 
   private synchronized boolean beginIfDue() {
     if (following && System.nanoTime() - dueNanos < 0) {
       return false;
     }
-    cookies.clear();
+    if (sizes.size() >= MAX_COOKIES) {
+      sizes.clear();
+    }
+    uncounted.clear();
+    uncounted.addAll(sizes.keySet());
     following = true;
-    changes = 0;
     return true;
   }
 
-  /**
-   * Another writer's changes make the sum inexact, and then a stray may hide until the next count.
-   */
-  private synchronized void finish(long counted, long size) {
-    complete = counted + changes >= size;
-    dueNanos = System.nanoTime() + (isExact(counted, size) ? WHEN_EXACT : WHEN_IN_DOUBT).toNanos();
+  private synchronized void finish(boolean exact) {
+    complete = exact;
+    dueNanos = System.nanoTime() + (exact ? WHEN_EXACT : WHEN_IN_DOUBT).toNanos();
   }
 
-  private synchronized boolean isExact(long counted, long size) {
-    return changes == 0 && counted == size;
+  private boolean search() {
+    Set<Integer> tenants = tenants();
+    return addsUpWith(pages(tenants, 0, 1))
+        || addsUpWith(pages(tenants, 1, 2))
+        || addsUpWith(
+            pages(tenants.stream().filter(each -> sizeOf(each, 1) > 0).toList(), 2, Pages.COUNT))
+        || addsUpWith(pages(largestOfTheOthers(tenants), 2, Pages.COUNT));
   }
 
-  private long count(long size) {
-    long counted = 0;
-    var onPageOne = new HashMap<Integer, Long>();
-    for (int tenant : tenants()) {
-      long paged = countPages(tenant, 1, 2);
-      onPageOne.put(tenant, paged);
-      counted += paged + countPages(tenant, 0, 1);
-    }
-    List<Integer> largestFirst =
-        onPageOne.keySet().stream()
-            .sorted(Comparator.comparing(tenant -> -onPageOne.getOrDefault(tenant, 0L)))
-            .toList();
-    for (int tenant : largestFirst) {
-      int step = onPageOne.getOrDefault(tenant, 0L) > FEW_PER_PAGE ? 1 : Pages.COUNT - 2;
-      for (int page = 2; page < Pages.COUNT && !isExact(counted, size); page += step) {
-        counted += countPages(tenant, page, page + step);
-      }
-    }
-    return counted;
+  private synchronized List<Integer> largestOfTheOthers(Set<Integer> tenants) {
+    return tenants.stream()
+        .filter(tenant -> sizeOf(tenant, 1) == 0)
+        .sorted(Comparator.comparingLong(tenant -> -sizeOf(tenant, 0)))
+        .limit(MAX_SEARCHED_TENANTS)
+        .toList();
+  }
+
+  private static List<Long> pages(Collection<Integer> tenants, int from, int to) {
+    return tenants.stream()
+        .flatMap(tenant -> IntStream.range(from, to).mapToObj(page -> Pages.cookie(tenant, page)))
+        .toList();
   }
 
   private Set<Integer> tenants() {
@@ -131,29 +154,38 @@ final class CookieCensus {
     return tenants;
   }
 
-  private long countPages(int tenant, int from, int to) {
-    return GentleDumps.withPause(
-        () ->
-            IntStream.range(from, to)
-                .mapToObj(page -> countEntries(Pages.cookie(tenant, page)))
-                .reduce(
-                    CompletableFuture.completedFuture(0L),
-                    (some, more) -> some.thenCombine(more, Long::sum)));
+  /** Counts those cookies, and again any that another writer touches meanwhile. */
+  private boolean addsUpWith(List<Long> more) {
+    GentleDumps.inBatches(more, this::likelySize, this::count);
+    for (int tries = 0; tries < MAX_TRIES_OF_A_SUM; tries++) {
+      GentleDumps.inBatches(takeUncounted(), this::likelySize, this::count);
+      long size = client.tableSizes().join().getOrDefault(Layout.RULES, 0);
+      synchronized (this) {
+        if (uncounted.isEmpty()) {
+          return sizes.values().stream().mapToLong(Long::longValue).sum() == size;
+        }
+      }
+    }
+    return false;
   }
 
-  private CompletableFuture<Long> countEntries(long cookie) {
+  private synchronized List<Long> takeUncounted() {
+    List<Long> taken = List.copyOf(uncounted);
+    uncounted.clear();
+    return taken;
+  }
+
+  private CompletableFuture<Void> count(long cookie) {
     return client
         .aggregate(FlowFilter.ALL.table(Layout.RULES).withCookie(cookie, -1L))
-        .thenApply(
-            totals -> {
-              if (totals.flows() > 0) {
-                add(cookie);
-              }
-              return totals.flows();
-            });
+        .thenAccept(totals -> counted(cookie, totals.flows()));
   }
 
-  private long tableSize() {
-    return client.tableSizes().join().getOrDefault(Layout.RULES, 0);
+  private synchronized void counted(long cookie, long entries) {
+    if (entries > 0) {
+      sizes.put(cookie, entries);
+    } else {
+      sizes.remove(cookie);
+    }
   }
 }

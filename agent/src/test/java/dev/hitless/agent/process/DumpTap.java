@@ -30,9 +30,11 @@ final class DumpTap implements AutoCloseable {
   private final Map<Integer, Integer> entriesByRequest = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> entriesByBundle = new ConcurrentHashMap<>();
   private final AtomicInteger walks = new AtomicInteger();
+  private final AtomicInteger counts = new AtomicInteger();
   private final ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
   private final SocketChannel toSwitch;
   private final Path socket;
+  private volatile Runnable beforeFirstCount = () -> {};
 
   private interface Copy {
     void run() throws IOException;
@@ -57,6 +59,15 @@ final class DumpTap implements AutoCloseable {
 
   int walksOfTheRules() {
     return walks.get();
+  }
+
+  int counts() {
+    return counts.get();
+  }
+
+  /** That request waits until this has run. */
+  void beforeTheFirstCount(Runnable action) {
+    beforeFirstCount = action;
   }
 
   int largestBundle() {
@@ -97,6 +108,11 @@ final class DumpTap implements AutoCloseable {
             && List.of(Layout.RULES, FlowFilter.ALL_TABLES).contains(filter.table())) {
           walks.incrementAndGet();
         }
+      }
+      if (message.get(1) == Messages.MULTIPART_REQUEST
+          && message.getShort(HEADER_BYTES) == Multipart.AGGREGATE
+          && counts.getAndIncrement() == 0) {
+        beforeFirstCount.run();
       }
       if (message.get(1) == BUNDLE_ADD) {
         entriesByBundle.merge(message.getInt(HEADER_BYTES), 1, Integer::sum);

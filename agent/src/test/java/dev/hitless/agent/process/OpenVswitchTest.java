@@ -20,6 +20,7 @@ import dev.hitless.agent.process.FakeController.Peer;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
@@ -49,6 +50,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -119,6 +121,31 @@ class OpenVswitchTest {
     assertThat(tap.largestDump()).as("entries in one dump").isBetween(1, rules / 2);
     assertThat(tap.walksOfTheRules()).as("requests that walk the rule table").isZero();
     assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  @Test
+  void aCommitDuringAnUpgradeDoesNotHaveEveryPageOfEveryTenantCounted() throws Exception {
+    int tenants = 1_000;
+    int capacity = 30_000;
+    site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, capacity);
+    IntStream.rangeClosed(1, tenants)
+        .mapToObj(tenant -> peer.ask(write(1, tenant, settled(1, forwarding(0, 21)))))
+        .toList()
+        .forEach(answer -> assertThat(answer.join().hasWritten()).isTrue());
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    var committed = new CompletableFuture<Surveyed>();
+    tap.beforeTheFirstCount(
+        () -> {
+          peer.ask(write(1, tenants + 1, settled(1, forwarding(0, 3)))).join();
+          committed.complete(peer.ask(survey(1, capacity)).join().getSurveyed());
+        });
+    site.startAgent(tap.endpoint());
+
+    assertThat(site.nextHello().ask(survey(1, capacity)).join().getSurveyed())
+        .isEqualTo(committed.join());
+    assertThat(tap.counts()).as("requests to count entries").isLessThan(8 * tenants);
+    assertThat(tap.walksOfTheRules()).as("requests that walk the rule table").isZero();
   }
 
   @Test
@@ -347,6 +374,48 @@ class OpenVswitchTest {
 
     await().atMost(Site.PATIENCE).until(() -> !ports().contains("NO_PACKET_IN"));
     assertThat(ports()).containsOnlyOnce("NO_RECV");
+  }
+
+  /** The new bridge has never had a master either, and no controller may ever admit it. */
+  @Test
+  void thePortsOfAnotherBridgeAtTheSameAddressAreNotShut() throws Exception {
+    ovs.addPorts(List.of(LINK), Map.of());
+    site.startAgent(ovs.openflow());
+    site.surveyed(1, CAPACITY);
+    site.controller.close();
+    awaitPinnedDatapathId();
+    ovs.powerOff();
+    ovs.vsctl("--no-wait", "set", "bridge", "br0", "other-config:datapath-id=00000000000000aa");
+    ovs.powerOn();
+
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> site.witnessed().stream().filter("waiting"::equals).count() > 1);
+    assertThat(ports()).doesNotContain("NO_RECV");
+  }
+
+  private void awaitPinnedDatapathId() {
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ovs.vsctl("get", "bridge", "br0", "other-config").contains("datapath-id"));
+  }
+
+  /** An agent of the release before would open no port. */
+  @Test
+  void anAgentThatIsDemotedWithThePortsShutOpensThem() throws Exception {
+    ovs.addPorts(List.of(LINK), Map.of());
+    EventLoopGroup loop = Endpoint.newLoops(1, "test");
+    site.own(() -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+    var address = new SwitchAddress(Site.ID, ovs.openflow(), Optional.empty());
+    DatapathId datapath = site.own(Device.connect(loop, address).join()).datapath();
+    Device old = site.own(Device.connect(loop, address, Optional.of(datapath)).join());
+    old.requestRole(Role.MASTER, 1).join();
+    site.own(Device.connect(loop, address).join()).requestRole(Role.MASTER, 2).join();
+    old.demoted().join();
+    assertThat(ports()).contains("NO_RECV");
+
+    old.closeAndOpenPorts(loop, address).join();
+    assertThat(ports()).doesNotContain("NO_RECV");
   }
 
   @Test
