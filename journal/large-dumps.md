@@ -33,7 +33,7 @@ can't be made exact, as under writes that never let up, masks are used. A bundle
 them that a successor can read back. That was not attempted.
 
 **A second reader** found that one commit during the count had all 64 pages of every tenant counted, again and again. With 8,000 tenants of three rules, an upgrade
-under commits took about 55 s, and nobody served for 3.4 s. Now only the cookies that were written meanwhile are counted again, so the sum is exact and hides no stray, and small
+under commits took about 55 s, and nobody served for 3.4 s. Now only the cookies that were written meanwhile are counted again, so the sum needs no allowance in which a stray could hide, and small
 cookies are asked about together: 5.5 s and 0.8 s, in one run each (`aCommitDuringAnUpgradeDoesNotHaveEveryPageOfEveryTenantCounted`). The review's script still lost nothing.
 Beside 22,000 rules, commits and traffic, an agent went from the release before to this one, back and forth again, and the level was raised. No packet was lost
 and nothing was repaired. Paged rules that `ovs-ofctl` deleted or altered were mended, with an agent running and after one had been down.
