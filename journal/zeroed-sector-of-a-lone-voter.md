@@ -11,3 +11,6 @@ a snapshot reaches that far. Stopping at every torn write would need no file, bu
 **Test.** `TornTailTest.aLoneVoterTakesNoZeroedSectorOfAcknowledgedEntriesForATornWrite`, which failed before the fix.
 
 **Cost.** Two syncs for each write in place of one, in a cluster with one voter only. If the note and the log are both damaged, the cut goes unnoticed as before.
+
+**A second reader** found that the note was written before the name of a new segment was synced. After a power cut between the two, a healthy lone voter refused
+to start. The folder is now synced first. `PowerLossTest.aLoneVoterNotesNoEntryWhoseSegmentCanStillBeLost` failed before that.

@@ -97,10 +97,12 @@ final class LogFolder {
 
   private void syncUnchecked(boolean alone, long covered) {
     try {
+      // The note must not outlast the name of its entry's segment. Its own name may be new too.
+      syncIfChanged();
       if (alone) {
         note(covered);
+        syncIfChanged();
       }
-      syncIfChanged();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +25,7 @@ class PowerLossTest {
     SNAPSHOTS_REPLACE_THE_LOG,
     ONE_IS_REFILLED,
     A_BACKUP_IS_TAKEN,
+    A_LONE_VOTER_BEGINS_A_SEGMENT,
     ONE_VOTES
   }
 
@@ -78,6 +80,23 @@ class PowerLossTest {
     }
   }
 
+  @Test
+  void aLoneVoterNotesNoEntryWhoseSegmentCanStillBeLost() throws Exception {
+    TestDisk disk = play(Story.A_LONE_VOTER_BEGINS_A_SEGMENT);
+    // A write may reach the disk at any time before its sync.
+    Files.write(noteOn(disk), Files.readAllBytes(scratch.resolve("note")));
+
+    try (var cluster = new Cluster(disk.root(), "a").startAll()) {
+      assertKept(cluster.node("a"));
+    }
+  }
+
+  private static Path noteOn(TestDisk disk) throws IOException {
+    try (var files = Files.walk(disk.root().resolve("a/log"))) {
+      return files.filter(file -> file.endsWith("acknowledged")).findAny().orElseThrow();
+    }
+  }
+
   private TestDisk play(Story story) throws Exception {
     TestDisk disk = diskIn(scratch);
     Path output = scratch.resolve("output");
@@ -126,7 +145,10 @@ class PowerLossTest {
     }
 
     private static List<String> play(Story story, TestDisk disk) throws Exception {
-      boolean alone = story == Story.SNAPSHOTS_REPLACE_THE_LOG || story == Story.A_BACKUP_IS_TAKEN;
+      boolean alone =
+          story == Story.SNAPSHOTS_REPLACE_THE_LOG
+              || story == Story.A_BACKUP_IS_TAKEN
+              || story == Story.A_LONE_VOTER_BEGINS_A_SEGMENT;
       var cluster = alone ? new Cluster(disk.root(), "a") : new Cluster(disk.root(), "a", "b", "c");
       cluster.tuning = Cluster.FORGETFUL;
       if (story == Story.ONE_VOTES) {
@@ -157,6 +179,17 @@ class PowerLossTest {
           writer.commit("on a and c alone");
         }
         case A_BACKUP_IS_TAKEN -> writer.log.backUp(disk.root().resolve("backups/first")).join();
+        case A_LONE_VOTER_BEGINS_A_SEGMENT -> {
+          writer.log.append(Notebook.record("filler", 40_000));
+          writer.read();
+          Path note = noteOn(disk);
+          Path folder = Objects.requireNonNull(note.getParent());
+          long before = writer.log.status().commitIndex();
+          disk.delaySyncs(Duration.ofMillis(300));
+          writer.log.append(Notebook.record("filler", 40_000));
+          Cluster.eventually("it is noted", () -> Acknowledged.in(folder) > before);
+          Files.copy(note, disk.root().resolveSibling("note"));
+        }
         case ONE_VOTES -> throw new AssertionError();
       }
       return writer.notebook.labels();
