@@ -15,3 +15,6 @@ Refusing a forced start beside a running voter was the other option. It misses a
 review's script, 0 of 12 commits got in.
 
 **Cost.** One more read of the store for each entry.
+
+**A second reader** found that at level 5 every forced member still proposed the hold once it had loaded its ledger. A slow one held the cluster
+again after `restore --confirm`. It proposes only below that level now. The first case of `ForceStartTest` failed before that. Five voters were judged only by reading.

@@ -56,8 +56,16 @@ class ForceStartTest {
               () ->
                   assertThat(cluster(founders.get(1), "status").out())
                       .contains("started by force"));
+      await()
+          .atMost(PATIENCE)
+          .until(() -> run(founders.get(1), "restore", "--confirm").code() == 0);
+
       told.joinWhenCaughtUp();
       await().atMost(PATIENCE).until(told::isReady);
+      // A hold that it owed would be recorded before any administrator's change.
+      await().atMost(PATIENCE).until(() -> cluster(founders.getFirst(), "hold").code() == 0);
+      assertThat(cluster(founders.getFirst(), "status").succeeded())
+          .doesNotContain("started by force");
       assertThat(failures).isEmpty();
     }
   }

@@ -65,12 +65,21 @@ final class LogFollower implements ReplicatedState {
     }
   }
 
-  /** Below the level at which every replica holds itself, one that lived on proposes the hold. */
   @Override
   public void startedByForce(long wallMs) {
     var record = LedgerRecord.newBuilder().setForcedStart(ForcedStart.getDefaultInstance());
     apply(record.setTimeMs(wallMs).build().toByteArray());
-    if (isCaughtUp && decider.core().ledger().ownership().level() < FormatLevel.SECOND_RELEASE) {
+    if (isCaughtUp) {
+      oweHoldIfNotAutomatic();
+    }
+  }
+
+  /**
+   * From the second release's level each replica holds itself. A proposal could then come after the
+   * operator has confirmed the restore, and hold the cluster again.
+   */
+  void oweHoldIfNotAutomatic() {
+    if (decider.core().ledger().ownership().level() < FormatLevel.SECOND_RELEASE) {
       decider.deliver(new Event.StartedByForce());
     }
   }

@@ -9,7 +9,6 @@ import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.decider.HealthLane;
-import dev.hitless.controller.event.Event;
 import dev.hitless.controller.link.AgentLink;
 import dev.hitless.controller.link.AgentPort;
 import dev.hitless.controller.link.AgentStreams;
@@ -242,7 +241,7 @@ public final class Node implements AutoCloseable {
     parts.agents().listen(settings.listening().agents(), credentials, streams);
     every(AgentPort.PART_PERIOD, parts.agents()::checkPart);
     if (parts.log().wasStartedByForce()) {
-      decider.post(new Event.StartedByForce());
+      decider.execute(follower::oweHoldIfNotAutomatic);
     }
     decider.connect(new Dispatch(decider, workers, parts, audit, scrapes.meters(), logger));
     lane.start(parts.log(), parts.peers()::broadcast, onFatal);
