@@ -28,3 +28,7 @@ commit that leaves the silent switch alone, and give it the next version. In the
 Refusing only the tenants that have a slice on a silent switch breaks that promise in every power cut, and still misses a lost commit that gave a tenant its
 first slice there, or wrote to no switch. `OldDisksTest` has the case, marked as expected to fail. The reuse ends when
 [one witness is heard](release-skipped-no-versions.md).
+
+**A second reader** holds that argument to be sound, for as long as versions must have no gaps after a plain restart of all controllers. The same reader added what can be
+said without knowing: a minute after such a start, `cluster status` at the controllers that took part names the switches that they have never heard (`OldDisksTest`, `LostHistoryTest`).
+A reading of the agent's layout and of the uses of tenant numbers found nothing that needs them small or ordered.

@@ -15,3 +15,6 @@ The member that returns is then an ordinary one with a conflicting log: it is pu
 
 **Limits.** Two starts from the same disks get the same terms if a clock was set back to within a few milliseconds of the first. A cold start
 whose clock is behind the stored term skips nothing. A lone voter skips only in a restore or a forced start.
+
+**A second reader** found that a controller which waited to be added skipped too. No election had to pass its term, so it followed no leader, and `cluster add`
+hung. Only voters skip now. `LostHistoryTest.aNewcomerThatWaitedThroughAForcedStartCanBeAdded` failed before that.

@@ -278,6 +278,11 @@ public final class Controller {
     return new Acceptance(ledger(), switches.hellos(), restoreMargin).unheard();
   }
 
+  /** The switches that may have seen commits which this controller's ledger started without. */
+  public List<SwitchId> neverHeardSwitches() {
+    return switches.neverHeard();
+  }
+
   /** The tenants that it owns and that have something under way. */
   public List<TenantId> activeTenants() {
     return rollouts.tenants();

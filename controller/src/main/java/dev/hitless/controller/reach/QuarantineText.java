@@ -1,10 +1,12 @@
 package dev.hitless.controller.reach;
 
 import dev.hitless.ledger.state.Quarantines;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.Quarantine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** What alarms and refusals say of a quarantine or a hold: what happened, and what to do. */
 public final class QuarantineText {
@@ -13,6 +15,16 @@ public final class QuarantineText {
   private QuarantineText() {}
 
   /** The hold, if there is one, and the first few quarantines. */
+  /** Empty if there are none. */
+  public static Optional<String> ofUnheardSinceColdStart(List<SwitchId> switches) {
+    return Optional.of(switches)
+        .filter(all -> !all.isEmpty())
+        .map(
+            all ->
+                "nothing has been heard from %d of the switches since all controllers started: %s. If the controllers' disks were old, only those may show it. Bring their agents back, or evict them if the disks were current"
+                    .formatted(all.size(), all.stream().limit(MAX_LISTED).toList()));
+  }
+
   public static List<String> alarms(Quarantines quarantines) {
     var alarms = new ArrayList<String>();
     quarantines.hold().ifPresent(hold -> alarms.add(of(hold)));

@@ -4,7 +4,9 @@ import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Outbox;
 import dev.hitless.controller.event.StreamId;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Fenced;
@@ -15,10 +17,13 @@ import dev.hitless.wire.agent.Release;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.Quarantine;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -31,12 +36,16 @@ public final class Switchboard {
   /** Longer than an election, and shorter than anybody takes to force a start. */
   private static final long MAX_LEDGER_SILENCE_MS = 2_500;
 
+  /** Ample for every agent that runs to dial a controller that has started. */
+  private static final long DIALLING_MS = 60_000;
+
   private final Replica replica;
   private final Outbox out;
   private final Surveys surveys;
   private final AnswerTimes answerTimes = new AnswerTimes();
   private final Map<SwitchId, Line> lines = new LinkedHashMap<>();
   private final Map<StreamId, Line> byStream = new HashMap<>();
+  private final Set<SwitchId> everHeard = new HashSet<>();
   private final QuarantineKeeper quarantines;
   private final AgentUpgrades upgrades = new AgentUpgrades(() -> this.changes++);
   private final HelloBarrier sinceStart = new HelloBarrier(Integer.MAX_VALUE);
@@ -44,6 +53,7 @@ public final class Switchboard {
   /** The same wait, for writes. It begins again after a silence of the ledger. */
   private HelloBarrier doubt = new HelloBarrier(Integer.MAX_VALUE);
 
+  private long allDialledMs = Long.MAX_VALUE;
   private long lastLedgerNewsMs;
   private int openLines;
   private long changes;
@@ -129,6 +139,18 @@ public final class Switchboard {
     return !sinceStart.isOver();
   }
 
+  /** The trusted switches that have had time to say hello since this start, and never have. */
+  public List<SwitchId> neverHeard() {
+    Ledger ledger = replica.ledger();
+    return out.nowMs() < allDialledMs
+        ? List.of()
+        : ledger.fabric().switches().stream()
+            .map(Fabric.Switch::id)
+            .filter(id -> !everHeard.contains(id))
+            .filter(id -> !ledger.distrusts(id) && !ledger.evicted().contains(id))
+            .toList();
+  }
+
   public int unsurveyedCount() {
     return surveys.dueCount();
   }
@@ -198,6 +220,7 @@ public final class Switchboard {
       out.emit(new Effect.CloseStream(superseded.stream));
       onLost(superseded.stream);
     }
+    everHeard.add(line.switchId);
     lines.put(line.switchId, line);
     byStream.put(stream, line);
     readBeforeWriting(line, hello);
@@ -328,6 +351,7 @@ public final class Switchboard {
   public void flush() {
     upgrades.expire(out.nowMs() - replica.lagMs());
     if ((awaitsAgents() || doubtsLedger()) && replica.isInTouch()) {
+      allDialledMs = awaitsAgents() ? out.nowMs() + DIALLING_MS : allDialledMs;
       boolean doubted = doubtsLedger();
       int heard = openLines + quarantines.count();
       int switches = replica.ledger().fabric().switches().size();

@@ -2,8 +2,10 @@ package dev.hitless.controller.service;
 
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.ControllerAddresses;
+import dev.hitless.controller.reach.QuarantineText;
 import dev.hitless.ledger.log.LogStatus;
 import dev.hitless.ledger.log.MemberStatus;
 import dev.hitless.ledger.log.ReplicatedLog;
@@ -64,6 +66,10 @@ final class Cluster {
         .peek(core -> core.ledger().quarantines().hold())
         .map(QuarantineCalls::describe)
         .ifPresent(status::setHold);
+    if (parts.log().wasStartedCold()) {
+      QuarantineText.ofUnheardSinceColdStart(parts.desk().peek(Controller::neverHeardSwitches))
+          .ifPresent(status::addAlarms);
+    }
     map.owners().forEach(owner -> status.addShardOwners(owner.value()));
     Desk.await(rollCall, ROLL_CALL_PATIENCE).stream()
         .map(member -> describe(member, map))

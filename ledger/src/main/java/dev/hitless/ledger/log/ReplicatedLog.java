@@ -180,6 +180,11 @@ public final class ReplicatedLog implements AutoCloseable {
     return parts.standing.wasStartedByForce();
   }
 
+  /** Whether no member was running when this one started, so that all disks may have been old. */
+  public boolean wasStartedCold() {
+    return parts.standing.wasStartedCold();
+  }
+
   /** No call reaches the state after this returns. Not to be called on the deciding thread. */
   @Override
   public void close() {

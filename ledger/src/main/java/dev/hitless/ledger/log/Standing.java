@@ -27,6 +27,7 @@ final class Standing {
   private volatile long heardNanos = System.nanoTime();
   private volatile long toleratedNanos;
   private boolean startedByForce;
+  private volatile boolean startedCold;
   private long committedSequence;
   private long changes;
 
@@ -61,32 +62,46 @@ final class Standing {
 
   /** A start in which all disks may be old skips {@link Terms}, and a forced one begins an era. */
   synchronized void onRollCall(Answer own, List<Answer> others, boolean electionsOver) {
-    // Nobody can have another history of a lone voter, unless it is forced to go without a
-    // listener.
-    boolean alone = own.voters().all().equals(Set.of(own.member()));
-    updateGate(
-        before -> skippingTerms(before.onRollCall(own, others, electionsOver), others, alone));
+    updateGate(before -> skippingTerms(before.onRollCall(own, others, electionsOver), own, others));
+    startedCold |=
+        gate.phase() == Phase.COLD_START
+            && !gate.bestLog().equals(LogPosition.EMPTY)
+            && others.stream().noneMatch(each -> each.phase() == Phase.OPEN);
   }
 
-  private StartGate skippingTerms(StartGate next, List<Answer> others, boolean alone) {
+  private StartGate skippingTerms(StartGate next, Answer own, List<Answer> others) {
     if (next.phase() != Phase.COLD_START || startedByForce) {
       return next;
     }
+    startedByForce = next.overridden() || others.stream().anyMatch(Answer::overridden);
+    Set<String> voters = own.voters().all();
+    if (!voters.contains(own.member())) {
+      // No election has to pass its term, so it might never follow a leader again.
+      return next;
+    }
     long nowMs = System.currentTimeMillis();
-    if (next.overridden() || others.stream().anyMatch(Answer::overridden)) {
-      startedByForce = true;
+    if (startedByForce) {
       return next.skippingTo(Terms.skippedTo(nowMs, Terms.firstOfNextEra(next.bestLog().term())));
     }
     // One that is further has skipped already, or has run all along, and its term is in the floor.
     boolean isFirst =
-        gate.phase() == Phase.SHUT && others.stream().allMatch(each -> each.phase() == Phase.SHUT);
-    return isFirst && !alone && !next.bestLog().equals(LogPosition.EMPTY)
+        gate.phase() == Phase.SHUT
+            && others.stream()
+                .filter(each -> voters.contains(each.member()))
+                .allMatch(each -> each.phase() == Phase.SHUT);
+    // Nobody can have another history of a lone voter, unless it is forced to go without a
+    // listener.
+    return isFirst && voters.size() > 1 && !next.bestLog().equals(LogPosition.EMPTY)
         ? next.skippingTo(Terms.skippedTo(nowMs, next.termFloor()))
         : next;
   }
 
   synchronized boolean wasStartedByForce() {
     return startedByForce;
+  }
+
+  boolean wasStartedCold() {
+    return startedCold;
   }
 
   void setRestored(boolean stateIsLoaded) {

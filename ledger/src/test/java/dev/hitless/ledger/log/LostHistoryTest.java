@@ -3,8 +3,10 @@ package dev.hitless.ledger.log;
 import static dev.hitless.ledger.log.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.ledger.gate.Phase;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +73,42 @@ class LostHistoryTest {
       cluster.crash("c");
 
       requireStoppedOrPutRight(cluster, lost);
+    }
+  }
+
+  /** It follows no leader below a term that it has skipped to, and no election would pass that. */
+  @Test
+  void aNewcomerThatWaitedThroughAForcedStartCanBeAdded() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      cluster.node("a").commit("early");
+      ALL.forEach(cluster::crash);
+      List<Node> left = List.of(cluster.start("a"), cluster.start("b"));
+      left.forEach(node -> node.log.parts.standing.standAside(Duration.ofHours(1)));
+      cluster.node("a").log.overrideGate();
+      eventually("both skip", () -> left.stream().allMatch(node -> node.log.wasStartedByForce()));
+      long skippedMs = System.currentTimeMillis();
+      eventually("the clock outruns the terms", () -> System.currentTimeMillis() > skippedMs + 100);
+      Node newcomer = cluster.start("d");
+      eventually("d hears of the start", () -> newcomer.phase() == Phase.COLD_START);
+      left.forEach(node -> node.log.parts.standing.standAside(Duration.ZERO));
+      cluster.node("a").commit("new");
+
+      assertThat(cluster.node("a").log.add(cluster.newcomer("d"), true))
+          .succeedsWithin(Cluster.PATIENCE);
+
+      assertThat(newcomer.read()).contains("new");
+    }
+  }
+
+  @Test
+  void onlyAStartOfAllMembersFromTheirDisksIsCold() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      cluster.crash("c");
+      assertThat(cluster.start("c").awaitCaughtUp().log.wasStartedCold()).isFalse();
+
+      ALL.forEach(cluster::crash);
+
+      assertThat(cluster.startAll().nodes()).anyMatch(node -> node.log.wasStartedCold());
     }
   }
 
