@@ -11,3 +11,6 @@ switch's tables. A wave that was planned before the skip doesn't begin, and is p
 **Test.** `OldDisksTest.noVersionIsUsedAgainOnceOneSwitchHasShownTheLoss`, which failed before the fix.
 
 **Cost.** One agent that lies about its mark makes every tenant's next version jump, once for each quarantine and by ten million at most.
+
+**A second reader** got a lost version out again in two ways, with the witness heard. A wave that was open at the skip still committed; it is now aborted and begun
+again. And the skip went by the tenants' versions alone, so it added nothing to an earlier skip that no tenant had used yet. Each has a case in `OldDisksTest` that failed before.

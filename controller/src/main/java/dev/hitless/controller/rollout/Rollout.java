@@ -276,6 +276,8 @@ final class Rollout {
           .forEach(step -> backlog.refuse(record, tenant, step.getRequestId(), refusal));
     } else if (wave.steps().stream().map(Step::getRequestId).anyMatch(backlog::isBeingRefused)) {
       record.setAbort(Abort.getDefaultInstance());
+    } else if (around.ledger().missesSkip(tenant, wave.begin())) {
+      record.setAbort(Abort.getDefaultInstance());
     } else if (needed.stream().allMatch(id -> delivery.hasPrepared(id, wave))) {
       record.setCommit(Commit.getDefaultInstance());
     } else if (timer.reached(phaseBeganMs + YIELD_MS)

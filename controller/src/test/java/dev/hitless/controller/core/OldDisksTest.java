@@ -2,6 +2,7 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.controller.event.CallId;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
@@ -60,6 +61,39 @@ class OldDisksTest extends ThreeSwitches {
   }
 
   @Test
+  void aWaveThatIsOpenWhenTheLossShowsIsBegunAgainPastTheLostVersions() {
+    commitTo(BANK, CORE);
+    MemoryStore old = bench.copyLedger();
+    int lost = commitTo(BANK, CORE).getCommitted().getVersion();
+    startFrom(old, WEST, EAST);
+    bench.agent(WEST).declinesWrites = true;
+    CallId open = submit(callOf(BANK, WEST, Stage.COMMITTED));
+    bench.runUntil(() -> bench.ledger().tenantOrUnborn(BANK).open().isPresent());
+
+    bench.connect(CORE);
+    bench.runUntil(() -> bench.ledger().quarantines().current().containsKey(CORE));
+    bench.agent(WEST).declinesWrites = false;
+
+    assertThat(bench.await(open).getCommitted().getVersion()).isGreaterThan(lost);
+  }
+
+  @Test
+  void theFirstVersionAfterARestoreIsNotUsedAgainThoughTheWitnessShowsOnlyAMark() {
+    administer(AdminRecord.newBuilder().setHold(Hold.Cause.RESTORED));
+    administer(AdminRecord.newBuilder().setAcceptLedger(AcceptLedger.getDefaultInstance()));
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
+    bench.run(1_000);
+    MemoryStore old = bench.copyLedger();
+    int lost = commitTo(BANK, CORE).getCommitted().getVersion();
+    startFrom(old, WEST, CORE, EAST);
+    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(CORE);
+
+    Answer next = bench.await(submit(callOf(BANK, WEST, Stage.COMMITTED)));
+
+    assertThat(next.getCommitted().getVersion()).isGreaterThan(lost);
+  }
+
+  @Test
   void noVersionIsUsedAgainWhileAllThatSawItAreSilent() {
     commitTo(BANK, CORE);
     MemoryStore old = bench.copyLedger();
@@ -72,6 +106,20 @@ class OldDisksTest extends ThreeSwitches {
         "K2",
         "not to be equal to",
         () -> assertThat(next.getCommitted().getVersion()).isNotEqualTo(lost));
+  }
+
+  @Test
+  void aSwitchThatHasNotBeenHeardSinceTheStartIsNamedUntilItIs() {
+    startFrom(bench.copyLedger(), WEST, EAST);
+    Controller controller = bench.controllers.values().iterator().next();
+    assertThat(controller.neverHeardSwitches()).as("while agents may be dialling").isEmpty();
+
+    bench.disconnect(WEST);
+    bench.run(60_000);
+    assertThat(controller.neverHeardSwitches()).containsExactly(CORE);
+
+    bench.connect(CORE);
+    bench.runUntil(() -> controller.neverHeardSwitches().isEmpty());
   }
 
   @Test

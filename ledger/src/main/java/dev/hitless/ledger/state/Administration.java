@@ -177,7 +177,7 @@ final class Administration {
             .mapToLong(each -> Integer.toUnsignedLong(each.getHighestVersion()))
             .max();
     if (shown.isPresent() && !quarantines.awaitsRestore()) {
-      long known = tenants.highestVersion().value();
+      long known = tenants.highestVersion().max(skippedToVersion).value();
       long lost = Math.clamp(shown.getAsLong(), known, known + MAX_VERSIONS_BELIEVED);
       long target = Math.min(lost + VERSION_MARGIN, MAX_VERSION_SKIPPED_TO);
       skippedToVersion = skippedToVersion.max(new Version((int) target));

@@ -14,6 +14,7 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.CallNote;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.OwnershipRecord;
@@ -390,6 +391,12 @@ public final class Ledger {
   /** The version that a commit makes of that one. */
   public Version versionAfter(Version version) {
     return version.plus(1).max(skippedToVersion());
+  }
+
+  /** Whether its versions have been skipped since it was planned. It can't begin or commit then. */
+  public boolean missesSkip(Tenant tenant, Begin begin) {
+    return ownership.level() >= FormatLevel.SECOND_RELEASE
+        && tenant.version().plus(1 + begin.getSteps(0).getSkipped()).isBefore(skippedToVersion());
   }
 
   public long adminRevision() {

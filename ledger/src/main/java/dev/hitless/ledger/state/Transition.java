@@ -3,7 +3,6 @@ package dev.hitless.ledger.state;
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Binding;
 import dev.hitless.wire.ledger.ConfirmWindow;
@@ -89,7 +88,7 @@ final class Transition {
    */
   private Tenant begin(Tenant tenant, Begin begin) {
     if (begin.getReadFabricRevision() != ledger.fabricRevision()
-        || missesSkip(tenant, begin)
+        || ledger.missesSkip(tenant, begin)
         || !begin.getStepsList().stream()
             .allMatch(step -> isOpenTo(tenant, step.getRequestId(), step.getFingerprint()))) {
       return tenant;
@@ -100,16 +99,10 @@ final class Transition {
         : tenants.recount(tenant, tenant.beginning(wave), wave.touched());
   }
 
-  /** Versions may have been skipped since its author read the ledger. */
-  private boolean missesSkip(Tenant tenant, Begin begin) {
-    return ledger.ownership().level() >= FormatLevel.SECOND_RELEASE
-        && tenant
-            .version()
-            .plus(1 + begin.getSteps(0).getSkipped())
-            .isBefore(ledger.skippedToVersion());
-  }
-
   private Tenant commit(Tenant tenant, Wave wave) {
+    if (ledger.missesSkip(tenant, wave.begin())) {
+      return tenant;
+    }
     Version version = tenant.version();
     for (Step step : wave.steps()) {
       version = version.plus(1 + step.getSkipped());
