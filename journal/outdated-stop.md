@@ -19,3 +19,5 @@ script, on real processes, it now waits at the gate for the voter that holds the
 **Cost.** With one machine of three gone, the other two can no longer be restarted in turn. Commits stop until the third is back or the start
 is forced. An upgrade waits until all are ready before each controller but the first, so the lab's is touched only if its first
 restart falls into another controller's absence. Commits then wait for that one, as they did whenever the absent one was the witness.
+
+**A second reader** read the gate without its clean stops, and the changed tests, and found nothing.

@@ -12,3 +12,5 @@ in a suspend. They now take the longer of stopwatch and wall clock (`Moment`). `
 suspend was tried. A machine that stops both clocks can't know that it slept.
 
 **Cost.** Two syncs on the deciding thread, once in a folder's life. A wall clock that jumps forward costs one read of the ledger, or one round of an election.
+
+**A second reader** read the token's check and the label's new place, and found nothing. No suspend was tried.
