@@ -158,3 +158,4 @@ a commit of this repository. Read the first two entries first.
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](saved-flows.md)
 - [A switch's epoch went back in the API (U6)](epoch-went-back.md)
 - [The lab's relays stopped passing connections, for good](relays-wedge.md)
+- [A planted bug was only half planted](half-planted-bug.md)

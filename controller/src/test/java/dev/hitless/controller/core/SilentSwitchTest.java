@@ -3,11 +3,17 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Event;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Stamp;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
@@ -94,6 +100,38 @@ class SilentSwitchTest extends ThreeSwitches {
     bench.connect(CORE);
 
     assertThat(bench.await(late).getRefused().getReason()).isEqualTo(Refusal.Reason.TIMED_OUT);
+  }
+
+  @Test
+  void aChangeThatFollowedAFailedOneIsWorkedOutAgain() {
+    bench.disconnect(EAST);
+    CallId first = submit(call(new Change.Builder().put(EAST, rule(3)), Stage.COMMITTED));
+    bench.run(20);
+    long begun = bench.total(Counters.Name.COMMITS_BEGUN);
+    var doomed = new Change.Builder().put(CORE, rule(2)).put(WEST, rule(7));
+    submit(call(doomed, Stage.COMMITTED));
+    CallId last = submit(call(new Change.Builder().put(WEST, rule(7)), Stage.COMMITTED));
+    bench.run(1);
+    bench.connect(EAST);
+    bench.runUntil(() -> bench.total(Counters.Name.COMMITS_BEGUN) == begun + 2);
+
+    // Their record is outrun by one that drains core, and east is up by then.
+    Fabric drained =
+        new Fabric.Builder()
+            .add(WEST, 100, false)
+            .add(CORE, 100, true)
+            .add(EAST, 100, false)
+            .build();
+    var edit =
+        AdminRecord.newBuilder()
+            .setReadRevision(bench.ledger().adminRevision())
+            .setPutFabric(PutFabric.newBuilder().setFabric(FabricSpecs.write(drained)));
+    bench.tellAll(
+        new Event.Recorded(LedgerRecord.newBuilder().setAdmin(edit).build().toByteString()));
+
+    assertThat(bench.await(first).getCommitted().getVersion()).isEqualTo(2);
+    assertThat(bench.await(last).getCommitted().getVersion()).isEqualTo(3);
+    assertThat(acme().committed().sliceOn(WEST).rules()).as("west's rules").contains(rule(7));
   }
 
   @Test

@@ -46,6 +46,12 @@ public record Patch(String name, String text, List<Replacement> replacements) {
     }
     if (replacements.isEmpty()) {
       throw new IllegalArgumentException(name + " needs a replacement");
+    } else if (REPLACEMENT
+        .matcher(text)
+        .replaceAll("")
+        .lines()
+        .anyMatch(line -> line.matches("[-+].*"))) {
+      throw new IllegalArgumentException(name + " needs a line of file before each replacement");
     }
     return new Patch(name, text, replacements);
   }

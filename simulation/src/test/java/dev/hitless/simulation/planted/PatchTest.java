@@ -30,6 +30,12 @@ class PatchTest {
   }
 
   @Test
+  void failsLoudlyIfAReplacementNamesNoFile() {
+    assertThatThrownBy(() -> Patch.parse("bug", "file A.java\n- a\n+ b\n- c\n+ d\n"))
+        .hasMessageContaining("before each replacement");
+  }
+
+  @Test
   void failsLoudlyIfItsTextIsAmbiguous() throws IOException {
     Files.writeString(root.resolve("A.java"), "a.check(b, c); a.check(b, c);");
 
