@@ -16,3 +16,5 @@ release leads drops the note.
 **The test.** `MembershipTest.anAddUnderWayDoesNotUndoARemoval`, which failed without the fix.
 
 **The cost.** A few hundred bytes in each list of members.
+
+**A second reader** only read this fix. A cold start [no longer trusts the note](old-disks-of-five.md).

@@ -3,10 +3,16 @@
 **How it showed.** By reading. With five voters, two disks from when there were three, and the third founder that had been down since, made a cold
 start by themselves, although a majority of the disks was intact.
 
-**The fix.** `KnownVoters` counts the silent names in `--member` as voters, if there are two or more that no answer knows as listeners or as
-[removed](add-undoes-remove.md). One such name can't hide a commit from the others. A forced start goes on without them.
+**The fix.** `KnownVoters` counts the silent names in `--member` as voters, if there are two or more that the best log doesn't have as
+voters. One such name can't hide a commit from the others. A forced start goes on without them.
 
 **The test.** `OutdatedMembersTest.disksFromBeforeTheClusterGrewWaitForTheNewerVoters`, which failed without the fix.
 
-**The cost.** A `--member` list that still names two members that the release before removed holds up a cold start until it is corrected.
-Disks that know both newer voters as listeners still start without them. Otherwise every cold start would need the listeners.
+**A second reader** broke the first fix, which excused names that a disk knew as listeners or as [removed](add-undoes-remove.md). Both can have become
+voters since, and the three founders then started without the last commit. No disk can tell that case from the harmless one, so both excuses are gone.
+`disksThatKnowTheNewerVotersAsListenersWaitForThem` and `disksThatKnowTheNewerVotersAsRemovedWaitForThem` failed with them.
+
+**The cost.** A cold start waits while two listeners are silent, or while `--member` still names two removed members, or one of each. The log says so,
+and a start with a corrected list goes on. It rests on that list: a newer voter that it lacks is not waited for (L10, which
+`oldDisksWithOldListsLoseNoCommit` shows). If the disks lack it too, nothing that the founders have or hear differs from a cluster that never grew, so no fix is possible.
+If they have it as a listener we could wait, but didn't: a cold start beside two dead listeners could then only be forced.

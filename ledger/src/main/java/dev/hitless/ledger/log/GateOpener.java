@@ -53,6 +53,7 @@ final class GateOpener implements Runnable {
         if (System.nanoTime() - complainedNanos > COMPLAINT_INTERVAL.toNanos()) {
           complainedNanos = System.nanoTime();
           standing.logger().warn("at the start gate, waiting for {}", gate.waitingFor());
+          explainDoubts();
         }
         Thread.sleep(GATED_PAUSE);
       }
@@ -65,6 +66,17 @@ final class GateOpener implements Runnable {
       throw new IllegalStateException(e);
     } catch (InterruptedException _) {
       // The log is closing.
+    }
+  }
+
+  private void explainDoubts() {
+    if (!voters.doubted().isEmpty()) {
+      standing
+          .logger()
+          .warn(
+              "{} may have become voters since these disks were written. If you know that they"
+                  + " haven't, take them out of --member and start again, instead of using force",
+              voters.doubted());
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Set;
 final class KnownVoters {
   private final List<Member> named;
   private RollCallAnswer best = RollCallAnswer.newBuilder().setLastIndex(-2).build();
+  private List<MemberAddress> doubted = List.of();
 
   /** Takes the members that this one was started with. */
   KnownVoters(List<Member> named) {
@@ -29,7 +30,7 @@ final class KnownVoters {
     if (log(bestNow).isAtLeast(log(best))) {
       best = bestNow;
     }
-    List<MemberAddress> doubted = silentButMayVote(answers);
+    doubted = silentButMayVote(answers);
     return answers.stream()
         .map(
             answer ->
@@ -43,9 +44,15 @@ final class KnownVoters {
         .toList();
   }
 
+  /** Those that the last roll call waited for only because this member was started with them. */
+  List<String> doubted() {
+    return doubted.stream().map(MemberAddress::getName).toList();
+  }
+
   /**
-   * Even the best log may be from before they were made voters. A lone voter must hear from all of
-   * them. Beside more voters it takes two to hide a commit.
+   * Even the best log may be from before they were made voters, whether it has them as listeners,
+   * as removed, or not at all. A lone voter must hear from all of them. Beside more voters it takes
+   * two to hide a commit.
    */
   private List<MemberAddress> silentButMayVote(List<RollCallAnswer> answers) {
     if (answers.stream().anyMatch(KnownVoters::settlesIt)) {
@@ -53,10 +60,7 @@ final class KnownVoters {
     }
     Set<String> known = new HashSet<>(RollCall.forGate(best).voters().all());
     boolean lone = known.size() == 1;
-    for (RollCallAnswer answer : answers) {
-      known.add(answer.getName());
-      known.addAll(lone ? List.of() : answer.getNonVotersList());
-    }
+    answers.forEach(answer -> known.add(answer.getName()));
     List<MemberAddress> silent =
         named.stream().filter(each -> !known.contains(each.name())).map(Member::toWire).toList();
     return lone || silent.size() > 1 ? silent : List.of();

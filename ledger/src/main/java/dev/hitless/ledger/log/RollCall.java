@@ -77,8 +77,6 @@ final class RollCall {
         .setLastIndex(answer.log().index())
         .addAllVoters(voters)
         .addAllOutgoingVoters(outgoing)
-        .addAllNonVoters(Roster.names(raft.listeners()))
-        .addAllNonVoters(raft.removals().indexes().keySet())
         .setOverridden(answer.overridden())
         .setFitToLead(standing.isFitToLead())
         .setMissesLeader(!raft.leads() && standing.missesLeader())

@@ -4,6 +4,7 @@ import static dev.hitless.ledger.log.Cluster.eventually;
 import static dev.hitless.ledger.log.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.gate.Phase;
 import dev.hitless.wire.replication.RoleChange.Role;
 import java.nio.file.Path;
@@ -164,41 +165,95 @@ class OutdatedMembersTest {
   @Test
   void disksFromBeforeTheClusterGrewWaitForTheNewerVoters() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
-      for (String name : List.of("a", "b", "c")) {
-        cluster.crash(name);
-        cluster.copyDisk(name);
-      }
-      cluster.startAll().crash("c");
-      add(cluster, "d", true);
-      add(cluster, "e", true);
-      cluster.node("d").commit("with five");
-      cluster.nodes().forEach(Node::read);
-      cluster.nodes().forEach(node -> cluster.crash(node.name));
-      cluster.rollBackDisk("a");
-      cluster.rollBackDisk("b");
-      cluster.laterMembers = List.of("d", "e");
-
-      List<Node> founders = List.of(cluster.start("a"), cluster.start("b"), cluster.start("c"));
-      staysTrue("they wait", () -> founders.stream().allMatch(n -> n.phase() == Phase.SHUT));
-      cluster.start("d");
-      cluster.start("e");
-
-      assertThat(cluster.node("c").read()).contains("with five");
+      growAndGoBack(cluster);
+      requireFoundersToWait(cluster);
     }
   }
 
   @Test
-  void aColdStartWaitsForNoMemberThatWasRemoved() throws Exception {
+  void disksThatKnowTheNewerVotersAsListenersWaitForThem() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      add(cluster, "d", false);
+      add(cluster, "e", false);
+      growAndGoBack(cluster);
+      requireFoundersToWait(cluster);
+    }
+  }
+
+  @Test
+  void disksThatKnowTheNewerVotersAsRemovedWaitForThem() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      for (String name : List.of("d", "e")) {
+        add(cluster, name, false);
+        cluster.node("a").read();
+        cluster.node("a").log.remove(name).join();
+        cluster.crash(name);
+        cluster.emptyDisk(name);
+      }
+      growAndGoBack(cluster);
+      requireFoundersToWait(cluster);
+    }
+  }
+
+  @Test
+  void oldDisksWithOldListsLoseNoCommit() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      growAndGoBack(cluster);
+
+      List<String> history = cluster.startAll().node("c").read();
+
+      KnownBug.shows("L10", "with five", () -> assertThat(history).contains("with five"));
+    }
+  }
+
+  @Test
+  void aColdStartWaitsForNoRemovedMemberOnceTheListsAreUpToDate() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c", "d").startAll()) {
       cluster.node("a").log.remove("c").join();
       cluster.node("a").log.remove("d").join();
       cluster.node("b").commit("with two");
       cluster.nodes().forEach(node -> cluster.crash(node.name));
 
-      cluster.start("a");
+      cluster.start("a", List.of("a", "b"), false);
 
-      assertThat(cluster.start("b").read()).contains("with two");
+      assertThat(cluster.start("b", List.of("a", "b", "c"), false).read()).contains("with two");
     }
+  }
+
+  /** Makes d and e voters while c is down. Then a and b get their disks from before. */
+  private static void growAndGoBack(Cluster cluster) throws Exception {
+    cluster.nodes().forEach(Node::read);
+    for (String name : List.of("a", "b", "c")) {
+      cluster.crash(name);
+      cluster.copyDisk(name);
+    }
+    cluster.startAll().crash("c");
+    for (String name : List.of("d", "e")) {
+      if (cluster.nodes().stream().noneMatch(node -> node.name.equals(name))) {
+        cluster.start(name);
+      }
+      cluster.node("a").log.add(cluster.newcomer(name), true).join();
+    }
+    cluster.node("d").commit("with five");
+    cluster.nodes().forEach(Node::read);
+    cluster.nodes().forEach(node -> cluster.crash(node.name));
+    cluster.rollBackDisk("a");
+    cluster.rollBackDisk("b");
+  }
+
+  private static void requireFoundersToWait(Cluster cluster) throws Exception {
+    cluster.laterMembers = List.of("d", "e");
+    List<Node> founders = List.of(cluster.start("a"), cluster.start("b"), cluster.start("c"));
+    eventually("they have met", () -> founders.stream().allMatch(OutdatedMembersTest::hasMetAll));
+    staysTrue("they wait", () -> founders.stream().allMatch(n -> n.phase() == Phase.SHUT));
+    cluster.start("d");
+    cluster.start("e");
+
+    assertThat(cluster.node("c").read()).contains("with five");
+  }
+
+  private static boolean hasMetAll(Node founder) {
+    return founder.phase() != Phase.SHUT || founder.log.status().waitingFor().startsWith("d, e:");
   }
 
   private static void add(Cluster cluster, String name, boolean voter) throws LogFailure {
