@@ -159,3 +159,4 @@ a commit of this repository. Read the first two entries first.
 - [A switch's epoch went back in the API (U6)](epoch-went-back.md)
 - [The lab's relays stopped passing connections, for good](relays-wedge.md)
 - [A planted bug was only half planted](half-planted-bug.md)
+- [A newcomer that died held up every change of members](dead-newcomer.md)

@@ -11,6 +11,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,11 @@ final class RatisInternals {
 
   void forgetMembersFrom(long index) throws IOException {
     call(field(division, "state"), "truncate", index);
+  }
+
+  /** As a new leader has all its members. */
+  void markCaughtUp(FollowerInfo follower) throws IOException {
+    call(follower, "catchUp");
   }
 
   private static Object field(Object owner, String name) {

@@ -19,6 +19,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftConfiguration;
@@ -91,6 +92,7 @@ final class Replicator extends LogAppenderBase {
     // A leader that has failed falls silent, so that the others replace it.
     while (isRunning() && !alarm.isStopped()) {
       try {
+        reviewNewcomer();
         step();
       } catch (IOException e) {
         if (isRunning()) {
@@ -102,6 +104,27 @@ final class Replicator extends LogAppenderBase {
         probing = true;
         Thread.sleep(heartbeat);
       }
+    }
+  }
+
+  /**
+   * Ratis gives a silent newcomer up only when it looks, and among commits it looks only after a
+   * success. It then also drops every listener that it has added, which it takes for a newcomer.
+   */
+  private void reviewNewcomer() {
+    if (!getLeaderState().isFollowerBootstrapping(getFollower())) {
+      return;
+    }
+    if (getServer().getRaftConf().getPeer(getFollowerId(), RaftPeerRole.LISTENER) == null) {
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    } else {
+      Thread.startVirtualThread(() -> alarm.guard("admitting a listener", this::markCaughtUp));
+    }
+  }
+
+  private void markCaughtUp() throws IOException {
+    synchronized (getServer()) {
+      new RatisInternals(getServer()).markCaughtUp(getFollower());
     }
   }
 

@@ -163,6 +163,28 @@ class MembershipTest {
   }
 
   @Test
+  void aNewcomerThatDiesIsGivenUpAmongCommitsAndNoListenerWithIt() throws Exception {
+    try (var cluster = new Cluster(root, "a").startAll()) {
+      Node leader = cluster.node("a");
+      Node listener = cluster.start("b");
+      leader.log.add(cluster.newcomer("b"), false).join();
+      LocalRaft raft = leader.log.parts.raft;
+      Roster withDead = raft.roster().with(cluster.newcomer("c"), RoleChange.Role.LISTENER);
+
+      var adding = raft.changeMembers(raft.roster(), withDead, raft.removals());
+      eventually(
+          "it is given up",
+          () -> {
+            leader.append("meanwhile");
+            return adding.isCompletedExceptionally();
+          });
+
+      listener.commit("after");
+      leader.log.remove("b").join();
+    }
+  }
+
+  @Test
   void anAddUnderWayDoesNotUndoARemoval() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       Node asking = cluster.node("a");
