@@ -8,5 +8,7 @@ it is damaged, and the start is refused. Ratis had opened that too, without the 
 
 **The tests.** `InterruptedDiskWorkTest.aSegmentThatWasCutButNotRenamedStopsNobody` and `aSegmentThatEndsInTheMiddleOfAnEntryIsDamaged`. Both failed without the fix.
 
-**The cost.** None. A truncation that spans several segments and ends between two deletions still leaves a gap above the snapshot. That can't be told from a lost
-file, so that controller says that its disk is damaged, and is refilled.
+**The cost.** None.
+
+**A second reader** tried a truncation that spans several segments and ends between two deletions, which we had expected to leave a gap. It leaves none,
+since Ratis deletes the last segment first. `MemberListTest.aTruncationThatEndsBetweenTwoDeletionsIsNoDamage` stops it there, and guards that order.

@@ -22,3 +22,6 @@ were run again: the founder came back with the acknowledged commit, with and wit
 
 **The cost.** One more thread. A removed voter that reaches no leader runs on. A founder that is restarted while it has only the part of the log
 from when it was alone is still refused, and must be emptied again.
+
+**A second reader** ran both cases of the founder again on real processes, and the cluster came back with the commit. Reading `Candidacy` found no way to stand or stop on an old list.
+With no election held at all, the random test failed at its first `add`. Changes of members beside the release before were not tried.

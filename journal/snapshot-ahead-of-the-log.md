@@ -14,3 +14,5 @@ checked. `LogSegments` then deletes whatever lies below a gap that the snapshot 
 moment and one with a zeroed sector both caught up, and started again.
 
 **The cost.** The open segment, of 8 MiB at most, is read once more at a start.
+
+**A second reader** read `LogSegments` for a segment that is dropped although no snapshot covers it, and found none. The tests passed on busy cores.

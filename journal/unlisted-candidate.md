@@ -18,3 +18,5 @@ without the fix, and so did `aVoterThatIsBeingRemovedNeverHasTheOnlyLogThatCould
 On real processes, c3 and c4 now elect a leader.
 
 **The cost.** None that we know of.
+
+**A second reader** read `UnlistedVote` and the rule for a voter that is being removed, for two votes in a term and for a change that can never commit, and found neither. The tests passed on busy cores.

@@ -95,10 +95,12 @@ class ChangingMembersUnderFaultsTest {
           assertThat(violations).isEmpty();
         } while (++round < ROUNDS_PER_CLUSTER && hasTime());
       }
+      // The last writes are still under way, and may be seen elsewhere after this read.
+      int knownBefore = seen.size();
       List<String> history = cluster.leader().read();
       record(history);
       assertThat(violations).isEmpty();
-      assertThat(history).hasSizeGreaterThanOrEqualTo(seen.size()).doesNotHaveDuplicates();
+      assertThat(history).hasSizeGreaterThanOrEqualTo(knownBefore).doesNotHaveDuplicates();
     }
 
     /** Only one disk is lost at a time: the promise ends where a majority of them is. */

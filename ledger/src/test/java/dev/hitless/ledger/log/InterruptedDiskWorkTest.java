@@ -72,11 +72,14 @@ class InterruptedDiskWorkTest {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       cluster.node("a").commit("before");
       cluster.nodes().forEach(Node::read);
+      // An election among the last two would begin a new segment just as they stop.
+      List.of("a", "b").forEach(cluster::isolate);
       for (String name : List.of("a", "b", "c")) {
         cluster.crash(name);
         closeAsIfLonger(cluster, name, 0);
       }
 
+      cluster.heal();
       cluster.tuning = Cluster.FORGETFUL;
       Cluster.outrunTheLog(cluster.startAll().nodes());
       Cluster.outrunTheLog(cluster.nodes());

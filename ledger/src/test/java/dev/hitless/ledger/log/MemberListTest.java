@@ -5,6 +5,7 @@ import static dev.hitless.ledger.log.DoorkeeperTest.from;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.store.RocksStore;
 import java.io.IOException;
@@ -138,6 +139,33 @@ class MemberListTest {
 
       assertThat(door().vote(ballot).getServerReply().getSuccess()).isFalse();
     }
+  }
+
+  @Test
+  void aTruncationThatEndsBetweenTwoDeletionsIsNoDamage() throws Exception {
+    // Each term has a segment of its own.
+    append(4, null, 0, list(1, 0, "a", "b", "c"), plain(2, 1), plain(3, 2), plain(4, 3));
+    Path folder = cluster.disk("a").resolve("log/" + RatisSettings.GROUP.getUuid() + "/current");
+    Path second = folder.resolve("log_2-2");
+    Path aside = Files.move(second, root.resolve("aside"));
+    Files.createDirectories(second.resolve("can't be deleted"));
+    // Ratis never answers this one.
+    Thread.startVirtualThread(
+        () -> catchThrowable(() -> append(TERM, TermIndex.valueOf(1, 0), 0, plain(TERM, 1))));
+    member.awaitFailure();
+    cluster.crash("a");
+    Folders.delete(second);
+    Files.move(aside, second);
+    // The Ratis that failed keeps its lock on these files.
+    cluster.copyDisk("a");
+    cluster.rollBackDisk("a");
+    assertThat(folder.resolve("log_inprogress_3")).as("the last goes first").doesNotExist();
+
+    start();
+
+    append(TERM, TermIndex.valueOf(1, 0), 0, plain(TERM, 1));
+    restart();
+    assertThat(member.log.parts.raft.lastPosition()).isEqualTo(new LogPosition(TERM, 1));
   }
 
   private void start() throws LogFailure {
