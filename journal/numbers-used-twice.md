@@ -32,3 +32,5 @@ first slice there, or wrote to no switch. `OldDisksTest` has the case, marked as
 **A second reader** holds that argument to be sound, for as long as versions must have no gaps after a plain restart of all controllers. The same reader added what can be
 said without knowing: a minute after such a start, `cluster status` at the controllers that took part names the switches that they have never heard (`OldDisksTest`, `LostHistoryTest`).
 A reading of the agent's layout and of the uses of tenant numbers found nothing that needs them small or ordered.
+After the ledger has gone back, the simulation now also follows packets from every attachment, which must meet only one tenant's flows and hosts. It still can't say
+which version they should meet. Its second restore keeps the need for a witness: 400 seeds of that trial passed without it, but chance may fail any other seed.

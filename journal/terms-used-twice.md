@@ -18,3 +18,4 @@ whose clock is behind the stored term skips nothing. A lone voter skips only in 
 
 **A second reader** found that a controller which waited to be added skipped too. No election had to pass its term, so it followed no leader, and `cluster add`
 hung. Only voters skip now. `LostHistoryTest.aNewcomerThatWaitedThroughAForcedStartCanBeAdded` failed before that.
+On real processes at level 4, commits went on with no hold after cold starts of this release, of `9aeba45` on the skipped terms, and of the two mixed. A forced start beside `9aeba45` was held.

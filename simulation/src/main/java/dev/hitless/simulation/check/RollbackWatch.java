@@ -10,6 +10,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.simulation.cluster.Disk;
 import dev.hitless.simulation.engine.Check;
+import dev.hitless.softswitch.pipeline.Verdict;
 import dev.hitless.wire.ledger.LedgerRecord;
 import java.util.HashMap;
 import java.util.List;
@@ -107,6 +108,20 @@ public final class RollbackWatch {
             () -> "%s is open, and %s holds lost commits".formatted(peer, id));
       }
     }
+  }
+
+  /** The entries by which a switch let a host's frame in. */
+  public static List<Flow> admitting(Verdict verdict) {
+    return verdict.hits().stream()
+        .filter(flow -> flow.table() == Flows.ATTACHMENTS && Flows.admits(flow))
+        .toList();
+  }
+
+  /** It goes by their numbers, of which {@link #recorded} lets no two tenants share one. */
+  public static void requireOneTenant(List<Flow> met) {
+    Check.TENANT_ISOLATION.require(
+        met.stream().map(Flows::tenantOf).filter(number -> number != 0).distinct().count() <= 1,
+        () -> "one packet met the flows or the hosts of several tenants: " + met);
   }
 
   void recorded(LedgerRecord record) {

@@ -19,6 +19,7 @@ import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.simulation.workload.Administrator;
 import dev.hitless.simulation.workload.Operators;
+import dev.hitless.simulation.workload.Traffic;
 import dev.hitless.wire.ledger.PackedChange;
 import dev.hitless.wire.peer.Call;
 import java.util.List;
@@ -137,8 +138,10 @@ record LedgerRollback(
 
   private void judge(RollbackWatch watch) {
     Engine engine = cluster.engine();
+    var traffic = new Traffic(cluster, referee);
     engine.runFor(NOTICE_MICROS);
     watch.requireAlarms();
+    traffic.requireIsolation();
     cluster.controllers().forEach(ControllerNode::crash);
     cluster.controllers().forEach(ControllerNode::start);
     engine.runFor(NOTICE_MICROS / 2);
@@ -156,6 +159,7 @@ record LedgerRollback(
       Check.SETTLES.require(
           engine.runUntil(() -> areTrusted(watch), 2 * NOTICE_MICROS),
           () -> watch.witnesses() + " were released, and are not reconciled");
+      traffic.requireIsolation();
     }
   }
 

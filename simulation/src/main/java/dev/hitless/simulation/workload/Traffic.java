@@ -4,6 +4,7 @@ import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.policy.Attachment;
@@ -12,6 +13,7 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.check.Journey;
 import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.check.RollbackWatch;
 import dev.hitless.simulation.check.TenantHistory;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.engine.Check;
@@ -22,6 +24,7 @@ import dev.hitless.simulation.engine.Volume;
 import dev.hitless.simulation.reference.Item;
 import dev.hitless.simulation.reference.Packet;
 import dev.hitless.softswitch.pipeline.Verdict;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -89,6 +92,44 @@ public final class Traffic {
           cluster.site(entry.on()).forward(place.port(), frame).departures().isEmpty(),
           () -> "a packet got in at " + entry + ", which admits nobody");
     }
+  }
+
+  /**
+   * For a ledger that has gone back, where no one history says what a packet should meet. Packets
+   * from every attachment must still meet only their own tenant's flows, and reach only its hosts.
+   */
+  public void requireIsolation() {
+    for (TenantHistory tenant : referee.histories()) {
+      for (Item entry : tenant.at(tenant.latest()).attachments()) {
+        var place = (Attachment) entry.entry();
+        for (int host = 0; host < Amendments.HOSTS; host++) {
+          follow(entry.on(), place.port(), frameTo(host, place.vlan()), new ArrayList<>(), 1);
+        }
+      }
+    }
+  }
+
+  private void follow(SwitchId on, int inPort, byte[] frame, List<Flow> met, int hops) {
+    Verdict verdict = cluster.site(on).forward(inPort, frame);
+    met.addAll(verdict.hits());
+    for (Verdict.Departure left : verdict.departures()) {
+      Fabric.LinkEnd link = cluster.scenario().cabling().require(on).links().get(left.port());
+      if (link == null) {
+        int vlan = (int) Headers.of(left.frame()).get(Field.VLAN_VID) & ~Field.VLAN_PRESENT;
+        met.addAll(
+            RollbackWatch.admitting(cluster.site(on).forward(left.port(), frameTo(0, vlan))));
+      } else if (hops < MOST_HOPS) {
+        follow(link.peer().switchId(), link.peer().number(), left.frame(), met, hops + 1);
+      }
+    }
+    RollbackWatch.requireOneTenant(met);
+  }
+
+  private static byte[] frameTo(int host, int vlan) {
+    int source = Amendments.address(100);
+    int target = Amendments.address(host);
+    return new Probe(0, -1, vlan, source, target, Match.TCP, Packet.SRC_PORT, 80)
+        .toFrame(Probe.Part.WHOLE);
   }
 
   private void hop(Journey journey, SwitchId on, Packet packet, byte[] frame, int hops) {
