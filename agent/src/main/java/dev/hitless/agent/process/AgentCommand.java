@@ -98,12 +98,19 @@ public final class AgentCommand implements Callable<Integer> {
               + " Default: ${DEFAULT-VALUE}.")
   private long rereadPeriodMs;
 
+  // Off by default. It gains a timed record of what the agent did, and no speed; its cost was not
+  // measured. It is off because the file is never trimmed. Turn it on to check the fence from
+  // outside, or to see where a takeover's time goes, as journal/agent-upgrade-gap.md did.
   @Option(
       names = "--witness",
       paramLabel = "FILE",
       description = "Appends a line for each epoch, bundle and rejected write.")
   private @Nullable Path witnessFile;
 
+  // Off by default. It lets one agent be stopped and started while the others in its process carry
+  // on; there is no gain to measure. It is off because whoever can open the socket can stop agents.
+  // Turn it on in a lab that runs many switches in one process. It has no entry of its own in the
+  // journal; journal/lab.md has what a process for each switch costs.
   @Option(
       names = "--control-socket",
       paramLabel = "PATH",

@@ -43,6 +43,10 @@ final class JvmOptions {
       description = "An extra option of 'hitless controller'.")
   private List<String> controllerOptions = new ArrayList<>();
 
+  // Off for a lab of up to 30 switches. It cuts an agent's start from 2.55 to 1.53 s of CPU and its
+  // private memory from 95 to 83 MiB, in one run; its effect on controllers and on latency was not
+  // measured. It is off because training takes a tiny lab of its own for each build. Turn it on for
+  // a small lab that is started many times from one build. See journal/lab.md.
   @Option(
       names = "--aot",
       negatable = true,

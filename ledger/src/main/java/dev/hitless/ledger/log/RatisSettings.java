@@ -99,9 +99,14 @@ final class RatisSettings {
         properties, SizeInBytes.valueOf(Math.min(PREALLOCATED_BYTES, segmentBytes)));
     Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(6 * LARGEST_SEGMENT_BYTES));
     Log.setPurgeGap(properties, 1);
-    // These entries record the commit index, at an fsync each. The Replicator sends it instead.
+    // Off. These entries record the commit index, by which Ratis's own appender tells followers of a
+    // commit: without them a write from a follower took it 52 ms at the median, against our 3 to 8.
+    // They take an fsync each, and the Replicator sends the index instead. Turn them on only on
+    // going back to Ratis's appender. See journal/shared-log-entries.md.
     Log.setLogMetadataEnabled(properties, false);
-    // The Doorkeeper lets one append in at a time, so there is nothing to put in order.
+    // Off. It puts pipelined appends in order; no gain was measured. The Doorkeeper lets one append
+    // in at a time, so there is nothing to order. Turn it on only if the Replicator comes to
+    // pipeline, which journal/shared-log-entries.md weighs.
     Log.setAppendEntriesComposeEnabled(properties, false);
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(2 << 20));
   }
