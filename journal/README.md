@@ -160,3 +160,4 @@ a commit of this repository. Read the first two entries first.
 - [The lab's relays stopped passing connections, for good](relays-wedge.md)
 - [A planted bug was only half planted](half-planted-bug.md)
 - [A newcomer that died held up every change of members](dead-newcomer.md)
+- [Cancelling missed commits (K27)](cancel-missed-commits.md)

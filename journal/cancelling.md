@@ -29,5 +29,5 @@ its whole wave, were each caught by seed 1.
 
 ## What it leaves
 
-The list reads the owners' memory, so it lacks a commit that is between two owners, and cancelling by tenant or token misses
-that one too. A cancellation takes a refusal's room in the tenant's quota, and can't be recorded when that is full or the cluster is held.
+The list reads the owners' memory, so it lacks a commit that is between two owners. Cancelling by tenant or token
+[missed that one too](cancel-missed-commits.md), and none could be cancelled with a full quota or during a hold.

@@ -20,6 +20,7 @@ import dev.hitless.wire.peer.PeerMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Takes calls about any tenant and sees each to an answer, sending it to whoever owns the tenant's
@@ -74,6 +75,13 @@ public final class Reception {
 
   public int size() {
     return calls.size();
+  }
+
+  /** The commits that it would send to a new owner. Some may have their outcome already. */
+  public Stream<Call> commits() {
+    return calls.values().stream()
+        .map(open -> open.call)
+        .filter(call -> call.getKind() == Call.Kind.COMMIT && !call.getById());
   }
 
   public void take(CallId id, Call call, long arrivedMs) {

@@ -31,6 +31,8 @@ import dev.hitless.controller.work.Workers;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.Wave;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Epoch;
@@ -39,6 +41,8 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeerMessage;
 import java.util.ArrayList;
@@ -291,6 +295,33 @@ public final class Controller {
   /** The commits that have no outcome yet, if it owns the tenant. */
   public List<QueuedCommit> queued(TenantId tenant) {
     return rollouts.queued(tenant);
+  }
+
+  /**
+   * The commits that would outlive their owner, as far as this controller knows: those that it has
+   * taken from clients, and those that are begun. Some may have their outcome already.
+   */
+  public List<QueuedCommit> outlivingOwners() {
+    var commits = new ArrayList<QueuedCommit>();
+    reception
+        .commits()
+        .forEach(
+            call ->
+                commits.add(named(call.getTenant(), call.getRequestId(), call.getProvenance())));
+    for (Tenant tenant : ledger().unfinishedTenants()) {
+      for (Step step : tenant.open().map(Wave::steps).orElse(List.of())) {
+        commits.add(named(tenant.id().value(), step.getRequestId(), step.getProvenance()));
+      }
+    }
+    return commits;
+  }
+
+  private static QueuedCommit named(String tenant, String requestId, Provenance provenance) {
+    return QueuedCommit.newBuilder()
+        .setTenant(tenant)
+        .setRequestId(requestId)
+        .setToken(provenance.getAuthor())
+        .build();
   }
 
   public Counters counters() {

@@ -39,6 +39,13 @@ public final class QuarantineKeeper {
     return held;
   }
 
+  /** Whether an operator holds the cluster, and nothing suggests that the ledger lost commits. */
+  public boolean isOnlyPaused() {
+    return quarantines().hold().filter(hold -> hold.getCause() == Hold.Cause.OPERATOR).isPresent()
+        && !quarantines().mayHaveLostRecords()
+        && unrecorded.isEmpty();
+  }
+
   /** Why nothing is written to any switch, and what to do about it. */
   public Optional<String> whyHeld() {
     Hold expected = Hold.newBuilder().setCause(Hold.Cause.SWITCHES_AHEAD).build();

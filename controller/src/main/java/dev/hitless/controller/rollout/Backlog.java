@@ -259,7 +259,10 @@ final class Backlog {
     String account = Quota.accountOf(tenant, provenance);
     String why = refusal.getMessage();
     why = why.length() > MAX_MESSAGE_LENGTH ? why.substring(0, MAX_MESSAGE_LENGTH) + "..." : why;
-    Optional<Answer> instead = Quota.of(around).inPlaceOfRefusal(account, requestId, why);
+    Optional<Answer> instead =
+        refusal.getReason() == Refusal.Reason.CANCELLED
+            ? Quota.of(around).inPlaceOfCancellation(account, requestId)
+            : Quota.of(around).inPlaceOfRefusal(account, requestId, why);
     if (instead.isPresent()) {
       unrecorded.put(requestId, instead.get());
       return;

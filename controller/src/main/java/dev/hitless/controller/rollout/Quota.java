@@ -45,8 +45,17 @@ record Quota(Archive archive, Retention limits) {
    * that the request never takes effect, so its outcome stays unknown.
    */
   Optional<Answer> inPlaceOfRefusal(String account, String requestId, String why) {
-    return archive.usage(account).getRefusalBytes() < limits.getRefusalBytes()
-            || Rollback.isReserved(requestId)
+    return unlessBelow(limits.getRefusalBytes(), account, requestId, why);
+  }
+
+  /** Cancellations have as much room again, so that a flood of refusals stops none. */
+  Optional<Answer> inPlaceOfCancellation(String account, String requestId) {
+    long limit = limits.getRefusalBytes();
+    return unlessBelow(Math.max(limit, 2 * limit), account, requestId, "cancelled");
+  }
+
+  private Optional<Answer> unlessBelow(long limit, String account, String requestId, String why) {
+    return archive.usage(account).getRefusalBytes() < limit || Rollback.isReserved(requestId)
         ? Optional.empty()
         : Optional.of(
             Answers.undecided(

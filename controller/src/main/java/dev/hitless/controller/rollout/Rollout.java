@@ -133,6 +133,8 @@ final class Rollout {
     backlog.takeUnrecorded().forEach(waiters::answerUndecided);
     if (proposal == null && !around.switches().quarantines().isHeld()) {
       decide();
+    } else if (proposal == null && around.switches().quarantines().isOnlyPaused()) {
+      onlyCancel();
     }
     waiters.setAside(backlog::isBlocked);
     waiters.time(this::time);
@@ -184,6 +186,23 @@ final class Rollout {
             .open()
             .map(wave -> tenant.neededFor(wave.result(), wave.touched(), around.ledger().fabric()))
             .orElse(Collections.emptySortedSet());
+  }
+
+  /** An operator who holds the cluster can call commits off before it goes on. */
+  private void onlyCancel() {
+    var record = TenantRecord.newBuilder();
+    cancellations.addTo(record, tenant);
+    if (tenant.open().filter(this::isBeingRefused).isPresent()) {
+      record.setAbort(Abort.getDefaultInstance());
+    }
+    backlog.takeUnrecorded().forEach(waiters::answerUndecided);
+    if (record.getRefusalsCount() > 0) {
+      propose(record);
+    }
+  }
+
+  private boolean isBeingRefused(Wave wave) {
+    return wave.steps().stream().map(Step::getRequestId).anyMatch(backlog::isBeingRefused);
   }
 
   private void decide() {
@@ -274,7 +293,7 @@ final class Rollout {
       wave.steps().stream()
           .filter(step -> deadlineOf(wave, step).map(timer::reached).orElse(false))
           .forEach(step -> backlog.refuse(record, tenant, step.getRequestId(), refusal));
-    } else if (wave.steps().stream().map(Step::getRequestId).anyMatch(backlog::isBeingRefused)) {
+    } else if (isBeingRefused(wave)) {
       record.setAbort(Abort.getDefaultInstance());
     } else if (around.ledger().missesSkip(tenant, wave.begin())) {
       record.setAbort(Abort.getDefaultInstance());

@@ -88,8 +88,15 @@ record TenantCalls(
     String account = Quota.accountOf(tenant, call.getProvenance());
     Optional<Answer> objection =
         Quota.of(around)
-            .inPlaceOfRefusal(account, requestId, "cancelled")
-            .or(() -> around.switches().quarantines().whyHeld().map(Answers::undecided));
+            .inPlaceOfCancellation(account, requestId)
+            .or(
+                () ->
+                    around
+                        .switches()
+                        .quarantines()
+                        .whyHeld()
+                        .filter(_ -> !around.switches().quarantines().isOnlyPaused())
+                        .map(Answers::undecided));
     if (outcome.isEmpty() && objection.isPresent()) {
       around.post().answer(caller, objection.get());
     } else {

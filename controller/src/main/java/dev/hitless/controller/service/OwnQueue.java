@@ -3,6 +3,7 @@ package dev.hitless.controller.service;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Desk;
+import dev.hitless.ledger.state.Archive;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.QueuedCommit;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.TreeSet;
+import java.util.stream.Gatherers;
 
 /** Lists the undecided commits of this controller's tenants, a few at a time between its work. */
 record OwnQueue(Desk desk) {
@@ -26,22 +29,50 @@ record OwnQueue(Desk desk) {
         .filter(id -> isWanted(id.value(), query))
         .sorted(Comparator.comparing(TenantId::value))
         .forEach(tenants::add);
+    var page = QueuePage.newBuilder();
+    while (!tenants.isEmpty() && page.getCommitsCount() < query.getLimit()) {
+      desk.peek(core -> takeSome(core, tenants)).stream()
+          .filter(commit -> isWanted(commit, query))
+          .sorted(ORDER)
+          .limit(query.getLimit() - page.getCommitsCount())
+          .forEach(page::addCommits);
+    }
+    if (query.getBetweenOwners()) {
+      // Afterwards, so that a wave which was handed over meanwhile is found in the ledger.
+      page.addAllCommits(betweenOwners(query));
+    }
+    return page.build();
+  }
+
+  private List<QueuedCommit> betweenOwners(QueueQuery query) {
+    desk.catchUp();
+    var candidates = new TreeSet<>(ORDER);
+    desk.peek(Controller::outlivingOwners).stream()
+        .filter(commit -> isWanted(commit, query))
+        .forEach(candidates::add);
+    return candidates.stream()
+        .gather(Gatherers.windowFixed(MAX_STEPS_AT_ONCE))
+        .flatMap(some -> desk.peek(core -> undecided(core.ledger().archive(), some)).stream())
+        .limit(query.getLimit())
+        .toList();
+  }
+
+  private static List<QueuedCommit> undecided(Archive archive, List<QueuedCommit> commits) {
+    return commits.stream()
+        .filter(
+            each -> archive.outcome(new TenantId(each.getTenant()), each.getRequestId()).isEmpty())
+        .toList();
+  }
+
+  private static boolean isWanted(QueuedCommit commit, QueueQuery query) {
     QueuedCommit after =
         QueuedCommit.newBuilder()
             .setTenant(query.getAfterTenant())
             .setRequestId(query.getAfterRequestId())
             .build();
-    var page = QueuePage.newBuilder();
-    while (!tenants.isEmpty() && page.getCommitsCount() < query.getLimit()) {
-      desk.peek(core -> takeSome(core, tenants)).stream()
-          .filter(
-              commit -> query.getToken().isEmpty() || query.getToken().equals(commit.getToken()))
-          .filter(commit -> ORDER.compare(commit, after) > 0)
-          .sorted(ORDER)
-          .limit(query.getLimit() - page.getCommitsCount())
-          .forEach(page::addCommits);
-    }
-    return page.build();
+    return isWanted(commit.getTenant(), query)
+        && (query.getToken().isEmpty() || query.getToken().equals(commit.getToken()))
+        && ORDER.compare(commit, after) > 0;
   }
 
   private static boolean isWanted(String tenant, QueueQuery query) {

@@ -28,6 +28,10 @@ record QueueCalls(Desk desk, Colleagues colleagues) {
   private static final String SEPARATOR = "/";
 
   QueuePage list(Principal caller, QueueRequest request) {
+    return list(caller, request, queryOf(caller, request));
+  }
+
+  private QueuePage list(Principal caller, QueueRequest request, QueueQuery.Builder wanted) {
     if (!request.getTenant().isEmpty()
         && !caller.may(Permission.READ_TENANT, request.getTenant())) {
       throw new ProblemException(
@@ -36,7 +40,7 @@ record QueueCalls(Desk desk, Colleagues colleagues) {
               .formatted(caller, request.getTenant()));
     }
     int size = Paging.size(request.getPageSize(), USUAL_PAGE_SIZE, MAX_PAGE_SIZE);
-    QueueQuery query = queryOf(caller, request).setLimit(size + 1).build();
+    QueueQuery query = wanted.setLimit(size + 1).build();
     // In the middle of a handover two controllers may both have a commit.
     var commits = new TreeSet<>(OwnQueue.ORDER);
     commits.addAll(new OwnQueue(desk).list(query).getCommitsList());
@@ -91,7 +95,8 @@ record QueueCalls(Desk desk, Colleagues colleagues) {
     if (request.getTenant().isEmpty() && request.getToken().isEmpty()) {
       throw ProblemException.invalid("give the tenant or the token whose commits to cancel");
     }
-    QueuePage page = call.once(QueuePage.parser(), () -> onlyIds(list(caller, request)));
+    QueueQuery.Builder wanted = queryOf(caller, request).setBetweenOwners(true);
+    QueuePage page = call.once(QueuePage.parser(), () -> onlyIds(list(caller, request, wanted)));
     List<Cancellation> results =
         page.getCommitsList().stream()
             .filter(commit -> !Rollback.isReserved(commit.getRequestId()))

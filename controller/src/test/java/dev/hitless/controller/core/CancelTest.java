@@ -8,8 +8,11 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Change;
 import dev.hitless.wire.api.CommitPhase;
 import dev.hitless.wire.api.QueuedCommit;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Resume;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
@@ -102,11 +105,66 @@ class CancelTest extends ThreeSwitches {
   }
 
   @Test
+  void aBegunCommitThatIsCancelledDuringAHoldIsUndoneWhenItEnds() {
+    bench.agent(CORE).connected = false;
+    Call.Builder commit = change(2).setTimeoutMs(60_000);
+    CallId waiting = submit(commit);
+    bench.runUntil(() -> acme().open().isPresent());
+    bench.await(bench.administer(AdminRecord.newBuilder().setHold(Hold.Cause.OPERATOR)));
+
+    assertCancelled(cancel(commit));
+    assertCancelled(waiting);
+    bench.await(bench.administer(AdminRecord.newBuilder().setResume(Resume.getDefaultInstance())));
+    bench.disconnect(CORE);
+    bench.connect(CORE);
+    assertStaysAt(1);
+  }
+
+  @Test
+  void aCommitThatIsInNoOwnersQueueIsKnownWhereItWasTaken() {
+    bench.disconnect(CORE);
+    ControllerId first = owner();
+    ControllerId other = otherThan(first);
+    Call.Builder commit = change(2).setTimeoutMs(60_000);
+    bench.call(other, commit);
+    bench.run(100);
+    bench.kill(first);
+
+    assertThat(bench.controllers.values()).allMatch(core -> core.queued(ACME).isEmpty());
+    assertThat(Objects.requireNonNull(bench.controllers.get(other)).outlivingOwners())
+        .map(QueuedCommit::getRequestId)
+        .containsExactly(commit.getRequestId());
+  }
+
+  @Test
+  void aBegunCommitThatIsInNoOwnersQueueIsKnownFromTheLedger() {
+    bench.agent(CORE).connected = false;
+    ControllerId first = owner();
+    Call.Builder commit = change(2).setTimeoutMs(60_000);
+    bench.call(first, commit);
+    bench.runUntil(() -> acme().open().isPresent());
+    bench.run(100);
+    bench.kill(first);
+
+    assertThat(bench.controllers.values()).allMatch(core -> core.queued(ACME).isEmpty());
+    assertThat(Objects.requireNonNull(bench.controllers.get(otherThan(first))).outlivingOwners())
+        .map(QueuedCommit::getRequestId)
+        .containsExactly(commit.getRequestId());
+  }
+
+  @Test
   void aCommitThatComesAfterItsCancellationIsRefused() {
     Call.Builder commit = change(2);
     assertCancelled(cancel(commit));
     assertCancelled(submit(commit));
     assertStaysAt(1);
+  }
+
+  private ControllerId otherThan(ControllerId one) {
+    return bench.controllers.keySet().stream()
+        .filter(id -> !id.equals(one))
+        .findFirst()
+        .orElseThrow();
   }
 
   private Call.Builder change(int priority) {

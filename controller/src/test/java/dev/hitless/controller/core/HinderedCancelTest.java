@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Tuning;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.TenantId;
@@ -16,8 +15,8 @@ import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which a commit that waits can't be cancelled. */
-class KnownCancelBugsTest {
+/** A commit that waits can be cancelled during an operator's hold, and past a flood of refusals. */
+class HinderedCancelTest {
   private static final TenantId ACME = new TenantId("acme");
 
   @Test
@@ -29,7 +28,17 @@ class KnownCancelBugsTest {
 
     Answer answer = cancel(bench, "waiting");
 
-    KnownBug.shows("K27", "the cluster is held", () -> assertCancelled(answer));
+    assertCancelled(answer);
+  }
+
+  @Test
+  void noCancellationIsPromisedByALedgerThatMayHaveLostTheCommit() {
+    var bench = new Bench(Bench.oneSwitch());
+    submitOneThatWaits(bench);
+    var hold = AdminRecord.newBuilder().setHold(Hold.Cause.FORCED_START);
+    assertThat(bench.await(bench.administer(hold)).hasDone()).isTrue();
+
+    assertThat(cancel(bench, "waiting").hasUndecided()).isTrue();
   }
 
   @Test
@@ -59,7 +68,7 @@ class KnownCancelBugsTest {
 
     Answer answer = cancel(bench, "waiting");
 
-    KnownBug.shows("K27", "--max-refusal-bytes", () -> assertCancelled(answer));
+    assertCancelled(answer);
   }
 
   private static void submitOneThatWaits(Bench bench) {
