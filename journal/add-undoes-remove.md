@@ -1,5 +1,7 @@
 # An add under way undid a remove that was answered (K22)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** By reading. `cluster add` makes a listener, waits until it has caught up, and promotes it. A `cluster remove` in that wait was
 answered, and the promotion then added the member again.
 

@@ -1,5 +1,7 @@
 # An agent's certificate ended with no warning (K15)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** An agent was still served 20 s after its certificate had ended. At the next restart of the controllers its switch was lost, and none said why.
 
 **Cause.** A certificate's dates were looked at only in a handshake, whose failure nobody logged. A resumed session skips even that.

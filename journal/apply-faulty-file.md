@@ -1,5 +1,7 @@
 # `apply` committed part of a faulty file (A8)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** A change had `"rules"` twice, or a brace that closed too early, or a second change after it. `apply` committed the forwarding rule
 without the drop rule, and exited with 0. The API refuses all three.
 

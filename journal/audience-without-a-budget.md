@@ -1,5 +1,7 @@
 # A commit of 60 rules stalled each owner in turn (C2)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** A tenant with 24 edges and 456,000 rules added 60. Its owner stood still for seconds, lost its shards, and so did the next.
 
 **The cause.** Rule 12's search read a neighbour's whole slice for each link and each of up to 64 kinds of arrival, on the deciding thread.

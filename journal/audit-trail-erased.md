@@ -1,5 +1,7 @@
 # An operator could erase the audit trail, and it had gaps (A10, K28)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** 90,500 malformed commits pushed an admin's `CreateToken` out of all eight files of changes in 39 s. The trail also had no dry runs, no detail
 of a long fabric edit, and could lose an answered call in a crash.
 

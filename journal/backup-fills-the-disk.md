@@ -1,5 +1,7 @@
 # One backup stopped a majority of the controllers (L4)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** With 100 MiB free and a store of 60 MB, a backup filled one controller's disk and stopped it. The client went on to the
 next. The copies stayed, so neither could start again.
 

@@ -1,5 +1,7 @@
 # A segment that was cut but not renamed kept every controller from starting (K26)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** By reading: Ratis truncates a closed segment, and then renames it. We expected it to refuse the old name, and our first test
 passed without any fix. Ratis starts, but looks for the file under the new name. So a purge leaves it behind, and the start after the next purge finds a gap.
 

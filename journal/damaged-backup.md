@@ -1,5 +1,7 @@
 # A backup that could not be restored was reported as made (L3)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** One bit flipped in a table file of a running controller. Every backup from it was answered with 200, and refused by `--restore-from`.
 
 **The cause.** The checkpoint was copied, and never read.

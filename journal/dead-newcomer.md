@@ -1,5 +1,7 @@
 # A newcomer that died held up every change of members
 
+**Found by** a second reader of the fixes of members.
+
 **How it showed.** A second reader ran the random test of members with a fix taken out, and a newcomer's Ratis shut down while it was being added.
 The leader still waited for it five minutes later. By reading, it refuses every other change meanwhile, and a handover too.
 

@@ -1,5 +1,7 @@
 # A commit that was decided in time can take effect late (C7)
 
+**Found by** the review of `9aeba45`.
+
 **How it shows.** The commit record is proposed just as the ledger loses its majority. The client gets a 503, and the commit takes effect when the majority returns.
 
 **Why no fix is possible.** Some record must be the one that commits, and it is committed when it is on a majority of the disks. Take two runs. In one it gets

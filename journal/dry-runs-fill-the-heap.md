@@ -1,5 +1,7 @@
 # One tenant's dry runs killed the controllers (A4)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** 1,500 dry runs of 60 bytes, each asking to empty a tenant of 100,000 rules, ended two controllers with `OutOfMemoryError`.
 
 **The cause.** A call was charged for its own bytes, but its draft and its answer are as large as the tenant. All were drafted before any was examined.

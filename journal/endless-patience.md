@@ -1,5 +1,7 @@
 # One very long patience stopped the Java client's timer (C8)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** After a commit with `Duration.ofMillis(Long.MAX_VALUE)`, no call of that client was retried, hedged or timed out again.
 
 **Cause.** `toNanos()` overflowed in the dispatcher's tick, and an exception cancels a scheduled task.

@@ -1,5 +1,7 @@
 # A switch's epoch went back in the API (U6)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** `GET /v1/switches/spine-2` gave epoch 38, and after its agent came back with an old disk, `reachable: true, epoch: 5`.
 
 **Cause.** The answer is an echo, which is not fenced and can come before the first survey. No stale write got in, because of rule 8.

@@ -1,5 +1,7 @@
 # An agent that had failed once stayed dead in a shared process (S8)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** One fence file could not be written during one failover. That agent stopped, as it should. Its process ran on for
 the others, so no supervisor restarted it, and commits on its switch were refused for good.
 

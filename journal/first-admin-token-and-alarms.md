@@ -1,5 +1,7 @@
 # The first admin token's commits outlived it, and alarms showed another tenant's rules (A11)
 
+**Found by** the review of `9aeba45`.
+
 **The token.** Its waiting commit took effect after `admin.sha256` was deleted. The ledger cancels a revoked token's commits, and this token is not in the ledger.
 Now `FirstAdminWatch` notices that the file has changed, and cancels the commits under that name, in every controller's queue. It looks for about ten seconds, since
 a commit may be between two owners, and spares those that are younger than a replacement. A controller that starts with no such file looks too.

@@ -1,5 +1,7 @@
 # A refilled founder elected itself, and a name that returned exited (L2, L9)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** A cluster grew from one controller to three, and the founder's disk was replaced. The leader died while it copied the log. It
 elected itself, served an old version and accepted a revoked token. A name that was removed and added again as a listener exited at the leader's next pause.
 

@@ -1,5 +1,7 @@
 # A planted bug was only half planted
 
+**Found by** the project's own check of the planted bugs.
+
 **How it showed.** At `0eff9149` no seed of 1,000 caught `worker-result-for-an-older-policy`. At `9aeba45` one of the first 150 had.
 
 **The cause.** Its file has two replacements under one line of `file`, and `Patch` dropped the second without a word. What was left shows only when a change

@@ -1,5 +1,7 @@
 # `SWITCH_UNREACHABLE` named switches that were well (U5)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** Under load, commits that had run out of time for other reasons were refused for leaves that had answered.
 
 **The cause.** What a commit had last waited for was never wiped, and was given as the reason at its deadline. A wait of a millisecond for an

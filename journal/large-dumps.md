@@ -1,5 +1,7 @@
 # Reading a large slice stopped Open vSwitch's forwarding (S3)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** Beside a slice of 200,000 rules, each restart of the agent cost another tenant over 1,000 of its 5,000 packets a second,
 and so did each routine re-read.
 

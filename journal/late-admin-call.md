@@ -1,5 +1,7 @@
 # A controller that woke undid an administrator's later change (A2, C4, A7)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** A controller was paused as `fabric apply` reached it. The client sent the call to another, and a second edit was then acknowledged.
 The first controller woke and carried out its copy, which undid the second edit. And if only an answer was lost, the repeat was refused because the
 first attempt had worked: six commands exited with 3, "nothing has changed".

@@ -1,5 +1,7 @@
 # A late snapshot chunk gave two leaders (L1)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** A leader hung while it sent a snapshot, and was replaced. Its chunk then arrived, was refused, and still took the follower
 back to the old voters. In the next split both halves had a leader, and an acknowledged commit was lost with every disk intact.
 

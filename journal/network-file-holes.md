@@ -1,5 +1,7 @@
 # Network files let through what they seemed to deny (K8)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** With no fault and no token: a SYN from the internet's port 443 reached a port that the file denied; a host took the rights of
 another VLAN on its port by using its address; and a gateway with `0.0.0.0/0` sent under an inner endpoint's address.
 

@@ -1,5 +1,7 @@
 # Old disks gave a tenant's number out twice (K2)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** All controllers started from old disks while the one switch that had seen a lost tenant had no agent. A new tenant got the
 lost one's number, and the lost one's packet came out at its host. A second restore of one backup, which heard no switch that had seen the first, repeated
 numbers and versions too.

@@ -1,5 +1,7 @@
 # A huge version got a 503, and `..` could be committed but not looked up (C, "Small")
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** `diff?toVersion=2147483648` got "this controller failed". The request ids `..` and `a/../b` committed, but the HTTP server refuses
 such a path, so they could be neither looked up nor cancelled.
 

@@ -1,5 +1,7 @@
 # Disks from before the cluster grew started without the newer voters
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** By reading. With five voters, two disks from when there were three, and the third founder that had been down since, made a cold
 start by themselves, although a majority of the disks was intact.
 

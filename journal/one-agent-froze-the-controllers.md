@@ -1,5 +1,7 @@
 # One switch's key froze every controller, or filled its heap (A3, A6)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** 11 MiB of claims on one stream stopped all commits for as long as anybody watched. One hello of 4 MiB left 550 MiB in every
 controller's heap, across restarts. By the code, a list of 380,000 tenants that don't exist kept all other switches from being listed.
 

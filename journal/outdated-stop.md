@@ -1,5 +1,7 @@
 # A witness vouched for a stop that was out of date (K1, K21)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** b stopped cleanly, with a as its [witness](clean-stop.md). While a was paused, b was forced up beside c, and a deny was
 committed. b and c died, and only b lost its disk. a woke and vouched for the old stop, so a and b started without the deny. A change of
 voters and its undoing could outdate a stop in the same way.

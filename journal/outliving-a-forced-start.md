@@ -1,5 +1,7 @@
 # A controller that outlived a forced start gave out versions twice (K3)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** One controller ran on while another was forced up beside it. Every client that was retrying at the first got in before
 the hold, under a version that a lost, acknowledged commit already had.
 

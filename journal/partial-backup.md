@@ -1,5 +1,7 @@
 # A partial backup was restored as an earlier state (K18)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** Fuzzing: a backup without its newest table files and the end of its manifest opened without a word.
 
 **The cause.** RocksDB's manifest is a log of the store's states, and a cut between two records looks like a crash.

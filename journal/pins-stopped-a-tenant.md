@@ -1,5 +1,7 @@
 # Eight silent edges, or one that declined its writes, stopped a tenant (C1)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** Each edge that fell silent under a busy tenant kept four versions live. With eight, every commit and the automatic rollback timed out,
 naming no switch and with no alarm. One edge that answered but declined its writes did the same after 30 commits, and could not be evicted.
 

@@ -1,5 +1,7 @@
 # A packet of IP protocol 0 kept its DSCP, and looped for ever (S2)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** On Open vSwitch, any host's packet of protocol 0 passed a rule that its edge had marked it to miss. One such packet
 in a tenant's loop went round 13,724 times in 6 s.
 

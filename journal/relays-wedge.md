@@ -1,5 +1,7 @@
 # The lab's relays stopped passing connections, for good
 
+**Found by** the check of the promises under load.
+
 **How it showed.** On a very busy machine, three labs with relays lost their leader within minutes of each other. The controllers answered at their own ports.
 
 **The cause.** To tell which controller dials, a relay read the kernel's whole table of sockets, once for each connection. When that took longer than a

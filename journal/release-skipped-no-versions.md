@@ -1,5 +1,7 @@
 # Giving up lost commits skipped no versions (K23)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** One or two switches that show lost commits are quarantined with no hold. Commits went on, before and after
 `switch release --overwrite`, under the lost versions, so a `baseVersion` could name another policy.
 

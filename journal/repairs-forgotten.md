@@ -1,5 +1,7 @@
 # A stall of the ledger cancelled all repairs (S1)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** The controllers stood still for 9 s during a refill. A minute later the switch was reachable and lacked a third of its rules,
 with nothing queued and no alarm. In another run 60 of 150 denies that were `COLLECTED` stayed open.
 

@@ -1,5 +1,7 @@
 # A restore named only five tenants of each switch, and lost their network files (A9)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** Twelve tenants lost a commit, and `restore` printed five names "and 7 more". Afterwards `get --source` and `trace --from web` failed for all twelve.
 
 **Cause.** The table used the short form of a list. And the version that a restore makes has no source.

@@ -1,5 +1,7 @@
 # A restore brought a revoked token back, and it made another (K11)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** During the hold after a restore, an admin token that had been revoked since the backup read a policy and made a new admin token.
 
 **Cause.** The hold stopped writes to switches, and nothing else. The runbook had the operator revoke tokens again while they already worked.

@@ -1,5 +1,7 @@
 # A revoked certificate was let in at every start (A1)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** The holder of a revoked controller's certificate kept dialling the ledger's port. While the controllers restarted it was
 answered, and the new leader took its record, which stored an admin token of its choosing.
 

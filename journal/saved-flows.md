@@ -1,5 +1,7 @@
 # Saved flows mixed versions after `ovs-ctl restart` (K7)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** A deny moved from one leaf to the other between the save and the stop. Both versions denied the packet, and about 100
 got through at each restart.
 

@@ -1,5 +1,7 @@
 # The documented set-up wiped another program's tables (K16)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** `ovs-vsctl del-controller`, the first command of [the set-up](../docs/agent.md), emptied table 20 of a bridge that was in
 secure mode already. The step before had promised that tables from 8 on are left alone.
 

@@ -1,5 +1,7 @@
 # A version was collected while a silent switch held its packets (U1, K10)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** A spine stood still for 1.2 s while its agent restarted, the tenant committed on its edges, and all 20 packets in the spine's queue were dropped.
 So they were after any stall of over 4 s, in a switch that had hung for a while already, and in seed 105961, where an agent changed its stream.
 

@@ -1,5 +1,7 @@
 # Stale slices waited for each other's room for ever (K25)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** It had only been reasoned about. A switch goes back to saved flows in which one tenant fills the table of rules and another that of attachments. By now they have changed places.
 Each repair is declined as `FULL`, and the switch keeps the old policies for good.
 

@@ -1,5 +1,7 @@
 # A silent name server cut an agent from all controllers (S7)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** One controller was down, and its name took 10 s not to resolve. The agent lost its streams to the other two
 six times in a minute, though it had them by address.
 

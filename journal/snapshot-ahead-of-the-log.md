@@ -1,5 +1,7 @@
 # A controller whose snapshot was ahead of its log never caught up (L5)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** A controller was killed just as the leader's snapshot was put in place, or lost a sector of its open segment. It then waited
 for the leader's log for ever.
 

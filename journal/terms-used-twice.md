@@ -1,5 +1,7 @@
 # A voter kept another history, because a term was used twice (L8)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** Two voters were forced up from old disks, and elected a leader in a term that the lost history had used too. The third
 returned, and served the lost commits while the others served the new ones.
 

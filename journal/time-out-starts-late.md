@@ -1,5 +1,7 @@
 # A commit was begun long after its `timeoutMs` (U2, K24)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** A commit with 2 s went to a healthy controller while the others were paused, and got a 503. They woke after 8 s, and committed it.
 
 **The cause.** The time-out started when the deciding thread took the call, and was forwarded as a duration, which the owner started afresh.

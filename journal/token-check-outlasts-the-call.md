@@ -1,5 +1,7 @@
 # A 503 came seconds after `timeoutMs` (U8)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** At a controller that was cut off, a commit with a token from the ledger got its 503 after 5 s, even with `timeoutMs` 9.
 
 **The cause.** The check of the token waited up to 10 s for the ledger, before anything knew of the call's time-out.

@@ -1,5 +1,7 @@
 # `trace` said "Delivered", and `switch show` "active", over a dead link (K17)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** A link was cut, and no frame crossed it. `trace` still ended with "Delivered at", and `switch show` called the link "active".
 
 **Cause.** Both go by the policy and the fabric alone, and their words claimed more.

@@ -1,5 +1,7 @@
 # A folder had no label for a second, and two time limits missed a suspend (K20)
 
+**Found by** the review of `9aeba45`.
+
 Both were found by reading.
 
 **The label.** A thread that looked once a second wrote the [folder's label](folder-labels.md), and only once the gate was open. A folder that was copied or moved

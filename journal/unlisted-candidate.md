@@ -1,5 +1,7 @@
 # A voter that missed a change of members refused the only candidate (L6, L7)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** c3 was away while c2 was replaced by c4, and then c1 was lost. c3 and c4 elected nobody, even by force. Likewise a newcomer
 that restarted in the middle of its promotion refused all ballots, and three voters of four committed nothing.
 

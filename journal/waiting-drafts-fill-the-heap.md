@@ -1,5 +1,7 @@
 # Small commits that waited for a dead switch killed their owner (A5)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** 900 commits, each adding a rule to 20 large slices and to a dead switch, left 5.8 GiB live on their owner.
 
 **The cause.** Each kept its draft, with a copy of every slice that it touches, and no budget counted that. Nor did one count the job of a call that

@@ -1,5 +1,7 @@
 # A watch passed over commits and said that it had missed none (C5)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** A tenant made 80 commits with a source of 1 MB each. A watch from before them returned 67, and `missedSome: false`.
 By reading, a cursor from before a restore was refused until the new count of commits passed it, and then skipped those in between.
 

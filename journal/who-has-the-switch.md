@@ -1,5 +1,7 @@
 # An agent misjudged whether it had a successor (S5, S6)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** A new agent was killed between storing its generation and becoming master. At the switch's next restart the old one
 exited with 0, and the switch stayed blank (S5). And a paused agent woke after its switch had restarted and a successor had served
 from an emptied folder. It took the switch back, and restored the rules of an older epoch (S6).

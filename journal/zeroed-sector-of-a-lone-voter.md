@@ -1,5 +1,7 @@
 # A lone voter dropped commits after a zeroed sector (K19)
 
+**Found by** the review of `9aeba45`.
+
 **How it showed.** By reading, and then in the test. A synced sector that turns to zeros looks like a [torn write](torn-log.md), so the log was cut there with
 a warning, or with none if only zeros followed. Other voters would refill it. A lone one served without its acknowledged commits.
 
