@@ -151,7 +151,9 @@ class MemberListTest {
     Files.createDirectories(second.resolve("can't be deleted"));
     // Ratis never answers this one.
     Thread.startVirtualThread(
-        () -> catchThrowable(() -> append(TERM, TermIndex.valueOf(1, 0), 0, plain(TERM, 1))));
+        () -> {
+          var _ = catchThrowable(() -> append(TERM, TermIndex.valueOf(1, 0), 0, plain(TERM, 1)));
+        });
     member.awaitFailure();
     cluster.crash("a");
     Folders.delete(second);
