@@ -161,3 +161,4 @@ a commit of this repository. Read the first two entries first.
 - [A planted bug was only half planted](half-planted-bug.md)
 - [A newcomer that died held up every change of members](dead-newcomer.md)
 - [Cancelling missed commits (K27)](cancel-missed-commits.md)
+- [The Java client's calls stayed with a stuck controller](calls-stayed-with-a-stuck-controller.md)

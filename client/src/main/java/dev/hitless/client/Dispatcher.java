@@ -77,6 +77,7 @@ final class Dispatcher {
   private void tick() {
     idleTicks = open.isEmpty() ? idleTicks + 1 : 0;
     retries.onTick();
+    budget.onTick();
     links.forEach(link -> link.tick(idleTicks < BUSY_FOR_TICKS));
     if (!contact.isDone() && best(List.of(), null).isPresent()) {
       completions.execute(() -> contact.complete(null));

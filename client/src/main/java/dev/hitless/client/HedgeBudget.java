@@ -28,7 +28,14 @@ final class HedgeBudget {
   private static final double EARNED_PER_CALL = 0.1;
   private static final int BYTES_PER_HEDGE = 8 * 1024;
 
+  private static final int TICKS_BETWEEN_SCOUTS = 1_000 / Dispatcher.TICK_MS;
+
   private double balance = MOST_HEDGES_AT_ONCE;
+  private long ticksSinceHedge;
+
+  void onTick() {
+    ticksSinceHedge++;
+  }
 
   void earn() {
     balance = Math.min(MOST_HEDGES_AT_ONCE, balance + EARNED_PER_CALL);
@@ -39,8 +46,20 @@ final class HedgeBudget {
       case LOST -> true;
       case CONFIRMED -> bytes < Fingerprints.LARGE_BYTES || spendDownTo(0, bytes);
       case SUSPECTED -> spendDownTo(0, bytes);
-      case LATE -> spendDownTo(MOST_HEDGES_AT_ONCE / 2.0, bytes);
+      case LATE -> spendDownTo(MOST_HEDGES_AT_ONCE / 2.0, bytes) || scout(bytes);
     };
+  }
+
+  /**
+   * One small hedge a second is free. Callers that all wait earn none, and only an outcome from
+   * elsewhere can show that their controller is stuck.
+   */
+  private boolean scout(int bytes) {
+    if (ticksSinceHedge < TICKS_BETWEEN_SCOUTS || bytes >= Fingerprints.LARGE_BYTES) {
+      return false;
+    }
+    ticksSinceHedge = 0;
+    return true;
   }
 
   private boolean spendDownTo(double reserve, int bytes) {
@@ -49,6 +68,7 @@ final class HedgeBudget {
       return false;
     }
     balance -= cost;
+    ticksSinceHedge = 0;
     return true;
   }
 }

@@ -27,6 +27,18 @@ class HedgeBudgetTest {
   }
 
   @Test
+  void oneLateCallASecondIsHedgedThoughTheBudgetIsSpent() {
+    IntStream.range(0, 10_000).forEach(_ -> budget.spend(Grounds.SUSPECTED, 100));
+    int hedges = 0;
+    for (int tick = 0; tick < 10_000 / Dispatcher.TICK_MS; tick++) {
+      budget.onTick();
+      assertThat(budget.spend(Grounds.LATE, 4 << 20)).isFalse();
+      hedges += budget.spend(Grounds.LATE, 100) ? 1 : 0;
+    }
+    assertThat(hedges).isEqualTo(10);
+  }
+
+  @Test
   void hugeRequestIsNeverHedged() {
     assertThat(budget.spend(Grounds.SUSPECTED, 4 << 20)).isFalse();
     assertThat(budget.spend(Grounds.CONFIRMED, 4 << 20)).isFalse();

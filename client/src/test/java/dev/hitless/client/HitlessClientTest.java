@@ -143,6 +143,25 @@ class HitlessClientTest {
         .until(() -> commitAll(1) > 0 && outcomes.stream().allMatch(Future::isDone));
   }
 
+  /** Callers that all wait make no new call, which could earn a hedge or show who works. */
+  @Test
+  void callsLeaveAStuckControllerThoughNoNewCallIsMade() {
+    FakeController stuck = cluster.getFirst();
+    await().atMost(LONG).until(() -> isThoughtReady(stuck));
+    stuck.behaviour = HANG;
+    cluster.stream().skip(1).forEach(each -> each.ready = false);
+    await()
+        .during(Duration.ofSeconds(1))
+        .atMost(LONG)
+        .until(() -> cluster.stream().skip(1).noneMatch(this::isThoughtReady));
+    var outcomes = Stream.generate(() -> client.commit(CHANGE)).limit(600).toList();
+    await().atMost(LONG).until(() -> received().size() >= outcomes.size());
+
+    cluster.forEach(each -> each.ready = true);
+
+    await().atMost(LONG).until(() -> outcomes.stream().allMatch(Future::isDone));
+  }
+
   @Test
   void silentControllerGetsNoCommitsUntilItAnswersAgain() {
     FakeController silent = cluster.getFirst();

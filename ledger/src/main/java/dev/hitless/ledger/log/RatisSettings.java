@@ -99,8 +99,8 @@ final class RatisSettings {
         properties, SizeInBytes.valueOf(Math.min(PREALLOCATED_BYTES, segmentBytes)));
     Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(6 * LARGEST_SEGMENT_BYTES));
     Log.setPurgeGap(properties, 1);
-    // Off. These entries record the commit index, by which Ratis's own appender tells followers of a
-    // commit: without them a write from a follower took it 52 ms at the median, against our 3 to 8.
+    // Off. These entries record the commit index, by which Ratis's own appender tells followers of
+    // a commit: without them a follower's write took it 52 ms at the median, against our 3 to 8.
     // They take an fsync each, and the Replicator sends the index instead. Turn them on only on
     // going back to Ratis's appender. See journal/shared-log-entries.md.
     Log.setLogMetadataEnabled(properties, false);
