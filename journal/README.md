@@ -162,3 +162,4 @@ a commit of this repository. Read the first two entries first.
 - [A newcomer that died held up every change of members](dead-newcomer.md)
 - [Cancelling missed commits (K27)](cancel-missed-commits.md)
 - [The Java client's calls stayed with a stuck controller](calls-stayed-with-a-stuck-controller.md)
+- [One controller that was filled from a backup overruled two intact disks](one-restored-overruled-two.md)

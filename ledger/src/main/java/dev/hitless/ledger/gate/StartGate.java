@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -52,6 +53,10 @@ public record StartGate(
     }
     List<Answer> answers = new ArrayList<>(List.of(own));
     answers.addAll(others);
+    Set<String> unrestored = names(answers, each -> isOverruledByABackup(each, answers));
+    if (!unrestored.isEmpty()) {
+      return amidPartialRestore(own, others, electionsOver, unrestored);
+    }
     // This member's own idea of who votes is as doubtful as the rest of its disk.
     Voters voters = answers.stream().max(comparing(Answer::log)).orElseThrow().voters();
 
@@ -82,13 +87,41 @@ public record StartGate(
           Phase.COLD_START, answers, best.log(), "the election of the voter with the best log");
     }
     String absent = String.join(", ", missing);
-    return new StartGate(
-        self,
-        phase,
-        termFloor,
-        bestLog,
-        overridden,
+    return waiting(
         absent + ": without a running majority of the other voters, all must be present");
+  }
+
+  /**
+   * A backup's log outranks every log of its time, so it would replace the commits on disks that
+   * nobody meant to give up. Until all are restored or empty, those that were count as absent.
+   */
+  private StartGate amidPartialRestore(
+      Answer own, Collection<Answer> others, boolean electionsOver, Set<String> unrestored) {
+    if (isFreshBackup(own)) {
+      return waiting(
+          String.join(", ", new TreeSet<>(unrestored))
+              + " to be restored too: they have ledgers of their own, which this backup would"
+              + " replace. To keep those, stop this controller, empty its folder, and start it");
+    }
+    List<Answer> rest = others.stream().filter(each -> !isFreshBackup(each)).toList();
+    StartGate next = onRollCall(own, rest, electionsOver);
+    return next.phase == Phase.SHUT
+        ? next.waiting(next.waitingFor + ". One that alone was filled from a backup doesn't count")
+        : next;
+  }
+
+  private static boolean isOverruledByABackup(Answer answer, List<Answer> all) {
+    return !isFreshBackup(answer)
+        && !answer.log().equals(LogPosition.EMPTY)
+        && all.stream().anyMatch(each -> isFreshBackup(each) && each.log().isAtLeast(answer.log()));
+  }
+
+  private static boolean isFreshBackup(Answer answer) {
+    return Terms.isFirstOfAnEra(answer.log().term());
+  }
+
+  private StartGate waiting(String awaited) {
+    return new StartGate(self, phase, termFloor, bestLog, overridden, awaited);
   }
 
   /** An entry that this member proposed after it started is committed, and in its own log. */

@@ -24,6 +24,11 @@ public final class Terms {
     return (term | CLOCK_MASK) + 1;
   }
 
+  /** No election has such a term, so a log that ends in it is a backup that has not yet run. */
+  static boolean isFirstOfAnEra(long term) {
+    return term > 0 && (term & CLOCK_MASK) == 0;
+  }
+
   /** About when the start took place that skipped to this term. */
   public static long wallMsOf(long term) {
     return term & CLOCK_MASK;

@@ -31,6 +31,16 @@ class StartGateTest {
   }
 
   @Test
+  void aMemberThatAloneWasFilledFromABackupCountsAsAbsent() {
+    var seed = new LogPosition(Terms.firstOfNextEra(2), 5);
+
+    StartGate gate = afterRollCall(THREE, restarted("b", BEST), restarted("c", seed));
+
+    assertThat(gate.phase()).isEqualTo(Phase.SHUT);
+    assertThat(gate.waitingFor()).startsWith("c:").contains("backup");
+  }
+
+  @Test
   void theLeaderAloneIsNotEnoughBecauseItMayBeDeposed() {
     StartGate gate = afterRollCall(THREE, leader("b", THREE));
 

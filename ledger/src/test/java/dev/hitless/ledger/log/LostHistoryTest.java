@@ -76,6 +76,36 @@ class LostHistoryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneMemberThatIsFilledFromABackupDoesNotOverruleTheOthers(boolean cold) throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Path backup = root.resolve("backup");
+      cluster.node("a").commit("early");
+      cluster.node("a").log.backUp(backup).join();
+      commit(cluster, "kept");
+      List<String> away = cold ? ALL : List.of("c");
+      away.forEach(cluster::crash);
+      cluster.emptyDisk("c");
+      ReplicatedLog.seed(backup, cluster.disk("c"), _ -> {});
+      for (String name : away) {
+        cluster.start(name);
+      }
+
+      Standing restored = cluster.node("c").log.parts.standing;
+      eventually(
+          "c has heard both",
+          () ->
+              restored.gate().phase() != Phase.SHUT
+                  || restored.gate().waitingFor().startsWith("a, b to be restored"));
+      assertThat(restored.gate().phase()).isEqualTo(Phase.SHUT);
+
+      cluster.crash("c");
+      cluster.emptyDisk("c");
+      assertThat(cluster.start("c").awaitCaughtUp().read()).containsExactly("early", "kept");
+    }
+  }
+
   /** It follows no leader below a term that it has skipped to, and no election would pass that. */
   @Test
   void aNewcomerThatWaitedThroughAForcedStartCanBeAdded() throws Exception {
