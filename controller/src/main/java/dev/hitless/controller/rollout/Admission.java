@@ -66,6 +66,7 @@ final class Admission {
   private Judgement judge(Request request, Tenant tenant, Draft.Edits edits, Budget budget) {
     Optional<Stop> stop =
         obstacleOnSwitches(tenant, edits)
+            .map(obstacle -> asMetBy(request, tenant, obstacle))
             .map(Stop::new)
             .or(() -> stopForUnreachable(tenant, edits))
             .or(() -> obstacleOfPins(tenant).map(Stop::new));
@@ -84,6 +85,14 @@ final class Admission {
         yield new Pending();
       }
     };
+  }
+
+  private Obstacle asMetBy(Request request, Tenant tenant, Obstacle obstacle) {
+    return tenant
+        .rollback()
+        .filter(rollback -> rollback.isAttemptedBy(request.id()))
+        .map(rollback -> rollback.waitingOut(obstacle, around.ledger().ageMs()))
+        .orElse(obstacle);
   }
 
   /** Such a change is refused before its rules are examined. */

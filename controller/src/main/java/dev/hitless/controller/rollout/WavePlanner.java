@@ -54,6 +54,9 @@ final class WavePlanner {
         break;
       } else if (backlog.isEnding(request)) {
         continue;
+      } else if (begin.getStepsCount() > 0 && request.call().getConfirmWithinMs() > 0) {
+        // Its way back would be a version that never had room or attachments to keep.
+        break;
       }
       request.onTurn(around.nowMs());
       Admission.Judgement judgement = admission.judge(request, tenant, policy, budget);

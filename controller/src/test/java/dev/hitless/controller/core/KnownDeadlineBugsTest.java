@@ -5,40 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
-import dev.hitless.policy.TenantId;
 import dev.hitless.wire.api.CommitPhase;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs in what happens by a deadline: a commit's, or that of its confirmation. */
 class KnownDeadlineBugsTest extends ThreeSwitches {
-  @Test
-  void aRollbackIsNotDefeatedByATenantThatTookItsRoomForAMoment() {
-    commit(new Change.Builder().put(CORE, rule(2)), Stage.COLLECTED);
-    Call.Builder unconfirmed = call(new Change.Builder().delete(CORE, rule(2)), Stage.COLLECTED);
-    assertThat(bench.await(submit(unconfirmed.setConfirmWithinMs(3_000))).hasCommitted()).isTrue();
-    var greedy = new Change.Builder();
-    IntStream.rangeClosed(1, 99).forEach(priority -> greedy.put(CORE, rule(priority)));
-
-    // Refusing this would be right too.
-    bench.await(submit(call(greedy, Stage.IN_FORCE).setTenant("bolt")));
-    bench.run(4_000);
-    Change nothing = new Change.Builder().build(true);
-    bench.await(submit(Bench.commitOf(new TenantId("bolt"), "leave", nothing, Stage.COLLECTED)));
-    bench.run(30_000);
-
-    KnownBug.shows(
-        "U3",
-        "could not be rolled back",
-        () ->
-            assertThat(acme().committed().sliceOn(CORE).rules())
-                .as("with the alarms %s", bench.alarms)
-                .contains(rule(2)));
-  }
-
   @Test
   void aCommitRecordThatIsHeldUpPastTheTimeoutHasNoEffect() {
     Controller owner = Objects.requireNonNull(bench.controllers.get(owner()));

@@ -47,17 +47,6 @@ class KnownHostileTenantBugsTest {
   }
 
   @Test
-  void anAttachmentThatARollbackMayNeedCannotBeTaken() {
-    admin.commit("shop", "{'put': %s}".formatted(host(11))).ok();
-    String drop = "{'delete': %s, 'confirmWithinMs': 3600000, 'wait': 'COLLECTED'}";
-    admin.commit("shop", drop.formatted(host(11))).ok();
-
-    Rest.Reply claim = mallory.commit("mallory-2", "{'put': %s}".formatted(host(11)));
-
-    KnownBug.shows("K6", "but was: 200", () -> claim.problem(409, "CONFLICT"));
-  }
-
-  @Test
   void oneTokenCannotTakeAllOfASwitchsTable() {
     // Refusing this is what would be right.
     mallory.commit("mallory-3", denies(5));

@@ -148,7 +148,7 @@ public final class Archive {
     return Optional.of(policy).filter(found -> found.version().equals(to));
   }
 
-  private Optional<Step> storedStep(TenantNumber tenant, Version version) {
+  Optional<Step> storedStep(TenantNumber tenant, Version version) {
     return Optional.ofNullable(store.get(Keys.step(tenant, version)))
         .map(value -> Keys.parse(Step.parser(), value));
   }

@@ -18,6 +18,7 @@ import java.util.function.IntPredicate;
 /** What one switch should hold, summed over its tenants and kept up to date record by record. */
 final class Holdings {
   final Room room = new Room();
+  final Reservations reservations = new Reservations();
   final DigestKey key;
   private final long[] digestByShard;
   private final Int2IntOpenHashMap tenantByPlace = new Int2IntOpenHashMap();

@@ -234,6 +234,17 @@ public final class Ledger {
    */
   public Optional<Obstacle> obstacleTo(
       Tenant tenant, Policy result, Collection<SwitchId> switches) {
+    return obstacleTo(tenant, result, switches, true);
+  }
+
+  /** The first release knows no reservations, so at its level only owners keep to them. */
+  boolean stops(Tenant tenant, Wave wave) {
+    boolean reserving = ownership.level() >= FormatLevel.SECOND_RELEASE;
+    return obstacleTo(tenant, wave.result(), wave.touched(), reserving).isPresent();
+  }
+
+  private Optional<Obstacle> obstacleTo(
+      Tenant tenant, Policy result, Collection<SwitchId> switches, boolean reserving) {
     var obstacles = new ArrayList<Obstacle>();
     for (SwitchId each : switches) {
       Holdings holdings = tenants.on(each);
@@ -243,10 +254,33 @@ public final class Ledger {
             .filter(number -> !number.equals(tenant.number()))
             .flatMap(tenants::find)
             .ifPresent(other -> obstacles.add(claimed(each, attachment, other)));
+        if (reserving) {
+          keptFrom(tenant, holdings, attachment)
+              .ifPresent(other -> obstacles.add(reserved(each, attachment, other)));
+        }
       }
-      holdings.room.admit(fabric().require(each), tenant, result).ifPresent(obstacles::add);
+      Tally kept = reserving ? holdings.reservations.roomKeptFrom(tenant) : new Tally();
+      holdings.room.admit(fabric().require(each), tenant, result, kept).ifPresent(obstacles::add);
     }
     return obstacles.stream().min(Comparator.comparing(Obstacle::passing));
+  }
+
+  private Optional<Tenant> keptFrom(Tenant tenant, Holdings holdings, Attachment attachment) {
+    List<TenantNumber> claimants = holdings.reservations.claimants(attachment);
+    return claimants.isEmpty()
+            || claimants.contains(tenant.number())
+            || holdings.claimant(attachment).equals(Optional.of(tenant.number()))
+        ? Optional.empty()
+        : tenants.find(claimants.getFirst());
+  }
+
+  /** An open wave may be the commit that confirms. */
+  private static Obstacle reserved(SwitchId on, Attachment attachment, Tenant other) {
+    String why =
+        "%s on %s is kept for a rollback of tenant %s. Use another port or VLAN, or try again once its commit is confirmed"
+            .formatted(attachment, on, other.id());
+    return new Obstacle(
+        Obstacle.lasting(Refusal.Reason.CONFLICT, why).refusal(), other.open().isPresent());
   }
 
   private static Obstacle claimed(SwitchId on, Attachment attachment, Tenant other) {

@@ -45,7 +45,7 @@ public final class Room {
    */
   public record Use(int committedRules, int heldRules, int attachments, int tenants) {}
 
-  private static final List<Table> TABLES = List.of(Table.values());
+  static final List<Table> TABLES = List.of(Table.values());
 
   private final int[] committed = new int[TABLES.size()];
   private final int[] held = new int[TABLES.size()];
@@ -92,33 +92,45 @@ public final class Room {
     return hasParts ? 1 : 0;
   }
 
-  /** Whether a tenant's slice can become as in {@code result} while its old one is still live. */
-  Optional<Obstacle> admit(Fabric.Switch on, Tenant tenant, Policy result) {
+  /**
+   * Whether a tenant's slice can become as in {@code result} while its old one is still live, and
+   * leave the room that is {@code kept} for others.
+   */
+  Optional<Obstacle> admit(Fabric.Switch on, Tenant tenant, Policy result, Tally kept) {
     SwitchId id = on.id();
     Slice next = result.sliceOn(id);
     // At worst every entry is new, and every live version gets a row.
-    if (fullest() + next.size() + LiveSlice.MOST_ROWS < on.capacity()) {
+    if (fullest() + kept.mostHeld() + next.size() + LiveSlice.MOST_ROWS < on.capacity()) {
       return Optional.empty();
     }
     int[] now = Table.in(LiveSlice.of(id, tenant.live(), tenant.committed()));
     int[] then = Table.in(tenant.sliceOn(id, result));
+    Tally taken = new Tally().add(new Tally(held, least), 1).add(kept, 1);
     Obstacle found = null;
     for (Table table : TABLES) {
       int index = table.ordinal();
       int needed = then[index] - now[index];
       boolean joins = table == Table.VERSIONS && tenant.committed().sliceOn(id).isEmpty();
-      int free = Math.max(0, on.capacity() - held[index] - (joins ? spareRows(held, next) : 0));
+      int free =
+          Math.max(
+              0, on.capacity() - taken.held[index] - (joins ? spareRows(taken.held, next) : 0));
       if (needed > 0 && needed > free) {
         int[] both =
             Table.in(LiveSlice.of(id, List.of(tenant.committed(), result), tenant.committed()));
         int neededAtBest = both[index] - table.in(tenant.committed().sliceOn(id));
         int freeAtBest =
-            Math.max(0, on.capacity() - least[index] - (joins ? spareRows(least, next) : 0));
+            Math.max(
+                0, on.capacity() - taken.least[index] - (joins ? spareRows(taken.least, next) : 0));
         if (neededAtBest > freeAtBest) {
           return Optional.of(
               Obstacle.lasting(
                   Refusal.Reason.TABLE_FULL,
                   shortage(id, table, freeAtBest, neededAtBest)
+                      + (kept.least[index] == 0
+                          ? ""
+                          : ". Room for "
+                              + kept.least[index]
+                              + " is kept until other tenants' commits are confirmed or rolled back")
                       + (table == Table.VERSIONS
                           ? ". Take a tenant off the switch altogether, raise its capacity"
                           : ". Split the change")

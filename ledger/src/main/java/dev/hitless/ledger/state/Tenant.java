@@ -3,12 +3,14 @@ package dev.hitless.ledger.state;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
 import dev.hitless.policy.Stamps;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.PinRange;
 import dev.hitless.wire.ledger.Progress;
@@ -49,6 +51,7 @@ public final class Tenant {
   private boolean inForceExact;
   private Version collected = Version.NONE;
   private @Nullable Rollback rollback;
+  private SortedMap<SwitchId, Slice> reserved = Collections.emptySortedMap();
 
   Tenant(TenantId id, TenantNumber number) {
     this.id = id;
@@ -134,6 +137,18 @@ public final class Tenant {
 
   public Optional<Rollback> rollback() {
     return Optional.ofNullable(rollback);
+  }
+
+  /**
+   * What the unconfirmed commit took away, which is kept from other tenants for its rollback. It is
+   * not stored, since the history has it. A restore that renews the tenant ends it.
+   */
+  public SortedMap<SwitchId, Slice> reserved() {
+    return reserved;
+  }
+
+  Slice reservedOn(SwitchId switchId) {
+    return reserved.getOrDefault(switchId, Slice.EMPTY);
   }
 
   /** Whether its owner has anything left to do. */
@@ -271,7 +286,24 @@ public final class Tenant {
                     : new Rollback(made, before, windows.apply(step.getConfirmWithinMs()));
             before = made;
           }
+          next.reserved = next.reservedAfter(wave.steps().getLast(), fabric);
         });
+  }
+
+  /** As it was before it was stored, given the step that made its version. */
+  Tenant reserving(Step latest, Fabric fabric) {
+    return changed(next -> next.reserved = reservedAfter(latest, fabric));
+  }
+
+  private SortedMap<SwitchId, Slice> reservedAfter(Step latest, Fabric fabric) {
+    var deleted = new TreeMap<SwitchId, Slice>();
+    if (rollback != null) {
+      PackedChanges.unpack(latest.getDifference(), fabric)
+          .edits()
+          .forEach((on, edit) -> deleted.put(on, edit.delete()));
+      deleted.values().removeIf(Slice::isEmpty);
+    }
+    return frozen(deleted);
   }
 
   Tenant aborting() {
@@ -297,7 +329,11 @@ public final class Tenant {
   }
 
   Tenant withoutRollback() {
-    return changed(next -> next.rollback = null);
+    return changed(
+        next -> {
+          next.rollback = null;
+          next.reserved = Collections.emptySortedMap();
+        });
   }
 
   /** Stops waiting for switches that have left the fabric. */
@@ -398,6 +434,7 @@ public final class Tenant {
     next.inForceExact = inForceExact;
     next.collected = collected;
     next.rollback = rollback;
+    next.reserved = reserved;
     change.accept(next);
     return next;
   }
@@ -421,7 +458,7 @@ public final class Tenant {
     return set.isEmpty() ? Collections.emptySortedSet() : Collections.unmodifiableSortedSet(set);
   }
 
-  private static SortedMap<SwitchId, Pin> frozen(SortedMap<SwitchId, Pin> map) {
+  private static <V> SortedMap<SwitchId, V> frozen(SortedMap<SwitchId, V> map) {
     return map.isEmpty() ? Collections.emptySortedMap() : Collections.unmodifiableSortedMap(map);
   }
 }

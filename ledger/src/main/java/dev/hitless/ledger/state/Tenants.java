@@ -154,9 +154,13 @@ final class Tenants {
   }
 
   private void index(Tenant tenant) {
-    if (byName.put(tenant.id(), tenant) == null) {
+    Tenant before = byName.put(tenant.id(), tenant);
+    if (before == null) {
       names.add(tenant.id());
+    } else {
+      before.reserved().keySet().forEach(each -> on(each).reservations.remove(each, before));
     }
+    tenant.reserved().keySet().forEach(each -> on(each).reservations.add(each, tenant));
     byShard.get(tenant.number().shard(byShard.size())).put(tenant.number(), tenant);
     if (tenant.isUnfinished()) {
       unfinished.put(tenant.id(), tenant);
@@ -210,6 +214,11 @@ final class Tenants {
       live.addFirst(policy);
     }
     Tenant tenant = Tenant.restored(id, stored, live, fabric);
+    if (tenant.rollback().isPresent()) {
+      tenant =
+          tenant.reserving(
+              archive.storedStep(tenant.number(), tenant.version()).orElseThrow(), fabric);
+    }
     index(tenant);
     var switches = new TreeSet<>(tenant.untidy());
     switches.addAll(tenant.committed().switches());

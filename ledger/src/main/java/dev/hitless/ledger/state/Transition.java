@@ -94,7 +94,7 @@ final class Transition {
       return tenant;
     }
     var wave = Wave.of(tenant.revision(), begin, tenant.committed(), ledger.fabric());
-    return ledger.obstacleTo(tenant, wave.result(), wave.touched()).isPresent()
+    return ledger.stops(tenant, wave)
         ? tenant
         : tenants.recount(tenant, tenant.beginning(wave), wave.touched());
   }

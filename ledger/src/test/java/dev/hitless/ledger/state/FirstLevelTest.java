@@ -2,6 +2,7 @@ package dev.hitless.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.policy.Slice;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -29,6 +30,20 @@ class FirstLevelTest extends OneSwitchLedger {
 
     assertThat(ledger.tenantOrUnborn(ACME).number().value()).isEqualTo(1);
     assertThat(ledger.tenantOrUnborn(BOLT).number().value()).isEqualTo(702);
+  }
+
+  @Test
+  void whatIsKeptForARollbackStopsAWaveInTheLogOnlyOnceTheLevelIsRaised() {
+    commit(ACME, "r1", rules(1, 7).with(Slice.of(HOST)));
+    commitUnconfirmed(ACME, "r2", Slice.EMPTY);
+    collect(ACME, 1);
+
+    commit(BOLT, "r1", rules(1, 7).with(Slice.of(HOST)));
+    raiseLevel(FormatLevel.SECOND_RELEASE);
+    ledger.apply(begin(BOLT, "r2", rules(1, 8).with(Slice.of(HOST))));
+
+    assertThat(ledger.tenantOrUnborn(BOLT).version().value()).isOne();
+    assertThat(ledger.tenantOrUnborn(BOLT).open()).isEmpty();
   }
 
   @Test

@@ -119,6 +119,13 @@ abstract class OneSwitchLedger {
     ledger.apply(record(tenant, record -> record.setCommit(Commit.getDefaultInstance())));
   }
 
+  void commitUnconfirmed(TenantId tenant, String requestId, Slice policy) {
+    LedgerRecord.Builder begin = begin(tenant, requestId, policy).toBuilder();
+    begin.getTenantBuilder().getBeginBuilder().getStepsBuilder(0).setConfirmWithinMs(60_000);
+    ledger.apply(begin.build());
+    ledger.apply(record(tenant, record -> record.setCommit(Commit.getDefaultInstance())));
+  }
+
   void collect(TenantId tenant, int version) {
     ledger.apply(
         record(tenant, record -> record.setProgress(Progress.newBuilder().addCollect(version))));

@@ -2,6 +2,7 @@ package dev.hitless.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
@@ -75,6 +76,52 @@ class RoomTest extends OneSwitchLedger {
   }
 
   @Test
+  void wavesThatRaceLeaveTheRoomThatARollbackNeeds() {
+    commit(ACME, "r1", rules(1, 5));
+    commitUnconfirmed(ACME, "r2", Slice.EMPTY);
+    assertThat(obstacleTo(BOLT, rules(1, 7))).isEmpty();
+    collect(ACME, 1);
+    var third = new TenantId("third");
+    LedgerRecord later = begin(third, "r1", rules(1, 5));
+    ledger.apply(begin(BOLT, "r1", rules(1, 5)));
+    ledger.apply(later);
+
+    assertThat(ledger.tenantOrUnborn(third).open()).isEmpty();
+    assertThat(obstacleTo(ACME, rules(1, 5))).isEmpty();
+  }
+
+  @Test
+  void whatIsKeptForARollbackOutlastsARestartAndEndsWithTheNextCommit() {
+    commit(ACME, "r1", rules(1, 5).with(Slice.of(HOST)));
+    commitUnconfirmed(ACME, "r2", Slice.EMPTY);
+    collect(ACME, 1);
+
+    for (Slice wanted : List.of(Slice.of(HOST), rules(1, 8))) {
+      assertThat(obstacleTo(BOLT, wanted)).map(Obstacle::passing).hasValue(false);
+      assertThat(obstacleTo(new Ledger(store), BOLT, wanted)).isEqualTo(obstacleTo(BOLT, wanted));
+    }
+    commit(ACME, "r3", Slice.EMPTY);
+    assertThat(obstacleTo(BOLT, rules(1, 11).with(Slice.of(HOST)))).isEmpty();
+  }
+
+  @Test
+  void aRollbackKeepsItsTenantsRowButNotTheOneForDeletes() {
+    var leaver = new TenantId("leaver");
+    commit(ACME, "r1", rules(1, 2).with(Slice.of(HOST)));
+    commit(leaver, "r1", rules(1, 2));
+    IntStream.range(0, 7).forEach(each -> commit(new TenantId("t" + each), "r1", rules(1, 2)));
+    commitUnconfirmed(leaver, "r2", Slice.EMPTY);
+    collect(leaver, 1);
+    commitUnconfirmed(new TenantId("t0"), "r2", rules(2, 3));
+    collect(new TenantId("t0"), 1);
+
+    var otherHost = new Attachment(1, 11, Attachment.NO_MAC);
+    assertThat(obstacleTo(BOLT, Slice.of(otherHost))).isPresent();
+    assertThat(obstacleTo(ACME, Slice.of(HOST))).isEmpty();
+    assertThat(obstacleTo(leaver, rules(1, 2))).isEmpty();
+  }
+
+  @Test
   void removingWhatAPolicyUsesIsRefusedByName() {
     commit(ACME, "r1", rules(1, 6));
 
@@ -91,6 +138,10 @@ class RoomTest extends OneSwitchLedger {
   }
 
   private Optional<Obstacle> obstacleTo(TenantId id, Slice slice) {
+    return obstacleTo(ledger, id, slice);
+  }
+
+  private static Optional<Obstacle> obstacleTo(Ledger ledger, TenantId id, Slice slice) {
     Policy result = new Policy.Builder().add(LEAF, slice, new Version(99)).build(new Version(99));
     return ledger.obstacleTo(ledger.tenantOrUnborn(id), result, List.of(LEAF));
   }
