@@ -1,5 +1,6 @@
 package dev.hitless.controller.access;
 
+import dev.hitless.ledger.state.Holders;
 import dev.hitless.wire.api.Role;
 import java.util.List;
 import java.util.Locale;
@@ -38,6 +39,11 @@ public record Principal(String name, Role role, List<String> tenants, String tok
 
   public boolean sees(String tenant) {
     return seesAll() || operates(tenant);
+  }
+
+  /** A refusal's text, without the names of tenants that it may not read. */
+  public String view(String refusal) {
+    return Holders.hidden(refusal, this::sees);
   }
 
   /** The names and prefixes of the tenants that it sees. */

@@ -47,11 +47,11 @@ final class Commits {
   Supplier<CommitStatus> start(Principal caller, CommitRequest request) {
     long began = System.nanoTime();
     Call call = CommitCalls.of(caller, request);
-    return () -> commit(call, began);
+    return () -> commit(caller, call, began);
   }
 
-  private CommitStatus commit(Call call, long began) {
-    Answer answer = ask(desk, call);
+  private CommitStatus commit(Principal caller, Call call, long began) {
+    Answer answer = ask(desk, caller, call);
     if (answer.hasPreview()) {
       return status(call)
           .setState(CommitState.VALIDATED)
@@ -77,7 +77,11 @@ final class Commits {
     }
     // So that one token's lookups can't take the room of another's.
     Call call = lookup.setTokenKey(caller.tokenKey()).build();
-    return committed(call, ask(desk, call));
+    return committed(call, ask(desk, caller, call));
+  }
+
+  static Answer ask(Desk desk, Principal caller, Call call) {
+    return viewOf(caller, ask(desk, call));
   }
 
   static Answer ask(Desk desk, Call call) {
@@ -92,6 +96,19 @@ final class Commits {
     } catch (ProblemException unknown) {
       throw about(call, unknown.problem().toBuilder());
     }
+  }
+
+  private static Answer viewOf(Principal caller, Answer answer) {
+    Answer.Builder view = answer.toBuilder();
+    if (answer.hasRefused()) {
+      view.getRefusedBuilder().setMessage(caller.view(answer.getRefused().getMessage()));
+    } else if (answer.hasUndecided()) {
+      view.getUndecidedBuilder().setMessage(caller.view(answer.getUndecided().getMessage()));
+    }
+    if (answer.getTimeSpent().hasHeldFor()) {
+      view.getTimeSpentBuilder().setHeldFor(caller.view(answer.getTimeSpent().getHeldFor()));
+    }
+    return view.build();
   }
 
   /** The caller needs the request id to ask again, and it may have been made up here. */

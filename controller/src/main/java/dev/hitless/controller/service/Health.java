@@ -140,7 +140,7 @@ public final class Health {
                     .ifPresent(symptom -> all.add(id + " " + symptom.description())));
     alarms.stream()
         .filter(alarm -> alarm.tenant().map(id -> reader.sees(id.value())).orElse(true))
-        .forEach(alarm -> all.add(alarm.message()));
+        .forEach(alarm -> all.add(reader.view(alarm.message())));
     return all;
   }
 

@@ -53,6 +53,9 @@ record QueueCalls(Desk desk, Colleagues colleagues) {
                     theirs -> commits.addAll(theirs.getCommitsList()),
                     () -> page.addUnreachableControllers(id.value())));
     commits.stream().limit(size).forEach(page::addCommits);
+    page.getCommitsBuilderList().stream()
+        .filter(QueuedCommit.Builder::hasHeldFor)
+        .forEach(commit -> commit.setHeldFor(caller.view(commit.getHeldFor())));
     if (commits.size() > size) {
       QueuedCommit last = page.getCommits(size - 1);
       page.setNextPageToken(last.getTenant() + SEPARATOR + last.getRequestId());
@@ -140,7 +143,7 @@ record QueueCalls(Desk desk, Colleagues colleagues) {
             .setTokenKey(caller.tokenKey())
             .setProvenance(Provenance.newBuilder().setAuthor(caller.name()))
             .build();
-    Answer answer = Commits.ask(desk, call);
+    Answer answer = Commits.ask(desk, caller, call);
     var result = Cancellation.newBuilder().setTenant(tenant).setRequestId(requestId);
     if (answer.hasCommitted()) {
       int version = answer.getCommitted().getVersion();

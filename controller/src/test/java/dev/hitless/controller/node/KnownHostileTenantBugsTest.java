@@ -35,18 +35,6 @@ class KnownHostileTenantBugsTest {
   }
 
   @Test
-  void aRefusalDoesNotNameATenantThatTheTokenMayNotRead() {
-    admin.commit("bank", "{'put': %s}".formatted(host(10))).ok();
-
-    String message =
-        mallory
-            .commit("mallory-1", "{'validateOnly': true, 'put': %s}".formatted(host(10)))
-            .problem(409, "CONFLICT");
-
-    KnownBug.shows("K6", "bank", () -> assertThat(message).doesNotContain("bank"));
-  }
-
-  @Test
   void oneTokenCannotTakeAllOfASwitchsTable() {
     // Refusing this is what would be right.
     mallory.commit("mallory-3", denies(5));
@@ -71,10 +59,6 @@ class KnownHostileTenantBugsTest {
         "K6",
         "megabytes stored",
         () -> assertThat(1 + stored).as("megabytes stored under new names").isLessThan(tenants));
-  }
-
-  private static String host(int vlan) {
-    return "{'attachments': [{'switch': 'leaf-1', 'port': 1, 'vlan': %d}]}".formatted(vlan);
   }
 
   /** On leaf-2, which has room for five. */

@@ -277,8 +277,12 @@ public final class Ledger {
   /** An open wave may be the commit that confirms. */
   private static Obstacle reserved(SwitchId on, Attachment attachment, Tenant other) {
     String why =
-        "%s on %s is kept for a rollback of tenant %s. Use another port or VLAN, or try again once its commit is confirmed"
-            .formatted(attachment, on, other.id());
+        attachment
+            + " on "
+            + on
+            + Holders.RESERVED
+            + other.id()
+            + ". Use another port or VLAN, or try again once its commit is confirmed";
     return new Obstacle(
         Obstacle.lasting(Refusal.Reason.CONFLICT, why).refusal(), other.open().isPresent());
   }
@@ -290,13 +294,10 @@ public final class Ledger {
             && other.open().map(Wave::result).map(uses::test).orElse(true)
         ? Obstacle.lasting(
             Refusal.Reason.CONFLICT,
-            item + " belongs to tenant " + other.id() + ". Use another port or VLAN")
+            item + Holders.OWNED + other.id() + ". Use another port or VLAN")
         : Obstacle.passing(
             Refusal.Reason.CONFLICT,
-            item
-                + " is still used by a live version of tenant "
-                + other.id()
-                + ". Try again once that is collected");
+            item + Holders.LIVE + other.id() + ". Try again once that is collected");
   }
 
   /** {@link ClusterId#NONE} until the first controller has joined. */
