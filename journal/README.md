@@ -165,3 +165,4 @@ a commit of this repository. Read the first two entries first.
 - [One controller that was filled from a backup overruled two intact disks](one-restored-overruled-two.md)
 - [Another tenant took a rollback's way back (U3, K6)](way-back-taken.md)
 - [A refusal named another tenant (K6)](holder-named.md)
+- [`IN_FORCE` was taken back after a takeover (K13)](in-force-recorded-first.md)

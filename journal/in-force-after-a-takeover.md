@@ -1,5 +1,7 @@
 # What a new owner says is in force
 
+From format level 5 the first option below [has replaced this](in-force-recorded-first.md).
+
 **The problem.** The [audit](../docs/audit.md) read `inForceVersion` 3 of a tenant, and a second later 2. The leader had been
 cut off together with one leaf. `IN_FORCE` is answered from the owner's memory, and the ledger hears of it with the
 collection, half a second later. The new owner couldn't reach the leaf, and gave what the ledger could prove. No packet was

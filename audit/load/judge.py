@@ -186,6 +186,8 @@ class Judge:
                         self.find("two-outcomes" if version else "lost-commit", c["t1"], f"the history has version {version} for {self.describe(c)}")
                     elif c.get("n", winner) != winner:
                         self.find("reused-id", c["t1"], f"another change made the version of {self.describe(c)}")
+                    elif (said := {"COMMITTED": self.in_force, "IN_FORCE": self.collected}.get(b.get("state"))) and version <= said[tenant](c["t0"]):
+                        self.find("stale-read", c["t1"], f"it was known to be further on before {self.describe(c)}")
                 elif reason in REFUSALS or reason == "ALREADY_REFUSED":
                     told += [(c, reason)] * (reason != "ALREADY_REFUSED")
                     reason in REFUSALS and c["status"] != 200 and self.refused.setdefault((tenant, id), c)

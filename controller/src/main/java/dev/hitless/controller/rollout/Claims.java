@@ -4,12 +4,14 @@ import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.TenantRecord;
 import java.util.OptionalLong;
 
 /**
- * What answers may say is in force. An owner says so before the ledger hears of it, which saves
- * every commit an append, and its successor must never take that back.
+ * What answers may say is in force, which a successor must never take back. From format level 5 it
+ * is recorded first. Below that an owner says it before the ledger hears of it, so a successor may
+ * be in doubt, and the rest of this class makes that rare.
  */
 final class Claims {
   /** After this long behind an edge, a successor probably couldn't ask that edge either. */
@@ -33,11 +35,11 @@ final class Claims {
   /** The most that any owner can have said, by the ledger alone. */
   private static Version mostClaimed(Tenant tenant) {
     return tenant.isInForceExact()
-        ? tenant.inForce()
+        ? tenant.announced()
         : tenant.pins().values().stream()
             .map(Pin::through)
             .reduce(tenant.version(), Version::min)
-            .max(tenant.inForce());
+            .max(tenant.announced());
   }
 
   /** An earlier owner may have said that this version is in force. */
@@ -46,18 +48,40 @@ final class Claims {
   }
 
   Version inForce(Tenant tenant) {
-    Version proven = promising ? Version.NONE : delivery.inForce().min(mostClaimed(tenant));
-    claimed = claimed.max(proven).max(tenant.inForce());
+    Version proven =
+        promising || recordsFirst() ? Version.NONE : delivery.inForce().min(mostClaimed(tenant));
+    claimed = claimed.max(proven).max(tenant.announced());
     return claimed;
   }
 
   /** Adds what must be recorded before more is claimed, or to spare a successor its doubt. */
   void addTo(TenantRecord.Builder record, Tenant tenant) {
+    if (recordsFirst()) {
+      announce(record, tenant);
+      return;
+    }
     // What is recorded must be stamped too, so a claim that rests on bystanders can't be.
     Version proven = delivery.stamped();
     promising = isStalled(tenant, proven) && !proven.isBefore(inherited.max(claimed));
     if (promising || mostClaimed(tenant).isBefore(proven)) {
       record.getProgressBuilder().setInForce(proven.value()).setInForceExact(promising);
+    }
+  }
+
+  private boolean recordsFirst() {
+    return around.ledger().ownership().level() >= FormatLevel.SECOND_RELEASE;
+  }
+
+  /** It also ends the doubt about what was said before the level rose, as soon as it can. */
+  private void announce(TenantRecord.Builder record, Tenant tenant) {
+    Version proven = delivery.inForce().max(tenant.announced());
+    boolean exact = !proven.isBefore(inherited);
+    if (tenant.announced().isBefore(exact ? proven.max(mostClaimed(tenant)) : proven)) {
+      record
+          .getProgressBuilder()
+          .setInForce(delivery.stamped().value())
+          .setAnnounced(proven.value())
+          .setInForceExact(exact);
     }
   }
 

@@ -9,7 +9,9 @@ import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.api.CommitPhase;
 import dev.hitless.wire.ledger.Outcome;
@@ -34,6 +36,8 @@ final class Waiters {
   /** A call that waits this long for a committed version to get further waits for a switch. */
   private static final long BLOCKED_MS = 3_000;
 
+  private static final long OUT_OF_TOUCH_POLL_MS = 50;
+
   private static final class Waiter {
     final String requestId;
     final ByteString fingerprint;
@@ -47,6 +51,10 @@ final class Waiters {
     /** It brought the request, whose room it shares until there is an outcome. */
     boolean first;
 
+    /** This replica has all that was said of its request before it came. */
+    boolean current;
+
+    boolean reading;
     long decidedMs;
     Optional<Outcome> outcome;
     Optional<PhaseClock> clock = Optional.empty();
@@ -127,6 +135,12 @@ final class Waiters {
   void add(Caller caller, Call call, Optional<Outcome> outcome, boolean first) {
     var waiter = new Waiter(call, outcome, around.nowMs(), onNews);
     waiter.first = first;
+    Optional<Wave> open =
+        around.ledger().tenant(new TenantId(call.getTenant())).flatMap(Tenant::open);
+    waiter.current =
+        waiter.kind == Call.Kind.STATUS
+            || waiter.kind == Call.Kind.LOOKUP
+            || (first && open.filter(wave -> wave.includes(waiter.requestId)).isEmpty());
     if (call.getTimed()) {
       waiter.clock =
           clockOf(waiter.requestId).or(() -> Optional.of(new PhaseClock(around.nowMs())));
@@ -248,7 +262,7 @@ final class Waiters {
             ? Optional.of(Answers.refused(outcome.getRefusal()))
             : answerIfDue(tenant, waiter, new Version(outcome.getVersion()));
     answer.ifPresent(due -> around.post().answer(caller, timed(due, waiter)));
-    return answer.isPresent();
+    return answer.isPresent() || timer.reached(waiter.deadlineMs + Answers.PATIENCE_MS);
   }
 
   private Optional<CommitPhase> phaseAfter(Outcome outcome, Tenant tenant) {
@@ -304,9 +318,29 @@ final class Waiters {
     boolean settling =
         inDoubt && waiter.kind != Call.Kind.CANCEL && !timer.reached(takenOverMs + SETTLING_MS);
     boolean enough = stage.getNumber() >= waiter.wanted.getNumber() && !settling;
-    return enough || timer.reached(waiter.deadlineMs) || waitsOnlyForEvicted(version)
+    boolean due = enough || timer.reached(waiter.deadlineMs) || waitsOnlyForEvicted(version);
+    return due && (stage == Stage.COLLECTED || isCurrent(waiter))
         ? Optional.of(standing(tenant, version, stage, inForce))
         : Optional.empty();
+  }
+
+  /** An owner that has been replaced unawares might say less than its successor has. */
+  private boolean isCurrent(Waiter waiter) {
+    if (!waiter.current && !waiter.reading) {
+      if (around.replica().isInTouch()) {
+        waiter.reading = true;
+        around
+            .replica()
+            .afterRead(
+                () -> {
+                  waiter.current = true;
+                  onNews.run();
+                });
+      } else {
+        timer.reached(around.nowMs() + OUT_OF_TOUCH_POLL_MS);
+      }
+    }
+    return waiter.current;
   }
 
   private Answer doubt(Tenant tenant) {
@@ -337,7 +371,9 @@ final class Waiters {
             .setStage(stage)
             .setTenantNumber(tenant.number().value())
             .setInForceVersion(inForce.value());
-    delivery.edgesBehind(version).forEach(edge -> standing.addPendingSwitches(edge.value()));
+    if (stage == Stage.COMMITTED) {
+      delivery.edgesBehind(version).forEach(edge -> standing.addPendingSwitches(edge.value()));
+    }
     standing.setEdgeCount(
         Math.max(tenant.committed().edges().size(), standing.getPendingSwitchesCount()));
     return Answer.newBuilder().setCommitted(standing).build();

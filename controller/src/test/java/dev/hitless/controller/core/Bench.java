@@ -19,6 +19,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -74,6 +75,7 @@ final class Bench {
   private final Tuning tuning;
   private long nowMs = 1_800_000_000_000L;
   private long lastId;
+  private int level;
   int changesForwarded;
 
   Bench(Fabric fabric) {
@@ -86,6 +88,12 @@ final class Bench {
 
   /** One controller for each clock, from c1 on. The first leads. */
   Bench(Fabric fabric, Tuning tuning, long... errorsMs) {
+    this(FormatLevel.SUPPORTED, fabric, tuning, errorsMs);
+  }
+
+  /** A cluster that was founded at that format level. */
+  Bench(int level, Fabric fabric, Tuning tuning, long... errorsMs) {
+    this.level = level;
     this.tuning = tuning;
     for (int i = 0; i < errorsMs.length; i++) {
       clockErrorsMs.put(new ControllerId("c" + (i + 1)), errorsMs[i]);
@@ -119,6 +127,10 @@ final class Bench {
         .setChange(PackedChanges.pack(change))
         .setTimeoutMs(5_000)
         .setWait(wait);
+  }
+
+  long nowMs() {
+    return nowMs;
   }
 
   Ledger ledger() {
@@ -318,7 +330,8 @@ final class Bench {
 
   private void carryOut(ControllerId from, Effect effect) {
     switch (effect) {
-      case Effect.Append(LedgerRecord record) -> {
+      case Effect.Append(LedgerRecord proposed) -> {
+        LedgerRecord record = atLevel(proposed);
         records.add(record);
         tellAll(new Event.Recorded(record.toByteString()));
       }
@@ -346,6 +359,20 @@ final class Bench {
       case Effect.RolledBack rollback -> rollbacks.add(rollback);
       default -> {}
     }
+  }
+
+  private LedgerRecord atLevel(LedgerRecord record) {
+    if (!record.hasOwnership()) {
+      return record;
+    }
+    var copy = record.toBuilder();
+    copy.getOwnershipBuilder().getMembersBuilderList().forEach(member -> member.setLevel(level));
+    return copy.build();
+  }
+
+  /** It takes effect with the next change of the ownership map. */
+  void raiseLevel() {
+    level = FormatLevel.SUPPORTED;
   }
 
   private void compute(ControllerId at, Effect.Compute job) {

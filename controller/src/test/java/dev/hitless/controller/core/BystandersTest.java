@@ -94,6 +94,17 @@ class BystandersTest {
   }
 
   @Test
+  void aNewOwnerKnowsWhatWasInForceAtABystander() {
+    bench.agent(BYSTANDER).connected = false;
+    assertThat(changeOneRule().getStage()).isEqualTo(Stage.IN_FORCE);
+    bench.disconnect(SENDER);
+    killOwner();
+
+    assertThat(ask(Call.newBuilder().setKind(Call.Kind.STATUS)).getInForceVersion()).isEqualTo(2);
+    assertThat(bench.ledger().tenantOrUnborn(ACME).inForce().value()).isEqualTo(1);
+  }
+
+  @Test
   void anEdgeThatSendsToTheChangeIsWaitedFor() {
     bench.agent(SENDER).connected = false;
     bench.agent(BYSTANDER).connected = false;

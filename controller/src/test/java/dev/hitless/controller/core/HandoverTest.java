@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.event.Event;
+import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Change;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
+import dev.hitless.wire.peer.Standing;
 import java.util.Collections;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class HandoverTest extends ThreeSwitches {
@@ -35,30 +40,65 @@ class HandoverTest extends ThreeSwitches {
   }
 
   @Test
-  void aNewOwnerDoesNotTakeBackThatAVersionIsInForce() {
-    commit(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE);
-    bench.disconnect(EAST);
-    bench.kill(owner());
-    var status = Call.newBuilder().setKind(Call.Kind.STATUS).setTenant(ACME.value());
-    CallId first = bench.call(bench.controllers.firstKey(), status);
-    assertThat(bench.await(first).hasUndecided()).isTrue();
+  void inForceIsNotTakenBackWhenTheOwnerAndAnEdgesAgentDie() {
+    Call.Builder request = answerAndLoseOwnerAndEdge();
 
-    bench.connect(EAST);
-    assertThat(bench.await(submit(status)).getCommitted().getInForceVersion()).isEqualTo(2);
+    Standing again = bench.await(submit(request)).getCommitted();
+
+    assertThat(again.getStage()).isEqualTo(Stage.IN_FORCE);
+    assertThat(again.getPendingSwitchesList()).isEmpty();
   }
 
   @Test
-  void theDoubtLastsAsLongAsTheEdgeIsSilentAndNamesIt() {
-    commit(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE);
-    bench.disconnect(EAST);
-    bench.kill(owner());
-    bench.run(35_000);
+  void aTenantCanBeReadWhenItsOwnerAndAnEdgesAgentHaveDied() {
+    answerAndLoseOwnerAndEdge();
 
-    var status = Call.newBuilder().setKind(Call.Kind.STATUS).setTenant(ACME.value());
-    assertThat(bench.await(submit(status)).getUndecided().getPendingSwitchesList())
-        .containsExactly("east");
-    Answer later = commit(new Change.Builder().put(CORE, rule(3)), Stage.COMMITTED);
-    assertThat(later.getCommitted().getVersion()).isEqualTo(3);
+    Answer status = bench.await(submit(status()));
+
+    assertThat(status.getCommitted().getInForceVersion()).as("%s", status).isEqualTo(2);
+  }
+
+  @Test
+  void aTenantCanBeReadWhenItsOwnerDiesBeforeAnEdgeHasFlipped() {
+    bench.agent(EAST).connected = false;
+    commit(new Change.Builder().put(CORE, rule(2)), Stage.COMMITTED);
+    bench.kill(owner());
+    bench.run(2_000);
+
+    assertThat(bench.await(submit(status())).getCommitted().getInForceVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void anOwnerThatWasReplacedUnawaresSaysNoLessThanItsSuccessor() {
+    ControllerId first = owner();
+    bench.pause(EAST, 100);
+    Call.Builder request = call(new Change.Builder().put(CORE, rule(2)), Stage.COMMITTED);
+    bench.await(submit(request));
+    Controller replaced = Objects.requireNonNull(bench.controllers.get(first));
+    long stoppedMs = bench.nowMs();
+    bench.kill(first);
+    bench.runUntil(() -> !owner().equals(first));
+    assertThat(
+            bench.await(submit(request.clone().setWait(Stage.IN_FORCE))).getCommitted().getStage())
+        .isEqualTo(Stage.IN_FORCE);
+
+    replaced.on(new Event.Called(new CallId(1), request.build(), stoppedMs), stoppedMs);
+
+    assertThat(replaced.flush(stoppedMs)).noneMatch(Effect.Reply.class::isInstance);
+  }
+
+  private static Call.Builder status() {
+    return Call.newBuilder().setKind(Call.Kind.STATUS).setTenant(ACME.value());
+  }
+
+  private Call.Builder answerAndLoseOwnerAndEdge() {
+    Call.Builder request = call(new Change.Builder().put(WEST, rule(2)), Stage.IN_FORCE);
+    assertThat(bench.await(submit(request)).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
+    ControllerId first = owner();
+    bench.kill(first);
+    bench.disconnect(EAST);
+    bench.runUntil(() -> !owner().equals(first));
+    return request;
   }
 
   @Test

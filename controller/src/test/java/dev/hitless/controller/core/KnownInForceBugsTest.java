@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.Event;
 import dev.hitless.knownbug.KnownBug;
-import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
@@ -21,31 +20,6 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs in what is said of a version's stage. */
 class KnownInForceBugsTest extends ThreeSwitches {
-  @Test
-  void inForceIsNotTakenBackWhenTheOwnerAndAnEdgesAgentDie() {
-    Call.Builder request = answerAndLoseOwnerAndEdge();
-
-    Answer again = bench.await(submit(request));
-
-    KnownBug.shows(
-        "K13",
-        "but was: COMMITTED",
-        () -> assertThat(again.getCommitted().getStage()).isEqualTo(Stage.IN_FORCE));
-  }
-
-  @Test
-  void aTenantCanBeReadWhenItsOwnerAndAnEdgesAgentHaveDied() {
-    Call.Builder request = answerAndLoseOwnerAndEdge();
-    var read = Call.newBuilder().setKind(Call.Kind.STATUS).setTenant(request.getTenant());
-
-    Answer status = bench.await(submit(read.setTimeoutMs(5_000)));
-
-    KnownBug.shows(
-        "K13",
-        "undecided",
-        () -> assertThat(status.getCommitted().getInForceVersion()).as("%s", status).isEqualTo(2));
-  }
-
   @Test
   void nothingIsInForceWhileASwitchIsKnownToLackTheTenantsRules() {
     FakeAgent core = bench.agent(CORE);
@@ -95,16 +69,6 @@ class KnownInForceBugsTest extends ThreeSwitches {
         "K9",
         "but was: COLLECTED",
         () -> assertThat(again.getCommitted().getStage()).isEqualTo(Stage.COMMITTED));
-  }
-
-  private Call.Builder answerAndLoseOwnerAndEdge() {
-    Call.Builder request = call(new Change.Builder().put(WEST, rule(2)), Stage.IN_FORCE);
-    assertThat(bench.await(submit(request)).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
-    ControllerId first = owner();
-    bench.kill(first);
-    bench.disconnect(EAST);
-    bench.runUntil(() -> !owner().equals(first));
-    return request;
   }
 
   private Answer administer(AdminRecord.Builder change) {

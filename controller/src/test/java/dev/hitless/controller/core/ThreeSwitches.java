@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Tuning;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.ledger.state.Tenant;
@@ -15,6 +16,7 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
@@ -30,11 +32,16 @@ abstract class ThreeSwitches {
 
   final Bench bench =
       new Bench(
+          level(),
           new Fabric.Builder()
               .add(WEST, 100, false)
               .add(CORE, 100, false)
               .add(EAST, 100, false)
-              .build());
+              .build(),
+          Tuning.DEFAULT,
+          0,
+          0,
+          0);
   private int requests;
 
   @BeforeEach
@@ -46,6 +53,10 @@ abstract class ThreeSwitches {
     assertThat(first.getCommitted().getVersion()).isEqualTo(1);
     bench.run(100);
     bench.agents.values().forEach(agent -> agent.writes.clear());
+  }
+
+  int level() {
+    return FormatLevel.SUPPORTED;
   }
 
   static Rule rule(int priority) {

@@ -48,6 +48,7 @@ public final class Tenant {
   private SortedSet<SwitchId> untidy = Collections.emptySortedSet();
   private SortedMap<SwitchId, Pin> pins = Collections.emptySortedMap();
   private Version inForce = Version.NONE;
+  private Version announced = Version.NONE;
   private boolean inForceExact;
   private Version collected = Version.NONE;
   private @Nullable Rollback rollback;
@@ -125,7 +126,12 @@ public final class Tenant {
     return inForce;
   }
 
-  /** Whether answers keep to {@link #inForce}, as they do once an edge has stalled. */
+  /** Recorded to be in force, though edges that can't tell may stamp an older one (rule 12). */
+  public Version announced() {
+    return announced.max(inForce);
+  }
+
+  /** Whether no answer has said more than {@link #announced}, and none will. */
   public boolean isInForceExact() {
     return inForceExact;
   }
@@ -221,10 +227,16 @@ public final class Tenant {
           next.untidy = without(untidy, each -> confirmed.contains(each) && sliceOn(each).isTidy());
           next.pins = frozen(nextPins);
           next.inForce = inForce.max(new Version(progress.getInForce()));
+          next.announced = announced.max(new Version(progress.getAnnounced()));
           next.inForceExact =
               (inForceExact || progress.getInForceExact()) && next.inForce.isBefore(version());
           next.collected = collected.max(new Version(progress.getCollected()));
         });
+  }
+
+  /** For an owner that records before it answers. Nobody can have said more than the latest. */
+  Tenant exactIfAnnounced() {
+    return announced().isBefore(version()) ? this : changed(next -> next.inForceExact = true);
   }
 
   Tenant collecting(List<Integer> versions) {
@@ -322,7 +334,7 @@ public final class Tenant {
   Tenant renewedAs(Version version, Fabric fabric) {
     var renewed =
         stored().toBuilder().clearOpen().clearInForce().clearCollected().setInForceExact(true);
-    renewed.clearHarmless().clearSeries();
+    renewed.clearHarmless().clearSeries().clearAnnounced();
     renewed.getPinsBuilderList().forEach(PinRange.Builder::clearFrom);
     committed().switches().forEach(each -> renewed.addUntidy(each.value()));
     return restored(id, renewed.build(), List.of(committed().renewedAs(version)), fabric).revised();
@@ -356,6 +368,7 @@ public final class Tenant {
             .setNumber(number.value())
             .setRevision(revision)
             .setInForce(inForce.value())
+            .setAnnounced(inForce.isBefore(announced) ? announced.value() : 0)
             .setInForceExact(inForceExact)
             .setCollected(collected.value());
     live.forEach(policy -> stored.addLive(policy.version().value()));
@@ -410,6 +423,7 @@ public final class Tenant {
                     new Pin(new Version(pin.getFrom()), new Version(pin.getThrough()))));
     tenant.pins = frozen(pins);
     tenant.inForce = new Version(stored.getInForce());
+    tenant.announced = new Version(stored.getAnnounced());
     tenant.inForceExact = stored.getInForceExact();
     tenant.collected = new Version(stored.getCollected());
     tenant.rollback =
@@ -431,6 +445,7 @@ public final class Tenant {
     next.untidy = untidy;
     next.pins = pins;
     next.inForce = inForce;
+    next.announced = announced;
     next.inForceExact = inForceExact;
     next.collected = collected;
     next.rollback = rollback;

@@ -3,6 +3,7 @@ package dev.hitless.ledger.state;
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Binding;
 import dev.hitless.wire.ledger.ConfirmWindow;
@@ -40,6 +41,9 @@ final class Transition {
     Tenant tenant = before.revised();
     if (record.hasProgress()) {
       tenant = progress(tenant, record.getProgress());
+    }
+    if (ledger.ownership().level() >= FormatLevel.SECOND_RELEASE) {
+      tenant = tenant.exactIfAnnounced();
     }
     for (Binding binding : record.getBindingsList()) {
       bind(tenant, binding);

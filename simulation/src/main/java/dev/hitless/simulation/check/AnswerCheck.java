@@ -46,7 +46,12 @@ public final class AnswerCheck {
           Check.READS_ARE_LINEARIZABLE.require(
               call.getKind() == Call.Kind.STATUS ? latestWhenAsked == 0 : !decidedWhenAsked,
               () -> "%s %s was not found".formatted(history, call.getRequestId()));
-      case UNDECIDED, DONE, KIND_NOT_SET -> {}
+      case UNDECIDED ->
+          Check.READS_ARE_LINEARIZABLE.require(
+              call.getKind() != Call.Kind.STATUS
+                  || answer.getUndecided().getPendingSwitchesCount() == 0,
+              () -> "%s can't be read for a silent switch".formatted(history));
+      case DONE, KIND_NOT_SET -> {}
     }
   }
 
@@ -70,11 +75,9 @@ public final class AnswerCheck {
             standing.getInForceVersion(), standing.getStage() == Stage.COMMITTED ? 0 : version);
     tenant.slices().forEach(slice -> slice.requireInForce(inForce));
     Check.READS_ARE_LINEARIZABLE.require(
-        switch (call.getKind()) {
-          case STATUS -> inForce >= inForceWhenAsked;
-          case LOOKUP -> standing.getStage() != Stage.COMMITTED || version > inForceWhenAsked;
-          default -> true;
-        },
+        call.getKind() == Call.Kind.STATUS
+            ? inForce >= inForceWhenAsked
+            : standing.getStage() != Stage.COMMITTED || version > inForceWhenAsked,
         () ->
             "a read of %s gave %d as in force after %d"
                 .formatted(history, inForce, inForceWhenAsked));
@@ -83,11 +86,15 @@ public final class AnswerCheck {
       engine.reach(RarePath.ANSWERED_COLLECTED);
       tenant.slices().forEach(slice -> slice.requireCollectedBefore(version));
       history.sayCollected(version);
-    } else if (call.getKind() == Call.Kind.LOOKUP) {
+    } else if (call.getKind() != Call.Kind.STATUS) {
       Check.READS_ARE_LINEARIZABLE.require(
           version > collectedWhenAsked,
           () -> "a read of %s took back that %d was collected".formatted(history, version));
-    } else if (standing.getPendingSwitchesCount() > 0) {
+    }
+    if (standing.getPendingSwitchesCount() > 0) {
+      Check.IN_FORCE_IS_TRUE.require(
+          standing.getStage() == Stage.COMMITTED,
+          () -> "%d of %s is in force, with switches pending".formatted(version, history));
       engine.reach(RarePath.ANSWERED_WITH_PENDING_EDGES);
     }
   }

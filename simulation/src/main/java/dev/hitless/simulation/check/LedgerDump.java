@@ -47,6 +47,7 @@ final class LedgerDump {
         tenant.number(),
         tenant.revision(),
         tenant.inForce(),
+        tenant.announced(),
         tenant.isInForceExact(),
         tenant.collected());
     add(name + "'s debts", tenant.leftovers(), tenant.untidy(), tenant.pins(), tenant.rollback());
