@@ -23,6 +23,9 @@ import java.util.Optional;
  * depends on which earlier writes arrived: it is the intended one, or nothing happens.
  */
 public final class SliceWrites {
+  /** Of one slice. That many fit a message of 64 MiB, which any agent and relay takes. */
+  public static final int MAX_ENTRIES = 2_700_000;
+
   private SliceWrites() {}
 
   /**

@@ -1,5 +1,7 @@
 package dev.hitless.agent.link;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.hitless.protocol.OrderPieces;
 import dev.hitless.protocol.RelayHeader;
 import dev.hitless.trust.Identity;
 import dev.hitless.wire.agent.AgentStreamGrpc;
@@ -18,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /** One stream to a controller. Confined to its dialer's loop, where the listener is called too. */
 final class Call {
@@ -39,6 +42,11 @@ final class Call {
   private final ManagedChannel channel;
   private final Executor loop;
   private final Optional<String> relayedTo;
+
+  /** The stream whose connection it uses, which is itself unless it is relayed. */
+  private final Call carrier;
+
+  private final OrderPieces pieces = new OrderPieces();
   private String controller = "";
   private final ClientCall<Reports, Orders> grpc;
   private long heardNanos = System.nanoTime();
@@ -50,11 +58,16 @@ final class Call {
   private boolean ended;
 
   Call(ManagedChannel channel, Executor loop, Listener listener) {
-    this(channel, loop, Optional.empty(), listener);
+    this(channel, loop, Optional.empty(), null, listener);
   }
 
   private Call(
-      ManagedChannel channel, Executor loop, Optional<String> relayedTo, Listener listener) {
+      ManagedChannel channel,
+      Executor loop,
+      Optional<String> relayedTo,
+      @Nullable Call carrier,
+      Listener listener) {
+    this.carrier = carrier == null ? this : carrier;
     this.relayedTo = relayedTo;
     this.channel = channel;
     this.loop = loop;
@@ -70,7 +83,7 @@ final class Call {
 
   /** Opens a stream to another controller, on this one's connection. */
   Call relayTo(String other, Listener listener) {
-    return new Call(channel, loop, Optional.of(other), listener);
+    return new Call(channel, loop, Optional.of(other), carrier, listener);
   }
 
   /** The name of the one at the far end, once the stream is ready. */
@@ -150,16 +163,30 @@ final class Call {
     }
 
     @Override
-    public void onMessage(Orders orders) {
+    public void onMessage(Orders message) {
       onReady();
-      if (!ended) {
-        CompletableFuture<Void> earlier = latest;
-        latest = listener.onOrders(orders);
-        if (earlier.isDone()) {
-          readNext();
-        } else {
-          listening = earlier.thenRunAsync(Call.this::readNext, loop);
-        }
+      if (ended) {
+        return;
+      }
+      if (message.hasPiece()) {
+        // Its own signs of life wait behind these, and to replace it would end this stream too.
+        carrier.heardNanos = System.nanoTime();
+      }
+      try {
+        pieces.join(message).ifPresentOrElse(this::handOn, Call.this::readNext);
+      } catch (InvalidProtocolBufferException senseless) {
+        ended = true;
+        grpc.cancel(senseless.getMessage(), null);
+      }
+    }
+
+    private void handOn(Orders orders) {
+      CompletableFuture<Void> earlier = latest;
+      latest = listener.onOrders(orders);
+      if (earlier.isDone()) {
+        readNext();
+      } else {
+        listening = earlier.thenRunAsync(Call.this::readNext, loop);
       }
     }
 

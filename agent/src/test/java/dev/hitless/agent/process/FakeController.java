@@ -1,6 +1,7 @@
 package dev.hitless.agent.process;
 
 import dev.hitless.agent.link.ControllerAddress;
+import dev.hitless.protocol.OrderPieces;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.wire.agent.Admit;
@@ -94,7 +95,7 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
     synchronized void send(Orders batch) {
       if (!ended.isDone() && !silent) {
         try {
-          orders.onNext(batch);
+          OrderPieces.split(batch).forEach(orders::onNext);
         } catch (StatusRuntimeException cancelled) {
           onCompleted();
         }

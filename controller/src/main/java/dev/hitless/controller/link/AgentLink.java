@@ -4,6 +4,8 @@ import com.google.protobuf.BytesValue;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.StreamId;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.protocol.OrderPieces;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Order;
@@ -58,6 +60,7 @@ public final class AgentLink implements StreamObserver<BytesValue> {
   private final Map<Long, CompletableFuture<Optional<Report>>> questions =
       new ConcurrentHashMap<>();
   private volatile int level;
+  private volatile boolean takesPieces;
   private volatile String release = "";
   private volatile Map<String, String> relays = Map.of();
   private volatile long signSentNanos = System.nanoTime();
@@ -142,9 +145,17 @@ public final class AgentLink implements StreamObserver<BytesValue> {
 
   void send(Orders orders) {
     unanswered.addAndGet(orders.getOrdersList().stream().filter(each -> each.getId() != 0).count());
-    if (!outflow.send(orders)) {
+    if (!takesPieces && orders.getOrdersList().stream().anyMatch(this::allowsPieces)) {
+      takesPieces = true;
+    }
+    if (!outflow.sendAll(takesPieces ? OrderPieces.split(orders) : List.of(orders))) {
       end(Status.RESOURCE_EXHAUSTED.withDescription("the agent doesn't keep up"));
     }
+  }
+
+  /** A survey comes before any write, and names the cluster's level. */
+  private boolean allowsPieces(Order order) {
+    return Math.min(level, order.getSurvey().getLevel()) >= FormatLevel.SECOND_RELEASE;
   }
 
   @Override

@@ -1,7 +1,10 @@
 package dev.hitless.controller.link;
 
 import com.google.protobuf.Message;
+import dev.hitless.protocol.OrderPieces;
+import dev.hitless.wire.agent.Orders;
 import io.grpc.stub.CallStreamObserver;
+import java.util.List;
 
 /** What goes out on one stream. gRPC would queue any amount for a slow reader; this won't. */
 final class Outflow<T extends Message> {
@@ -15,12 +18,21 @@ final class Outflow<T extends Message> {
     this.mostQueuedBytes = mostQueuedBytes;
   }
 
-  /** False if the reader is too far behind, or the stream has ended. Nothing is sent then. */
+  /** Sends them with nothing in between, and is false as {@link #send} is. */
+  synchronized boolean sendAll(List<T> messages) {
+    return messages.stream().allMatch(this::send);
+  }
+
+  /**
+   * False if the reader is too far behind, or the stream has ended. Nothing is sent then. A batch
+   * that has been begun is finished, or one that is larger than the limit could never arrive.
+   */
   synchronized boolean send(T message) {
     if (stream.isReady()) {
       queuedBytes = 0;
     }
-    if (ended || queuedBytes > mostQueuedBytes) {
+    boolean begun = message instanceof Orders orders && OrderPieces.continuesBatch(orders);
+    if (ended || (queuedBytes > mostQueuedBytes && !begun)) {
       return false;
     }
     queuedBytes += message.getSerializedSize();

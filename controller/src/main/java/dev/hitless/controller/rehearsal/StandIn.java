@@ -1,7 +1,9 @@
 package dev.hitless.controller.rehearsal;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.protocol.OrderPieces;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Echoed;
@@ -16,6 +18,7 @@ import dev.hitless.wire.agent.Written;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 public final class StandIn implements StreamObserver<Orders> {
   private final CompletableFuture<Status> ended = new CompletableFuture<>();
   private final CompletableFuture<StreamObserver<Reports>> reports = new CompletableFuture<>();
+  private final OrderPieces pieces = new OrderPieces();
 
   private StandIn() {}
 
@@ -41,7 +45,13 @@ public final class StandIn implements StreamObserver<Orders> {
   }
 
   @Override
-  public void onNext(Orders orders) {
+  public void onNext(Orders message) {
+    Orders orders;
+    try {
+      orders = pieces.join(message).orElse(Orders.getDefaultInstance());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
     var answers = Reports.newBuilder();
     orders.getOrdersList().stream()
         .filter(order -> order.getId() != 0)

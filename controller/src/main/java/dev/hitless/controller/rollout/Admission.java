@@ -12,6 +12,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
@@ -101,7 +102,29 @@ final class Admission {
   }
 
   Optional<Obstacle> obstacleOnSwitches(Tenant tenant, Draft.Edits edits) {
-    return around.ledger().obstacleTo(tenant, edits.result(), edits.difference().edits().keySet());
+    return obstacleOfSize(edits)
+        .or(
+            () ->
+                around
+                    .ledger()
+                    .obstacleTo(tenant, edits.result(), edits.difference().edits().keySet()));
+  }
+
+  /** A slice that is too large already may still be changed, as long as it doesn't grow. */
+  private static Optional<Obstacle> obstacleOfSize(Draft.Edits edits) {
+    for (SwitchId id : edits.difference().edits().keySet()) {
+      int entries = edits.result().sliceOn(id).size();
+      if (entries > SliceWrites.MAX_ENTRIES
+          && entries > edits.basis().policy().sliceOn(id).size()) {
+        return Optional.of(
+            Obstacle.lasting(
+                Refusal.Reason.TABLE_FULL,
+                ("the tenant would have %d rules and attachments on %s. It may have %d on one"
+                        + " switch, or they couldn't be sent again after a reboot. Split the tenant")
+                    .formatted(entries, id, SliceWrites.MAX_ENTRIES)));
+      }
+    }
+    return Optional.empty();
   }
 
   /** What can be said against a call without looking at its change. */

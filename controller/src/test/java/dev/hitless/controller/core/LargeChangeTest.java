@@ -2,6 +2,7 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Tuning;
@@ -17,13 +18,16 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.PackedEdit;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +62,19 @@ class LargeChangeTest {
 
   private Call.Builder call(TenantId tenant, Change.Builder change) {
     return Bench.commitOf(tenant, "r" + ++requests, change.build(false), Stage.IN_FORCE);
+  }
+
+  /** Builds no rules, since there are millions. */
+  private Call.Builder packedDrops(int firstHost, int count) {
+    Call.Builder call = call(ACME, drops(OTHER, 1));
+    PackedEdit.Builder edit = call.getChangeBuilder().getEditsBuilder(0);
+    byte[] rule = edit.getPut().toByteArray();
+    var rules = ByteBuffer.allocate(count * Slice.ENTRY_BYTES);
+    for (int each = 0; each < count; each++) {
+      rules.put(rule).putInt(each * Slice.ENTRY_BYTES + Integer.BYTES, firstHost + each);
+    }
+    edit.setPut(UnsafeByteOperations.unsafeWrap(rules.array()));
+    return call;
   }
 
   private CallId submit(Call.Builder call) {
@@ -116,6 +133,19 @@ class LargeChangeTest {
       assertThat(answer.getRefused().getReason()).isEqualTo(Refusal.Reason.TABLE_FULL);
     }
     assertThat(bench.total(Counters.Name.JOBS_RUN)).isEqualTo(2);
+  }
+
+  @Test
+  void aSliceThatCouldNeverBeSentWholeIsRefused() {
+    putFabric(fabric(false, Integer.MAX_VALUE));
+    int third = SliceWrites.MAX_ENTRIES / 3;
+    for (int step = 0; step < 3; step++) {
+      assertThat(bench.await(submit(packedDrops(step * third, third))).hasCommitted()).isTrue();
+    }
+
+    Refusal refusal = bench.await(submit(packedDrops(3 * third, 1))).getRefused();
+    assertThat(refusal.getReason()).isEqualTo(Refusal.Reason.TABLE_FULL);
+    assertThat(refusal.getMessage()).contains("2700001", "other", "Split the tenant");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.hitless.controller.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.protocol.OrderPieces;
 import dev.hitless.wire.agent.Orders;
 import io.grpc.stub.CallStreamObserver;
 import java.util.ArrayList;
@@ -31,6 +32,16 @@ class OutflowTest {
     reader.keepsUp = false;
     outflow.sendUnlessBehind(Orders.getDefaultInstance());
     assertThat(reader.got).containsExactly(HUNDRED_BYTES, Orders.getDefaultInstance());
+  }
+
+  @Test
+  void aBatchThatHasBeenBegunIsFinishedHoweverLargeItIs() {
+    List<Orders> pieces =
+        OrderPieces.split(Orders.newBuilder().addControllers("x".repeat(100_000)).build());
+    reader.keepsUp = false;
+    assertThat(outflow.sendAll(pieces)).isTrue();
+    assertThat(outflow.sendAll(pieces)).isFalse();
+    assertThat(reader.got).hasSizeGreaterThan(1).isEqualTo(pieces);
   }
 
   private long accepted(int messages) {

@@ -3,20 +3,31 @@ package dev.hitless.controller.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.controller.rehearsal.StandIn;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.RelayHeader;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Relay;
+import dev.hitless.wire.agent.Write;
+import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
+import io.grpc.ClientStreamTracer;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +100,67 @@ class RelayTest {
 
     assertThat(Thread.getAllStackTraces().keySet())
         .anyMatch(thread -> thread.getName().startsWith("relayed-"));
+  }
+
+  @Test
+  void aLargeWriteIsPassedOnInPieces() {
+    await()
+        .atMost(TestCluster.PATIENCE)
+        .until(() -> cluster.node(1).parts.health().routes().reachable().contains(C1));
+    cluster.api(0).send("PUT", "/v1/fabric", TestCluster.FABRIC.replace("dead", "spare")).ok();
+    var largest = new AtomicInteger();
+    var attach = MetadataUtils.newAttachHeadersInterceptor(RelayHeader.write(header("c2", "1")));
+    Channel toRelay = cluster.dial(cluster.listening(1).agents(), Identity.agent("spare"));
+    Channel watched = ClientInterceptors.intercept(toRelay, attach, noting(largest));
+    var write = Write.newBuilder();
+    write.addDerivationsBuilder().setPut(ByteString.copyFrom(new byte[1 << 20]));
+    var stream = new AtomicReference<>(StandIn.play("spare", watched));
+
+    // The stream may be lost on a loaded machine, and takes pieces only once it has been surveyed.
+    await()
+        .atMost(TestCluster.PATIENCE)
+        .untilAsserted(
+            () -> {
+              stream.updateAndGet(old -> old.isDone() ? StandIn.play("spare", watched) : old);
+              largest.set(0);
+              assertThat(
+                      cluster
+                          .node(0)
+                          .parts
+                          .agents()
+                          .find(new SwitchId("spare"))
+                          .flatMap(
+                              link ->
+                                  link.ask(Order.newBuilder().setWrite(write), TestCluster.PATIENCE)
+                                      .join()))
+                  .isPresent();
+              assertThat(largest.get()).isLessThan(20_000);
+            });
+  }
+
+  private static ClientInterceptor noting(AtomicInteger largestMessage) {
+    var tracer =
+        new ClientStreamTracer() {
+          @Override
+          public void inboundMessageRead(int number, long wireBytes, long bytes) {
+            largestMessage.accumulateAndGet((int) wireBytes, Math::max);
+          }
+        };
+    var factory =
+        new ClientStreamTracer.Factory() {
+          @Override
+          public ClientStreamTracer newClientStreamTracer(
+              ClientStreamTracer.StreamInfo info, Metadata headers) {
+            return tracer;
+          }
+        };
+    return new ClientInterceptor() {
+      @Override
+      public <Q, A> ClientCall<Q, A> interceptCall(
+          MethodDescriptor<Q, A> method, CallOptions options, Channel next) {
+        return next.newCall(method, options.withStreamTracerFactory(factory));
+      }
+    };
   }
 
   private void awaitAccepted() {

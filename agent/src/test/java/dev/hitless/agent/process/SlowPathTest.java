@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.agent.process.FakeController.Peer;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.plane.Command;
 import dev.hitless.softswitch.host.SwitchProcess;
@@ -24,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
-class KnownSlowPathBugTest {
+class SlowPathTest {
   private static final int RULES = 40_000;
 
   /** At most 100 kB a second, so the write takes over ten seconds however fast the machine is. */
@@ -47,13 +46,8 @@ class KnownSlowPathBugTest {
       CompletableFuture<Report> answer = peer.ask(write(1, 7, settled(1, forwarding(0, RULES))));
       CompletableFuture.anyOf(answer, peer.ended).join();
 
-      KnownBug.shows(
-          "S4",
-          "before the stream is given up",
-          () -> {
-            assertThat(answer.isDone()).as("an answer before the stream is given up").isTrue();
-            assertThat(answer.join().hasWritten()).isTrue();
-          });
+      assertThat(answer.isDone()).as("an answer before the stream is given up").isTrue();
+      assertThat(answer.join().hasWritten()).isTrue();
     }
   }
 
