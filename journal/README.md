@@ -155,6 +155,7 @@ a commit of this repository. Read the first two entries first.
 - [An agent that had failed once stayed dead in a shared process (S8)](failed-agents.md)
 - [The documented set-up wiped another program's tables (K16)](set-up-wiped-a-bridge.md)
 - [Reading a large slice stopped Open vSwitch's forwarding (S3)](large-dumps.md)
+- [A large write stopped Open vSwitch's forwarding (S3)](large-bundles.md)
 - [A switch behind a slow control path was never refilled (S4)](slow-control-path.md)
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](saved-flows.md)
 - [A switch's epoch went back in the API (U6)](epoch-went-back.md)

@@ -31,8 +31,7 @@ The release before would take such entries for damage. So they are written only 
 Every read of Open vSwitch asks for the tables' sizes first.
 
 **What is left.** Rules that were written at level 4 are all on one page until they are written again. Where the sum
-can't be made exact, as under writes that never let up, masks are used. A bundle stalls the thread too. It must be atomic, so a large write would have to become several bundles with states between
-them that a successor can read back. That was not attempted.
+can't be made exact, as under writes that never let up, masks are used. A bundle stalls the thread too, which was [mended later](large-bundles.md).
 
 **A second reader** found that one commit during the count had all 64 pages of every tenant counted, again and again. With 8,000 tenants of three rules, an upgrade
 under commits took about 55 s, and nobody served for 3.4 s. Now only the cookies that were written meanwhile are counted again, so the sum needs no allowance in which a stray could hide, and small

@@ -4,7 +4,9 @@ import dev.hitless.agent.pipeline.Fixtures;
 import dev.hitless.agent.pipeline.FlowDiff;
 import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.agent.pipeline.Placement;
+import dev.hitless.agent.pipeline.Staging;
 import dev.hitless.agent.tables.Holding;
+import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Attachment;
@@ -23,14 +25,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.stream.Stream;
 
 /**
  * Orders that share one bundle. Each is decided against the tables as those before it leave them,
  * so one that is declined affects no other. Their answers hold only once the bundle is applied.
  */
 final class Batch {
-  /** Bounds how long a commit that arrives next can wait. One write alone may be larger. */
-  private static final int FULL_FLOW_MODS = 2_000;
+  /**
+   * Bounds how long a commit that arrives next can wait. One write alone may be larger, and one
+   * that is staged is the last.
+   */
+  private static final int FULL_FLOW_MODS = Staging.MIN_CHANGES;
 
   private static final int FULL_ORDERS = 1_000;
 
@@ -47,6 +53,8 @@ final class Batch {
   private final List<FlowMod> bundle = new ArrayList<>();
   private final List<Replaced> replaced = new ArrayList<>();
   private final Tally tally = new Tally();
+  private Optional<Staging> staging = Optional.empty();
+  private int peakRules;
 
   Batch(Tables tables, Upkeep upkeep, Epoch epoch) {
     this.tables = tables;
@@ -65,6 +73,17 @@ final class Batch {
       all.add(FlowMod.add(MarkEntry.of(tables.mark())));
     }
     return all;
+  }
+
+  Optional<Staging> staging() {
+    return staging;
+  }
+
+  /** Those that the bundle may change. */
+  List<Part> parts() {
+    return Stream.concat(
+            Stream.of(Part.FIXTURES), replaced.stream().map(each -> Part.of(each.tenant().value())))
+        .toList();
   }
 
   List<Effect.Fact> facts() {
@@ -130,6 +149,13 @@ final class Batch {
     }
     FlowDiff diff = held.changesFor(tenant, placement);
     diff.addTo(bundle);
+    peakRules = Math.max(peakRules, tables.usage().rules());
+    if (diff.size() >= Staging.MIN_CHANGES
+        && replaced.stream().map(Replaced::tenant).noneMatch(tenant::equals)) {
+      int room = Math.max(0, upkeep.ruleLimit() - peakRules);
+      staging =
+          Optional.of(new Staging(tenant, diff, held.generationBits(), placement.bits(), room));
+    }
     if (diff.size() > 0) {
       tables.raiseMark(mark);
     }

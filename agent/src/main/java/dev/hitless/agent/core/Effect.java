@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.pipeline.Staging;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.ForeignFlow;
@@ -8,6 +9,7 @@ import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.Report;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** What an {@link Agent} wants done, in order. */
@@ -32,9 +34,19 @@ public sealed interface Effect {
    * Event.Applied} or {@link Event.Refused}.
    *
    * @param paged the tenants whose rules may be spread over {@link Pages}
+   * @param staging how the bundle may be split. Some of it may then have been applied in spite of a
+   *     refusal
    */
-  record Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, Set<Integer> paged)
+  record Apply(
+      List<FlowMod> bundle,
+      List<ForeignFlow> foreign,
+      Set<Integer> paged,
+      Optional<Staging> staging)
       implements Request {
+    public Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, Set<Integer> paged) {
+      this(bundle, foreign, paged, Optional.empty());
+    }
+
     public Apply(List<FlowMod> bundle, List<ForeignFlow> foreign) {
       this(bundle, foreign, Set.of());
     }

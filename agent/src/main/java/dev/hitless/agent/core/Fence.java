@@ -131,7 +131,7 @@ final class Fence {
     if (bundle.isEmpty()) {
       outbox.confirmMaster(() -> answer(batch));
     } else {
-      var apply = new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle));
+      var apply = new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle), batch.staging());
       outbox.apply(apply, () -> answer(batch), error -> takeBack(batch, error));
     }
   }
@@ -155,6 +155,7 @@ final class Fence {
     batch.undo();
     batch.taken().reversed().forEach(taken -> taken.inbox().putBack(taken.order()));
     upkeep.sweep();
+    batch.staging().ifPresent(_ -> batch.parts().forEach(upkeep::doubt));
     if (batch.taken().size() == 1) {
       decline(batch.taken().getFirst().inbox(), error);
     } else {

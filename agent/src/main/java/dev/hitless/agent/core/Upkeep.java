@@ -192,6 +192,11 @@ final class Upkeep {
     }
   }
 
+  /** The agent's own write may have been done in part, of which the monitor says nothing. */
+  void doubt(Part part) {
+    suspicion.add(part);
+  }
+
   boolean isDue() {
     return !due.isEmpty();
   }

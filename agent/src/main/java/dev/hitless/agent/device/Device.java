@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -205,7 +206,7 @@ public final class Device implements AutoCloseable {
   public CompletableFuture<Event.Reply> read(FlowFilter filter) {
     var dump = new FlowDump();
     CompletableFuture<Void> read =
-        vendor.stallsForDumps()
+        vendor.stallsForwarding()
             ? new GentleDumps(client, census).dump(filter, dump)
             : client.dump(filter, dump);
     return read.thenApply(_ -> new Event.FlowsRead(dump));
@@ -262,20 +263,34 @@ public final class Device implements AutoCloseable {
   }
 
   public CompletableFuture<Event.Reply> apply(Effect.Apply apply) {
-    List<FlowMod> bundle =
-        !apply.paged().isEmpty() && vendor.stallsForDumps()
-            ? apply.bundle().stream().map(mod -> Pages.spread(mod, apply.paged())).toList()
-            : apply.bundle();
-    census.followOwn(bundle);
     return orRefused(
         all(apply.foreign(), client::deleteForeign)
-            .thenCompose(_ -> commit(bundle))
+            .thenCompose(_ -> commit(apply))
             .thenCompose(_ -> vendor.settle())
             .thenApply(_ -> new Event.Applied()));
   }
 
+  /** The switch checks the role for each bundle, so a demoted agent gets no further. */
+  private CompletableFuture<Void> commit(Effect.Apply apply) {
+    if (apply.staging().isEmpty() || !vendor.stallsForwarding()) {
+      return commit(apply.bundle(), apply.paged());
+    }
+    return CompletableFuture.runAsync(
+        () -> {
+          for (List<FlowMod> bundle : apply.staging().get().split(apply.bundle())) {
+            GentleDumps.withPause(() -> commit(bundle, apply.paged()));
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
   /** A flip is one change, which is atomic by itself, and a bundle takes two round trips. */
-  private CompletableFuture<Void> commit(List<FlowMod> bundle) {
+  private CompletableFuture<Void> commit(List<FlowMod> mods, Set<Integer> paged) {
+    List<FlowMod> bundle =
+        !paged.isEmpty() && vendor.stallsForwarding()
+            ? mods.stream().map(mod -> Pages.spread(mod, paged)).toList()
+            : mods;
+    census.followOwn(bundle);
     return bundle.size() == 1 ? client.send(bundle.getFirst()) : client.commit(bundle);
   }
 

@@ -88,7 +88,7 @@ final class OpenVswitch implements Vendor {
   }
 
   @Override
-  public boolean stallsForDumps() {
+  public boolean stallsForwarding() {
     return true;
   }
 

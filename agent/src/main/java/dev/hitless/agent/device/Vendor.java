@@ -11,8 +11,8 @@ interface Vendor extends AutoCloseable {
   /** Sets a table's limit if it can, and yields the limit that then holds. */
   CompletableFuture<Integer> limit(int table, int current, int wanted);
 
-  /** Whether it may stop forwarding while it answers a dump. */
-  default boolean stallsForDumps() {
+  /** Whether it may stop forwarding while it answers a dump or commits a bundle. */
+  default boolean stallsForwarding() {
     return false;
   }
 

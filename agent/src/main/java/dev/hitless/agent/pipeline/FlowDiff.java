@@ -11,8 +11,9 @@ import java.util.List;
  * The least that turns one set of flow entries into another.
  *
  * @param put new entries, and those that replace one of the same priority and match
+ * @param replaced those that are replaced so
  */
-public record FlowDiff(List<Flow> deleted, List<Flow> put) {
+public record FlowDiff(List<Flow> deleted, List<Flow> put, List<Flow> replaced) {
   private record Identity(int table, int priority, Match match) {
     Identity(Flow flow) {
       this(flow.table(), flow.priority(), flow.match());
@@ -21,17 +22,22 @@ public record FlowDiff(List<Flow> deleted, List<Flow> put) {
 
   public static FlowDiff between(List<Flow> before, List<Flow> after) {
     if (before.isEmpty() || after.isEmpty()) {
-      return new FlowDiff(before, after);
+      return new FlowDiff(before, after, List.of());
     }
     var unwanted = LinkedHashMap.<Identity, Flow>newLinkedHashMap(before.size());
     before.forEach(flow -> unwanted.put(new Identity(flow), flow));
     var put = new ArrayList<Flow>();
+    var replaced = new ArrayList<Flow>();
     for (Flow flow : after) {
-      if (!flow.equals(unwanted.remove(new Identity(flow)))) {
+      Flow old = unwanted.remove(new Identity(flow));
+      if (!flow.equals(old)) {
         put.add(flow);
+        if (old != null) {
+          replaced.add(old);
+        }
       }
     }
-    return new FlowDiff(List.copyOf(unwanted.values()), put);
+    return new FlowDiff(List.copyOf(unwanted.values()), put, replaced);
   }
 
   public int size() {

@@ -28,21 +28,38 @@ public record Placement(LiveSlice live, List<Generation> generations) {
     }
   }
 
-  /** Places the slice that follows this one. A generation that stays keeps its bit. */
+  /**
+   * Places the slice that follows this one. A generation that stays keeps its bit. The bit of one
+   * that goes is not used again at once in a large slice, for the sake of {@link Staging}.
+   */
   public Placement next(LiveSlice desired, DigestKey key) {
     List<Slice> slices = desired.generations();
     int taken = 0;
     for (Slice slice : slices) {
       taken |= find(slice).map(Generation::bit).orElse(0);
     }
+    int spared = isLarge() || slices.stream().anyMatch(Placement::isLarge) ? bits() : 0;
     var placed = new ArrayList<Generation>(slices.size());
     for (Slice slice : slices) {
-      int free = Integer.lowestOneBit(~taken);
+      int free = Integer.lowestOneBit((taken | spared) == -1 ? ~taken : ~(taken | spared));
       placed.add(
           find(slice).orElseGet(() -> new Generation(slice, free, Generation.labelOf(slice, key))));
       taken |= placed.getLast().bit();
     }
     return new Placement(desired, List.copyOf(placed));
+  }
+
+  private boolean isLarge() {
+    return generations.stream().map(Generation::slice).anyMatch(Placement::isLarge);
+  }
+
+  private static boolean isLarge(Slice slice) {
+    return slice.size() >= Staging.MIN_CHANGES;
+  }
+
+  /** Those of all its generations. */
+  public int bits() {
+    return generations.stream().mapToInt(Generation::bit).reduce(0, (one, other) -> one | other);
   }
 
   public boolean isLabelledUnder(DigestKey key) {

@@ -47,7 +47,7 @@ public final class SliceFlows {
   public static FlowDiff between(TenantNumber tenant, Placement before, Placement after) {
     if (isOnlyFlip(before.live(), after.live())
         && before.generations().equals(after.generations())) {
-      return new FlowDiff(List.of(), List.of(stamp(tenant, after.live().stamp())));
+      return new FlowDiff(List.of(), List.of(stamp(tenant, after.live().stamp())), List.of());
     }
     var old = new ArrayList<Flow>();
     var fresh = new ArrayList<Flow>();

@@ -47,6 +47,14 @@ public final class SliceReader {
     }
   }
 
+  /** The bits that the rows among these entries set. */
+  public static int generationsNamedBy(List<Flow> flows) {
+    return flows.stream()
+        .filter(flow -> flow.table() == Layout.VERSIONS)
+        .mapToInt(row -> Layout.generationsIn(Assigned.metadata(row)))
+        .reduce(0, (one, other) -> one | other);
+  }
+
   /** Empty unless the entries are exactly, no more and no fewer, those of some placement. */
   public static Optional<Placement> read(TenantNumber tenant, List<Flow> flows) {
     return nearestTo(flows).filter(found -> yields(tenant, found, flows));

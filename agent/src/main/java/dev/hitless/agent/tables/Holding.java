@@ -35,6 +35,9 @@ public sealed interface Holding {
   /** What a write may build on, or keep. Absent if it is damaged. */
   LiveSlice live();
 
+  /** Those that its rows set. */
+  int generationBits();
+
   /** Where the next slice goes. */
   Placement place(LiveSlice desired, DigestKey key);
 
@@ -91,6 +94,11 @@ public sealed interface Holding {
     @Override
     default LiveSlice live() {
       return placement().live();
+    }
+
+    @Override
+    default int generationBits() {
+      return placement().bits();
     }
 
     @Override
@@ -164,6 +172,11 @@ public sealed interface Holding {
     @Override
     public LiveSlice live() {
       return LiveSlice.ABSENT;
+    }
+
+    @Override
+    public int generationBits() {
+      return SliceReader.generationsNamedBy(flows);
     }
 
     @Override

@@ -34,6 +34,7 @@ final class DumpTap implements AutoCloseable {
   private final ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
   private final SocketChannel toSwitch;
   private final Path socket;
+  private volatile int maxBundles = Integer.MAX_VALUE;
   private volatile Runnable beforeFirstCount = () -> {};
 
   private interface Copy {
@@ -68,6 +69,11 @@ final class DumpTap implements AutoCloseable {
   /** That request waits until this has run. */
   void beforeTheFirstCount(Runnable action) {
     beforeFirstCount = action;
+  }
+
+  /** The connection breaks once that many more bundles have been committed. */
+  void endAfterBundles(int count) {
+    maxBundles = entriesByBundle.size() + count;
   }
 
   int largestBundle() {
@@ -116,6 +122,10 @@ final class DumpTap implements AutoCloseable {
       }
       if (message.get(1) == BUNDLE_ADD) {
         entriesByBundle.merge(message.getInt(HEADER_BYTES), 1, Integer::sum);
+      }
+      if (entriesByBundle.size() > maxBundles) {
+        from.close();
+        to.close();
       }
       while (message.hasRemaining()) {
         to.write(message);

@@ -31,7 +31,9 @@ import dev.hitless.policy.Stamp;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Claim;
+import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Surveyed;
 import io.netty.channel.EventLoopGroup;
 import java.io.DataInputStream;
@@ -193,12 +195,91 @@ class OpenVswitchTest {
   void aLargeSliceIsWrittenInSmallBundles() throws Exception {
     var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
     site.startAgent(tap.endpoint());
-    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, CAPACITY)))).join();
+    Peer peer = site.surveyed(1, CAPACITY);
+    Slice old = forwarding(0, CAPACITY / 2);
+    Slice fresh = forwarding(CAPACITY / 2, CAPACITY / 2);
+    for (LiveSlice next :
+        List.of(
+            settled(1, forwarding(0, CAPACITY)),
+            settled(1, old),
+            live(0, old, fresh),
+            settled(2, fresh))) {
+      assertThat(peer.ask(write(1, 7, next)).join().hasWritten()).isTrue();
+      assertThat(ofctl("dump-aggregate", "table=5")).contains("flow_count=" + next.size().rules());
+    }
+    assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(CAPACITY / 10);
+  }
+
+  @Test
+  void aLargeWriteThatIsBrokenOffChangesNothingAndIsFinishedByTheNextAgent() throws Exception {
+    ovs.addPorts(List.of(LINK), Map.of());
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    Host first = site.startAgent(tap.endpoint());
+    Peer peer = site.surveyed(1, CAPACITY);
+    Slice old = forwarding(0, 3_000);
+    LiveSlice prepared = live(0, old, forwarding(3_000, 3_000));
+    peer.ask(write(1, 7, settled(1, old))).join();
+    tap.endAfterBundles(2);
+    var _ = peer.ask(write(1, 7, prepared, old));
+    peer.ended.join();
+    first.stop(Site.ID);
+
+    assertThat(ofctl("dump-aggregate", "table=3")).contains("flow_count=1");
+    assertThat(ofctl("dump-aggregate", "table=5")).contains("flow_count=5000");
+    SocketChannel link = connect(LINK);
+    send(link, tagged(2, 3_000));
+    send(link, tagged(1, 0));
+    assertThat(nextVersion(link)).isEqualTo(1);
+
+    site.startAgent(ovs.openflow());
+    Peer next = site.surveyed(1, CAPACITY);
+    assertThat(next.ask(write(1, 7, prepared, old)).join().getDeclined().getCause())
+        .isEqualTo(Declined.Cause.MISMATCH);
+    assertThat(next.ask(write(1, 7, prepared)).join().hasWritten()).isTrue();
+    assertThat(ofctl("dump-aggregate", "table=5")).contains("flow_count=6000");
+    send(link, tagged(2, 3_000));
+    assertThat(nextVersion(link)).isEqualTo(2);
+  }
+
+  /** The second refusal comes before the agent may read all its tables again. */
+  @Test
+  void aLargeWriteThatTheSwitchRefusesHalfWayLeavesNothingBehind() throws Exception {
+    site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    ovs.vsctl(
+        "--",
+        "--id=@t",
+        "create",
+        "Flow_Table",
+        "flow_limit=2500",
+        "overflow_policy=refuse",
+        "--",
+        "set",
+        "bridge",
+        "br0",
+        "flow_tables:5=@t");
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Report answer = peer.ask(write(1, 7, settled(1, forwarding(0, 4_000)))).join();
+      assertThat(answer.getDeclined().getCause()).isEqualTo(Declined.Cause.FULL);
+      assertThat(ofctl("dump-aggregate", "table=5")).contains("flow_count=0");
+    }
+  }
+
+  @Test
+  void rulesThatAStrangerDeletedArePutBackInSmallBundles() throws Exception {
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    site.startAgent(tap.endpoint());
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5_000)))).join();
+    ofctl("del-flows", "table=5");
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ofctl("dump-aggregate", "table=5").contains("flow_count=5000"));
 
     KnownBug.shows(
         "S3",
         "entries in one bundle",
-        () -> assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(CAPACITY / 2));
+        () -> assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000));
   }
 
   @Test

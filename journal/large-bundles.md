@@ -1,0 +1,34 @@
+# A large write stopped Open vSwitch's forwarding (S3)
+
+**Found by** the review of `9aeba45`, and measured while [large dumps](large-dumps.md) were mended.
+
+**How it showed.** One tenant's Linux hosts sent 5,000 packets a second through the user-space datapath, while another tenant committed 80,000 rules at a time.
+One run of each build, on three cores of a busy machine:
+
+| the commit | lost, on `9aeba45` | lost now | its time then | its time now |
+|---|---|---|---|---|
+| fills the slice | 1,298 | 0 | 5.4 s | 4.1 s |
+| replaces all its rules | 13,588 | 0 | 6.7 s | 8.5 s |
+| does so again | 16,500 | 0 | 5.4 s | 10.5 s |
+| removes all but one | 8,062 | 0 | 2.7 s | 7.7 s |
+
+**Cause.** A write was one bundle, which Open vSwitch commits on the thread that forwards.
+
+**Fix.** Only the rows need to change at once. On Open vSwitch, a write of 2,000 changes or more goes in bundles of 1,000, with pauses (`Staging`). The first make the rule table serve the old rows and the
+new ones, one changes the rows and everything else, and the last remove what only the old rows saw. So packets see all of the write or none. A large slice doesn't give a
+departing generation's bit to a new one, since a bit that changes its meaning can't be served both ways.
+
+It is still one request of the core, so no epoch changes meanwhile, and the switch checks the master's role for each bundle. A successor that finds a write half done takes the slice for damaged, as the release
+before does too: it forwards as before or as after, and the controllers send it whole. After a refusal the agent reads the slice again and undoes the rest, before it answers.
+
+**Tests.** `StagingTest` checks the tables after every bundle of random writes, half of which may be broken off. `OpenVswitchTest.aLargeSliceIsWrittenInSmallBundles` and the two after it use the real switch.
+
+**Cost.** A large write holds up that switch's other commits two or three times as long, so give it a longer `timeoutMs`. One that is broken off is logged as a repair.
+A restore that comes before that repair can keep none of the slice's old rows.
+
+**What is left.** These still take one bundle:
+
+- Rules that somebody else has deleted or altered, while rows name them. Packets would see every step, and an allow must not come back before its deny.
+- A write whose old and new rules don't fit the table together, and a slice's attachments, whose ingress entries name no generation.
+- The rest of a write that was broken off, if its repair gives the generations other bits.
+- The tables that an agent puts back from memory after a restart. The bridge's ports are shut then, so that stalls only other bridges.
