@@ -23,11 +23,13 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -37,7 +39,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs that show when an agent's process starts. The last test takes a controller away. */
+/** What happens when an agent's process starts. The last test takes a controller away. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class KnownAgentBugsIT {
@@ -97,6 +99,7 @@ class KnownAgentBugsIT {
           lab.run("certificate revoke " + serial);
           return lab.run("certificate revoked").out().contains(serial);
         });
+    until("the agent of s1 has heard of that", () -> isOnTheDiskOfS1(serial));
     URI address = URI.create("//" + lab.site.layout().controllers().getLast().agents());
     List<Pid> honest = List.of(supervisor.get("c1"), supervisor.get("c2"));
     parts.agents().kill(SWITCHES);
@@ -115,11 +118,18 @@ class KnownAgentBugsIT {
       parts.agents().revive(List.of("s1"));
       boolean obeyed = thief.obeyed.completeOnTimeout(false, 30, TimeUnit.SECONDS).join();
 
-      KnownBug.mayShow(
-          "K12", "obeys the thief", () -> assertThat(obeyed).as("s1 obeys the thief").isFalse());
+      assertThat(obeyed).as("s1 obeys the thief").isFalse();
     } finally {
       honest.forEach(Pid::resume);
       server.shutdownNow();
+    }
+  }
+
+  private boolean isOnTheDiskOfS1(String serial) {
+    try (Stream<Path> files = Files.list(lab.site.dir().agentDisks().resolve("s1/revoked"))) {
+      return files.anyMatch(file -> file.toString().contains(serial));
+    } catch (IOException notYet) {
+      return false;
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.hitless.protocol.OrderPieces;
 import dev.hitless.protocol.RelayHeader;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Relay;
@@ -91,9 +92,17 @@ final class Call {
     return controller;
   }
 
+  /** Of the controller that was dialled, once the stream is ready. */
+  SerialNumber certificate() {
+    return SerialNumber.ofPeer(session());
+  }
+
   private String certifiedName() {
-    SSLSession session = grpc.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
-    return Identity.ofPeer(Objects.requireNonNull(session)).orElseThrow().name();
+    return Identity.ofPeer(session()).orElseThrow().name();
+  }
+
+  private SSLSession session() {
+    return Objects.requireNonNull(grpc.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
   }
 
   ManagedChannel channel() {

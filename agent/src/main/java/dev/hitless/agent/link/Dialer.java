@@ -1,5 +1,6 @@
 package dev.hitless.agent.link;
 
+import dev.hitless.agent.disk.RevokedFolder;
 import dev.hitless.policy.SwitchId;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
@@ -8,9 +9,20 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 
-/** What one agent's links have in common: its certificate, its thread and the process's pacing. */
-public record Dialer(SwitchId id, SslContext tls, EventLoop loop, Redialer redialer, Names names) {
+/**
+ * What one agent's links have in common: its certificate, whom it refuses, its threads and the
+ * process's pacing.
+ */
+public record Dialer(
+    SwitchId id,
+    SslContext tls,
+    EventLoop loop,
+    Redialer redialer,
+    Names names,
+    RevokedFolder revoked,
+    Executor disk) {
   private static final int MOST_MESSAGE_BYTES = 64 << 20;
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int CONNECT_TIMEOUT_MS = 1_000;

@@ -1,6 +1,7 @@
 package dev.hitless.agent.link;
 
 import dev.hitless.agent.core.Event;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Reports;
 import io.grpc.ConnectivityState;
@@ -11,6 +12,7 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,9 @@ final class Link implements Call.Listener {
   private final long madeNanos = System.nanoTime();
   private boolean hasWorked;
   private String complaint = "";
+  private @Nullable SerialNumber certificate;
+  private @Nullable SerialNumber lastRefused;
+  private List<ControllerAddress> named = List.of();
 
   Link(ControllerAddress address, Dialer dialer, Links owner) {
     this.address = address;
@@ -61,6 +66,43 @@ final class Link implements Call.Listener {
 
   Optional<Call> inUse() {
     return Optional.ofNullable(current);
+  }
+
+  /** The controllers that the stream in use has named last. Empty if it has named none. */
+  List<ControllerAddress> named() {
+    return current == null ? List.of() : named;
+  }
+
+  void setNamed(List<ControllerAddress> addresses) {
+    named = addresses;
+  }
+
+  ControllerAddress address() {
+    return address;
+  }
+
+  /** The core is told at once, so that it drops the orders that wait. */
+  void endIfRevoked() {
+    if (current != null && certificate != null && refuses(certificate)) {
+      current.hangUp();
+      current = null;
+      owner.emit(new Event.StreamEnded(stream));
+    }
+  }
+
+  private boolean refuses(SerialNumber serial) {
+    if (!dialer.revoked().contains(serial)) {
+      return false;
+    }
+    if (!serial.equals(lastRefused)) {
+      lastRefused = serial;
+      log.warn(
+          "{} refuses controller {}, whose certificate {} is revoked",
+          dialer.id(),
+          address,
+          serial);
+    }
+    return true;
   }
 
   void dial() {
@@ -112,6 +154,10 @@ final class Link implements Call.Listener {
 
   @Override
   public void onReady(Call call) {
+    if (refuses(call.certificate())) {
+      call.hangUp();
+      return;
+    }
     dialing = null;
     if (isHealthy()) {
       call.hangUp();
@@ -122,6 +168,8 @@ final class Link implements Call.Listener {
       owner.emit(new Event.StreamEnded(stream));
     }
     current = call;
+    certificate = call.certificate();
+    named = List.of();
     heard = false;
     call.sendSignOfLife(Reports.getDefaultInstance());
     stream = owner.open(call.controller());
@@ -135,8 +183,11 @@ final class Link implements Call.Listener {
       hasWorked = true;
       dialer.redialer().reached(address);
     }
+    if (orders.hasRevoked() && certificate != null) {
+      owner.onRevoked(orders.getRevoked(), certificate);
+    }
     if (orders.getControllersCount() > 0) {
-      owner.follow(orders.getControllersList());
+      owner.follow(this, orders.getControllersList());
     }
     if (orders.getOffersCount() > 0 && current != null) {
       owner.onOffer(current, orders.getOffersList());

@@ -3,13 +3,17 @@ package dev.hitless.agent.link;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.RelayChoice;
 import dev.hitless.agent.core.StallDetector;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
+import dev.hitless.wire.agent.Revoked;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -156,7 +161,7 @@ public final class Links implements AutoCloseable {
         dialer.loop(), () -> (int) links.values().stream().filter(Link::isMissing).count());
   }
 
-  /** Those given at the start, or the last that a controller named. */
+  /** Those given at the start, as the controllers' lists have changed them. */
   public Controllers controllers() {
     return controllers;
   }
@@ -185,22 +190,61 @@ public final class Links implements AutoCloseable {
     return core.apply(event);
   }
 
-  void follow(List<String> named) {
+  /**
+   * What a controller says of its own certificate doesn't count. A thief wouldn't say it, and one
+   * that has been reinstated may not know yet.
+   */
+  void onRevoked(Revoked list, SerialNumber from) {
+    if (beat.isCancelled()) {
+      return;
+    }
+    Set<SerialNumber> serials =
+        list.getSerialsList().stream()
+            .map(each -> new SerialNumber(new BigInteger(1, each.toByteArray())))
+            .filter(each -> !each.equals(from))
+            .collect(Collectors.toSet());
+    dialer.revoked().learn(list.getRevision(), serials, list.getWhole(), dialer.disk());
+    links.values().forEach(Link::endIfRevoked);
+    relays.forEach(RelayedLink::endIfRevoked);
+  }
+
+  void follow(Link from, List<String> named) {
     if (controllers.pinned() || beat.isCancelled()) {
       return;
     }
     try {
-      var addresses = named.stream().limit(MOST_CONTROLLERS).map(ControllerAddress::parse).toList();
-      controllers = new Controllers(addresses, false);
+      from.setNamed(named.stream().limit(MOST_CONTROLLERS).map(ControllerAddress::parse).toList());
     } catch (IllegalArgumentException e) {
       log.warn("{} ignores a list of controllers: {}", dialer.id(), e.getMessage());
+      return;
     }
-    for (ControllerAddress address : List.copyOf(links.keySet())) {
-      if (!controllers.addresses().contains(address)) {
-        Optional.ofNullable(links.remove(address)).ifPresent(Link::close);
-      }
-    }
+    List<ControllerAddress> listed = from.named();
+    List<ControllerAddress> left =
+        links.keySet().stream().filter(each -> hasLeft(each, from)).toList();
+    left.forEach(address -> Optional.ofNullable(links.remove(address)).ifPresent(Link::close));
+    controllers =
+        new Controllers(
+            Stream.concat(links.keySet().stream(), listed.stream())
+                .distinct()
+                .limit(2 * MOST_CONTROLLERS)
+                .toList(),
+            false);
     dialMissing();
+  }
+
+  /**
+   * It takes that controller's own word, or two others'. A stolen one could otherwise keep the
+   * agent from those that would tell it of the revocation.
+   */
+  private boolean hasLeft(ControllerAddress address, Link from) {
+    long witnesses =
+        links.values().stream()
+            .filter(link -> !link.named().isEmpty() && !link.named().contains(address))
+            .flatMap(link -> link.inUse().stream())
+            .map(Call::controller)
+            .distinct()
+            .count();
+    return !from.named().contains(address) && (address.equals(from.address()) || witnesses > 1);
   }
 
   private void dialMissing() {

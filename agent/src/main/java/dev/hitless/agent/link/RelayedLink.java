@@ -1,6 +1,7 @@
 package dev.hitless.agent.link;
 
 import dev.hitless.agent.core.Event;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Orders;
 import io.grpc.Status;
 import java.time.Duration;
@@ -21,6 +22,7 @@ final class RelayedLink implements Call.Listener {
 
   private final String controller;
   private final String via;
+  private final SerialNumber viaCertificate;
   private final Dialer dialer;
   private final Links owner;
   private final Call call;
@@ -34,6 +36,7 @@ final class RelayedLink implements Call.Listener {
     this.dialer = dialer;
     this.owner = owner;
     via = through.controller();
+    viaCertificate = through.certificate();
     call = through.relayTo(controller, this);
   }
 
@@ -97,6 +100,12 @@ final class RelayedLink implements Call.Listener {
   @Override
   public void onEnded(Call over, Status status) {
     close();
+  }
+
+  void endIfRevoked() {
+    if (dialer.revoked().contains(viaCertificate)) {
+      close();
+    }
   }
 
   boolean isEnded() {

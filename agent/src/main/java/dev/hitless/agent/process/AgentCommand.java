@@ -2,6 +2,7 @@ package dev.hitless.agent.process;
 
 import dev.hitless.agent.device.SwitchAddress;
 import dev.hitless.agent.disk.FenceFile;
+import dev.hitless.agent.disk.RevokedFolder;
 import dev.hitless.agent.disk.Witness;
 import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.agent.link.Controllers;
@@ -80,7 +81,8 @@ public final class AgentCommand implements Callable<Integer> {
       names = "--data-dir",
       required = true,
       paramLabel = "DIR",
-      description = "Keeps each switch's epoch, in a folder named after it.")
+      description =
+          "Keeps each switch's epoch and the revoked certificates, in a folder named after it.")
   private Path dataDir;
 
   @Option(
@@ -173,6 +175,7 @@ public final class AgentCommand implements Callable<Integer> {
         new SwitchAddress(id, Endpoint.parse(openflow), Optional.ofNullable(ovsRunDirs.get(name))),
         new Controllers(addresses.stream().map(ControllerAddress::parse).toList(), own != null),
         Credentials.load(certificates, Identity.agent(name)).forDialingControllers(),
-        new FenceFile(dataDir.resolve(name)));
+        new FenceFile(dataDir.resolve(name)),
+        new RevokedFolder(dataDir.resolve(name).resolve("revoked")));
   }
 }

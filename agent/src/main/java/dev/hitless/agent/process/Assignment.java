@@ -2,21 +2,27 @@ package dev.hitless.agent.process;
 
 import dev.hitless.agent.device.SwitchAddress;
 import dev.hitless.agent.disk.FenceFile;
+import dev.hitless.agent.disk.RevokedFolder;
 import dev.hitless.agent.link.Controllers;
 import dev.hitless.policy.SwitchId;
 import io.netty.handler.ssl.SslContext;
 
 /** All that the agent of one switch is given. */
-record Assignment(SwitchAddress address, Controllers controllers, SslContext tls, FenceFile fence) {
+record Assignment(
+    SwitchAddress address,
+    Controllers controllers,
+    SslContext tls,
+    FenceFile fence,
+    RevokedFolder revoked) {
   SwitchId id() {
     return address.id();
   }
 
   Assignment forAnotherAgent() {
-    return new Assignment(address, controllers, tls, fence.forAnotherAgent());
+    return new Assignment(address, controllers, tls, fence.forAnotherAgent(), revoked);
   }
 
   Assignment with(Controllers others) {
-    return new Assignment(address, others, tls, fence);
+    return new Assignment(address, others, tls, fence, revoked);
   }
 }

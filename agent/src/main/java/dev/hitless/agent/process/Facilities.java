@@ -12,7 +12,8 @@ import java.util.concurrent.Executor;
 /**
  * What the agents of one process share.
  *
- * @param disk runs the calls that wait for the disk. Each agent has one under way at most
+ * @param disk runs the calls that wait for the disk. Each agent has one under way at most for its
+ *     fence, and one for revocations
  * @param rehearsed completes after the {@link Rehearsal}
  */
 record Facilities(

@@ -82,7 +82,9 @@ final class Session {
             assignment.tls(),
             facilities.linkLoops().next(),
             facilities.redialer(),
-            facilities.names());
+            facilities.names(),
+            assignment.revoked(),
+            facilities.disk());
     links =
         new Links(
             dialer,

@@ -11,7 +11,9 @@ import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
+import io.grpc.Attributes;
 import io.grpc.Server;
+import io.grpc.ServerTransportFilter;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -26,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -35,14 +38,24 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
   private final Set<Peer> open = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final Consumer<Peer> onHello;
+  private final AtomicInteger connections = new AtomicInteger();
 
-  FakeController(Path certificates, int port, Consumer<Peer> onHello) throws IOException {
+  FakeController(Path certificates, String name, int port, Consumer<Peer> onHello)
+      throws IOException {
     this.onHello = onHello;
-    var credentials = Credentials.load(certificates, Identity.controller("c1"));
+    var credentials = Credentials.load(certificates, Identity.controller(name));
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", port))
             .sslContext(credentials.forAccepting(Identity.Kind.AGENT))
             .directExecutor()
+            .addTransportFilter(
+                new ServerTransportFilter() {
+                  @Override
+                  public Attributes transportReady(Attributes attributes) {
+                    connections.incrementAndGet();
+                    return attributes;
+                  }
+                })
             .addService(this)
             .build()
             .start();
@@ -51,6 +64,10 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
         0,
         500,
         TimeUnit.MILLISECONDS);
+  }
+
+  int connections() {
+    return connections.get();
   }
 
   ControllerAddress address() {

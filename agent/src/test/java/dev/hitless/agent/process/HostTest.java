@@ -12,6 +12,7 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.agent.device.Device;
 import dev.hitless.agent.device.SwitchAddress;
 import dev.hitless.agent.disk.FenceFile;
+import dev.hitless.agent.disk.RevokedFolder;
 import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.agent.link.Controllers;
 import dev.hitless.agent.link.Dialer;
@@ -223,7 +224,9 @@ class HostTest {
                 tls,
                 loops.next(),
                 new Redialer(loops, 1),
-                new Names(InetAddress::getByName)),
+                new Names(InetAddress::getByName),
+                new RevokedFolder(folder),
+                Runnable::run),
             new Controllers(List.of(site.controller.address()), true),
             event -> CompletableFuture.runAsync(() -> events.add(event), Runnable::run),
             () -> 0);
@@ -254,7 +257,14 @@ class HostTest {
     var events = new LinkedBlockingQueue<Event>();
     var links =
         new Links(
-            new Dialer(Site.ID, tls, loops.next(), new Redialer(loops, 1), new Names(answersOnce)),
+            new Dialer(
+                Site.ID,
+                tls,
+                loops.next(),
+                new Redialer(loops, 1),
+                new Names(answersOnce),
+                new RevokedFolder(folder),
+                Runnable::run),
             new Controllers(List.of(new ControllerAddress("far", 7101), near), true),
             event -> CompletableFuture.runAsync(() -> events.add(event), Runnable::run),
             System::nanoTime);

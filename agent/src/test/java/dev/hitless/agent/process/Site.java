@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.device.SwitchAddress;
 import dev.hitless.agent.disk.FenceFile;
+import dev.hitless.agent.disk.RevokedFolder;
 import dev.hitless.agent.disk.Witness;
 import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.agent.link.Controllers;
@@ -47,7 +48,7 @@ final class Site implements AutoCloseable {
   }
 
   FakeController newController(int port) throws IOException {
-    return own(new FakeController(folder, port, greeted::add));
+    return own(new FakeController(folder, "c1", port, greeted::add));
   }
 
   Host startAgent(Endpoint openflow) {
@@ -75,7 +76,8 @@ final class Site implements AutoCloseable {
         new SwitchAddress(id, openflow, Optional.empty()),
         new Controllers(controllers, false),
         Credentials.load(folder, Identity.agent(ID.value())).forDialingControllers(),
-        new FenceFile(folder.resolve("disk")));
+        new FenceFile(folder.resolve("disk")),
+        new RevokedFolder(folder.resolve("disk/revoked")));
   }
 
   private Host start(List<Assignment> assignments) {

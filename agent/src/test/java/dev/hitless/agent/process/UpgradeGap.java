@@ -63,7 +63,7 @@ final class UpgradeGap {
     authority.issueController("c1", List.of());
     authority.issueAgents(ids);
     try (var switches = new SwitchProcess(6);
-        var controller = new FakeController(dir, 0, this::greet);
+        var controller = new FakeController(dir, "c1", 0, this::greet);
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       ids.forEach(id -> switches.execute(new Command.AddSwitch(id, CAPACITY, endpoint(id))).join());
       Process old = launch(0, controller);

@@ -64,6 +64,7 @@ public final class AgentLink implements StreamObserver<BytesValue> {
   private volatile String release = "";
   private volatile Map<String, String> relays = Map.of();
   private volatile long signSentNanos = System.nanoTime();
+  private RevocationNews told = RevocationNews.NONE;
   private boolean claimed;
   private boolean greeted;
   private boolean ended;
@@ -250,7 +251,17 @@ public final class AgentLink implements StreamObserver<BytesValue> {
     release = "%.40s".formatted(report.getHello().getRelease());
     if (!claimed) {
       claimed = true;
+      tellOfRevocations();
       port.announceTo(this);
+    }
+  }
+
+  /** The controller that relays a stream tells the agent itself. */
+  private void tellOfRevocations() {
+    RevocationNews news = port.revoked();
+    if (!isRelayed()) {
+      news.since(told).ifPresent(this::send);
+      told = news;
     }
   }
 
@@ -259,6 +270,7 @@ public final class AgentLink implements StreamObserver<BytesValue> {
     if (inflow.checkSilence() > MOST_SILENT_CHECKS) {
       end(Status.DEADLINE_EXCEEDED.withDescription("the agent has fallen silent"));
     } else {
+      tellOfRevocations();
       sendSignOfLife();
     }
   }

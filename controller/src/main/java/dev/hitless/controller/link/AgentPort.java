@@ -61,6 +61,7 @@ public final class AgentPort implements AutoCloseable {
   private volatile List<String> controllers = List.of();
   private volatile @Nullable MembersPort port;
   private volatile Orders signOfLife = Orders.getDefaultInstance();
+  private volatile RevocationNews revoked = RevocationNews.NONE;
   private long checkedParts;
 
   // Confined to the deciding thread.
@@ -109,6 +110,19 @@ public final class AgentPort implements AutoCloseable {
         Orders.newBuilder()
             .addAllOffers(reachable.stream().map(ControllerId::value).toList())
             .build();
+  }
+
+  /**
+   * Has each agent told which certificates are revoked, at its next check. On the deciding thread.
+   *
+   * @param whole false if the ledger may have lost revocations, which agents then keep
+   */
+  public void shareRevocations(boolean whole) {
+    revoked = revoked.next(revocations.list(), whole);
+  }
+
+  RevocationNews revoked() {
+    return revoked;
   }
 
   boolean allowsClaim(SwitchId switchId) {

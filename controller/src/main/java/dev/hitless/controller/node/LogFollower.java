@@ -5,6 +5,7 @@ import dev.hitless.controller.access.RevokedCertificates;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.decider.Decider;
 import dev.hitless.controller.event.Event;
+import dev.hitless.controller.link.AgentPort;
 import dev.hitless.controller.reach.QuarantineText;
 import dev.hitless.controller.service.Health;
 import dev.hitless.ledger.log.ReplicatedState;
@@ -27,15 +28,23 @@ final class LogFollower implements ReplicatedState {
   private final Decider decider;
   private final Tokens tokens;
   private final Revocations revocations;
+  private final AgentPort agents;
   private final Health health;
   private final Logger logger;
   private final CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
   private volatile ClusterId cluster = ClusterId.NONE;
   private boolean isCaughtUp;
   private long adminRevision;
+  private int level;
 
   LogFollower(
-      Decider decider, Tokens tokens, Revocations revocations, Health health, Logger logger) {
+      Decider decider,
+      Tokens tokens,
+      Revocations revocations,
+      AgentPort agents,
+      Health health,
+      Logger logger) {
+    this.agents = agents;
     this.revocations = revocations;
     this.decider = decider;
     this.tokens = tokens;
@@ -60,7 +69,8 @@ final class LogFollower implements ReplicatedState {
     decider.deliver(new Event.Recorded(UnsafeByteOperations.unsafeWrap(record)));
     cluster = decider.core().ledger().clusterId();
     health.setLevel(decider.core().ledger().ownership().level());
-    if (decider.core().ledger().adminRevision() != adminRevision) {
+    if (decider.core().ledger().adminRevision() != adminRevision
+        || decider.core().ledger().ownership().level() != level) {
       followSettings();
     }
   }
@@ -98,11 +108,15 @@ final class LogFollower implements ReplicatedState {
   private void followSettings() {
     Ledger ledger = decider.core().ledger();
     adminRevision = ledger.adminRevision();
+    level = ledger.ownership().level();
     var revoked =
         new RevocationList(adminRevision, RevokedCertificates.serialsIn(ledger.settings()));
     revocations.consider(revoked);
     if (isCaughtUp) {
       revocations.follow(revoked);
+      if (level >= FormatLevel.SECOND_RELEASE) {
+        agents.shareRevocations(!ledger.quarantines().mayHaveLostRecords());
+      }
       tokens.follow(ledger.settings());
       announce(QuarantineText.alarms(ledger.quarantines()));
     }

@@ -103,7 +103,7 @@ public final class Node implements AutoCloseable {
     var firstAdmin = new AdminToken(settings.certificates());
     var tokens = new Tokens(firstAdmin);
     var agents = new AgentPort(decider, credentials.revocations(), scrapes.meters());
-    follower = new LogFollower(decider, tokens, credentials.revocations(), health, logger);
+    follower = new LogFollower(decider, tokens, credentials.revocations(), agents, health, logger);
     newcomerPorts =
         new NewcomerPorts(credentials, settings.listening().peers(), settings.listening().agents());
     Path backups = settings.dataDirectory().resolve("backups");

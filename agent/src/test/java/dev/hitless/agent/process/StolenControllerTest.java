@@ -1,0 +1,211 @@
+package dev.hitless.agent.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.hitless.agent.core.Event;
+import dev.hitless.agent.disk.RevokedFolder;
+import dev.hitless.agent.link.ControllerAddress;
+import dev.hitless.agent.link.Controllers;
+import dev.hitless.agent.link.Dialer;
+import dev.hitless.agent.link.Links;
+import dev.hitless.agent.link.Names;
+import dev.hitless.agent.link.Redialer;
+import dev.hitless.agent.process.FakeController.Peer;
+import dev.hitless.knownbug.KnownBug;
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.trust.Authority;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
+import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.Revoked;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The machine of c3 is stolen, and the agent's flags name it. */
+@Timeout(300)
+class StolenControllerTest {
+  private static final List<String> NAMES = List.of("c1", "c2", "c3");
+
+  private final Path folder;
+  private final Site site;
+  private final EventLoopGroup loops = Endpoint.newLoops(1, "links");
+  private final Map<String, FakeController> controllers = new ConcurrentHashMap<>();
+  private final Map<String, BlockingQueue<Peer>> greeted = new ConcurrentHashMap<>();
+  private final BlockingQueue<Event.Received> received = new LinkedBlockingQueue<>();
+  private final SerialNumber stolen;
+
+  StolenControllerTest(@TempDir Path folder) throws IOException {
+    this.folder = folder;
+    site = new Site(folder);
+    site.own(loops::shutdownGracefully);
+    for (String name : NAMES) {
+      Authority.in(folder).issueController(name, List.of());
+      var hellos = new LinkedBlockingQueue<Peer>();
+      greeted.put(name, hellos);
+      controllers.put(name, site.own(new FakeController(folder, name, 0, hellos::add)));
+    }
+    stolen = SerialNumber.read(folder.resolve("c3.pem"));
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    site.close();
+  }
+
+  @Test
+  void itLosesItsStreamAndGetsNoneFromTheNextAgentUntilItIsReinstated() throws Exception {
+    Links first = startAgent();
+    Peer thief = next("c3");
+    tell(next("c1"), revoked(7, stolen));
+    thief.ended.get(1, TimeUnit.MINUTES);
+    first.close();
+
+    int dialled = controller("c3").connections();
+    startAgent();
+    await().atMost(Site.PATIENCE).until(() -> controller("c3").connections() > dialled + 2);
+    assertThat(hellosAt("c3")).isEmpty();
+
+    tell(next("c1"), revoked(8));
+    next("c3");
+    assertThat(disk().contains(stolen)).isFalse();
+  }
+
+  /**
+   * It was down at the revocation, or has lost its disk, and no true controller has spoken since.
+   */
+  @Test
+  void anAgentThatWasNeverToldTakesNoOrderFromIt() throws Exception {
+    startAgent();
+    Peer thief = hellosAt("c3").poll(2, TimeUnit.MINUTES);
+
+    KnownBug.shows(
+        "K12", "greets the thief", () -> assertThat(thief).as("it greets the thief").isNull());
+  }
+
+  @Test
+  void itCannotOutbidItsRevocationInAdvance() throws Exception {
+    startAgent();
+    Peer thief = next("c3");
+    tell(thief, revoked(Long.MAX_VALUE));
+    tell(next("c1"), revoked(7, stolen));
+
+    thief.ended.get(1, TimeUnit.MINUTES);
+  }
+
+  @Test
+  void neitherALaggingListNorOneThatMayLackSomeReinstatesIt() {
+    RevokedFolder revoked = disk();
+    revoked.learn(7, Set.of(stolen), true, Runnable::run);
+    revoked.learn(6, Set.of(), true, Runnable::run);
+    revoked.learn(9, Set.of(), false, Runnable::run);
+
+    assertThat(disk().contains(stolen)).isTrue();
+  }
+
+  @Test
+  void aControllerThatHasYetToHearOfItsReinstatementDoesNotShutItselfOut() throws Exception {
+    startAgent();
+    tell(next("c3"), revoked(7, stolen));
+
+    assertThat(disk().contains(stolen)).isFalse();
+  }
+
+  @Test
+  void itAloneCannotKeepTheAgentFromTheOthersButTwoOfThemCanDropIt() throws Exception {
+    Links links = startAgent();
+    tell(next("c3"), naming("c3"));
+    assertThat(links.controllers().addresses()).hasSize(3);
+
+    tell(next("c1"), naming("c1", "c2"));
+    tell(next("c2"), naming("c1", "c2"));
+    assertThat(links.controllers().addresses()).containsExactly(address("c1"), address("c2"));
+  }
+
+  private RevokedFolder disk() {
+    return new RevokedFolder(folder.resolve("disk/revoked"));
+  }
+
+  /** Its core says hello on every stream. */
+  private Links startAgent() {
+    var tls = Credentials.load(folder, Identity.agent(Site.ID.value())).forDialingControllers();
+    var hello = Report.newBuilder().setHello(Hello.getDefaultInstance()).build();
+    var links = new CompletableFuture<Links>();
+    links.complete(
+        new Links(
+            new Dialer(
+                Site.ID,
+                tls,
+                loops.next(),
+                new Redialer(loops, 100),
+                new Names(InetAddress::getByName),
+                disk(),
+                Runnable::run),
+            new Controllers(NAMES.stream().map(this::address).toList(), false),
+            event -> {
+              if (event instanceof Event.StreamOpened opened) {
+                links.join().send(opened.stream(), List.of(hello));
+              } else if (event instanceof Event.Received orders) {
+                received.add(orders);
+              }
+              return CompletableFuture.completedFuture(null);
+            },
+            System::nanoTime));
+    return site.own(links.join());
+  }
+
+  private FakeController controller(String name) {
+    return Objects.requireNonNull(controllers.get(name));
+  }
+
+  private BlockingQueue<Peer> hellosAt(String name) {
+    return Objects.requireNonNull(greeted.get(name));
+  }
+
+  private ControllerAddress address(String name) {
+    return controller(name).address();
+  }
+
+  private Peer next(String name) throws InterruptedException {
+    return hellosAt(name).take();
+  }
+
+  /** Returns once the agent has dealt with it. */
+  private void tell(Peer from, Orders.Builder news) throws InterruptedException {
+    from.send(news.addOrders(Order.getDefaultInstance()).build());
+    received.take();
+  }
+
+  private Orders.Builder naming(String... names) {
+    var orders = Orders.newBuilder();
+    List.of(names).forEach(name -> orders.addControllers(address(name).toString()));
+    return orders;
+  }
+
+  private static Orders.Builder revoked(long revision, SerialNumber... serials) {
+    var list = Revoked.newBuilder().setRevision(revision).setWhole(true);
+    List.of(serials)
+        .forEach(each -> list.addSerials(ByteString.copyFrom(each.value().toByteArray())));
+    return Orders.newBuilder().setRevoked(list);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.hitless.controller.link;
+
+import com.google.protobuf.ByteString;
+import dev.hitless.trust.RevocationList;
+import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Revoked;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One state of the list of revoked certificates, as agents are told of it. Thousands may be revoked
+ * one after another, so an agent that has the state before gets only what was added.
+ */
+final class RevocationNews {
+  static final RevocationNews NONE =
+      new RevocationNews(0, Set.of(), false, Optional.empty(), Optional.empty());
+
+  private final long number;
+  private final Set<SerialNumber> serials;
+  private final boolean whole;
+  private final Optional<Orders> all;
+  private final Optional<Orders> added;
+
+  private RevocationNews(
+      long number,
+      Set<SerialNumber> serials,
+      boolean whole,
+      Optional<Orders> all,
+      Optional<Orders> added) {
+    this.number = number;
+    this.serials = serials;
+    this.whole = whole;
+    this.all = all;
+    this.added = added;
+  }
+
+  /** This one, if nothing has changed. */
+  RevocationNews next(RevocationList list, boolean isWhole) {
+    if (isWhole == whole && list.serials().equals(serials)) {
+      return this;
+    }
+    boolean onlyAdds = isWhole == whole && list.serials().containsAll(serials);
+    return new RevocationNews(
+        number + 1,
+        list.serials(),
+        isWhole,
+        Optional.of(orders(list, Set.of(), isWhole)),
+        onlyAdds ? Optional.of(orders(list, serials, false)) : Optional.empty());
+  }
+
+  /** For an agent that was last told of that one. */
+  Optional<Orders> since(RevocationNews told) {
+    if (told.number == number) {
+      return Optional.empty();
+    }
+    return told.number + 1 == number ? added.or(() -> all) : all;
+  }
+
+  private static Orders orders(RevocationList list, Set<SerialNumber> known, boolean whole) {
+    var revoked = Revoked.newBuilder().setRevision(list.revision()).setWhole(whole);
+    list.serials().stream()
+        .filter(each -> !known.contains(each))
+        .forEach(each -> revoked.addSerials(ByteString.copyFrom(each.value().toByteArray())));
+    return Orders.newBuilder().setRevoked(revoked).build();
+  }
+}
