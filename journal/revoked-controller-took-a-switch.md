@@ -14,7 +14,8 @@ the thief from its flags, dropped the others on the thief's word, and wrote the 
 - An address is dropped only on its own word or on that of two others, so one thief can't keep an agent from hearing of the revocation.
 - What a controller says of its own certificate is ignored, since one that was reinstated may still be catching up.
 
-**Tests.** `StolenControllerTest`, `AgentsHearOfRevocationsTest`, and `KnownAgentBugsIT` with real processes. RESULTS
+**Tests.** `StolenControllerTest`, `AgentsHearOfRevocationsTest`, and `KnownAgentBugsIT` with real processes. With the refusal and the second witness taken out, three of the first one's six fail.
+In the review's script the thief now writes nothing, and the true cluster's next commit is `IN_FORCE`.
 
 **Cost.** Each new stream carries the list, 19 bytes for each certificate. Each revocation is a message, an empty file and two syncs on every switch. Neither was measured at full size. An agent of a cluster that has shrunk to
 one controller goes on dialling those that left. A thief can make agents refuse the true controllers until those get new certificates.
