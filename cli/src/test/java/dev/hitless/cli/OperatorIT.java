@@ -186,6 +186,16 @@ class OperatorIT {
   }
 
   @Test
+  void repeatedCommitPromisesNoRollbackOnceItsWindowHasEnded() throws IOException {
+    Path file = lab.write("repeated.yaml", shop("repeated", 33));
+    String apply = "apply -f " + file + " --confirm-within 1h --request-id once" + PATIENTLY;
+    lab.run(apply).succeeded();
+    lab.run("confirm repeated" + PATIENTLY).succeeded();
+
+    assertThat(lab.run(apply).exitedWith(0)).doesNotContain("rolls back at");
+  }
+
+  @Test
   void waitingCommitIsListedAndCancelled() throws IOException {
     String network = shop("stuck", 29);
     String first = "apply --timed --request-id one -f " + lab.write("stuck.yaml", network);

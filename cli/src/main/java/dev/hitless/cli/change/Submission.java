@@ -15,12 +15,13 @@ import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.GetCommitRequest;
+import dev.hitless.wire.api.GetTenantRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PhaseTime;
 import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.TenantPolicy;
 import dev.hitless.wire.api.TimeSpent;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Help.Ansi;
 /** Sends one commit, shows how far it has got while it takes, and reports the outcome. */
 final class Submission {
   private static final int PROGRESS_PERIOD_MS = 250;
+  private static final Duration READ_PATIENCE = Duration.ofSeconds(3);
   private static final String ERASE_LINE = "\r\033[K";
 
   private final OperatorCommand command;
@@ -142,12 +144,7 @@ final class Submission {
         command.print(status, () -> Words.standing(status));
         showTime(status.getTimeSpent());
         if (request.getConfirmWithinMs() > 0) {
-          Instant due = Instant.now().plusMillis(request.getConfirmWithinMs());
-          command
-              .err()
-              .printf(
-                  "It rolls back at about %s unless you run: hitless confirm %s%n",
-                  due.truncatedTo(ChronoUnit.SECONDS), request.getTenant());
+          command.err().println(whatFollows(status.getVersion()));
         }
       }
       case Outcome.Refused(Problem problem) -> {
@@ -160,6 +157,27 @@ final class Submission {
         throw new CommandFailure(
             Exit.UNKNOWN, "unknown: " + problem.getMessage() + "\n" + howToFindOut());
       }
+    }
+  }
+
+  /** The window began at the commit, which may be long before this answer, and may be over. */
+  private String whatFollows(int version) {
+    String tenant = request.getTenant();
+    var read = GetTenantRequest.newBuilder().setTenant(tenant).setPolicyOnly(true).setPageSize(1);
+    try {
+      TenantPolicy latest =
+          command.session().call(OperatorGrpc.getGetTenantMethod(), read.build(), READ_PATIENCE);
+      if (latest.getVersion() != version) {
+        return "Version %d has followed it since, and may have undone it. See: hitless history %s"
+            .formatted(latest.getVersion(), tenant);
+      }
+      return latest.hasConfirmBy()
+          ? "It rolls back at about %s unless you run: hitless confirm %s"
+              .formatted(Words.time(latest.getConfirmBy()), tenant)
+          : "No rollback is due. See: hitless history " + tenant;
+    } catch (CompletionException _) {
+      return "It rolls back unless you run: hitless confirm %s. To see when: hitless status %<s"
+          .formatted(tenant);
     }
   }
 
