@@ -146,6 +146,8 @@ a commit of this repository. Read the first two entries first.
 - [Disks from before the cluster grew started without the newer voters](old-disks-of-five.md)
 - [A stall of the ledger cancelled all repairs (S1)](repairs-forgotten.md)
 - [A version was collected while a silent switch held its packets (U1, K10)](silence-taken-for-good-news.md)
+- [A silent switch stopped commits that didn't change it, and `evict` didn't help (K14, U4)](in-the-way-of-other-commits.md)
+- [A restore closed links that were open (U9)](restore-closed-open-links.md)
 - [Eight silent edges, or one that declined its writes, stopped a tenant (C1)](pins-stopped-a-tenant.md)
 - [Stale slices waited for each other's room for ever (K25)](slices-waited-for-room.md)
 - [Old disks gave a tenant's number out twice (K2)](numbers-used-twice.md)

@@ -55,7 +55,7 @@ Seeds 1 to 3,000 of the whole simulation made 1,221 commits past a harmless left
 
 ## What stays open
 
-[Three cases](../docs/overload.md#silent-switches) still make a leftover needed.
+Three cases still made a leftover needed. [The first has been closed since, and the others have a way out](in-the-way-of-other-commits.md).
 
 - A switch that the tenant is new to has no committed row to widen. That matters only if the tenant sends packets there already.
 - A second switch can fall silent between its echo and its answer to the prepare.

@@ -7,7 +7,7 @@ import java.util.List;
  * Everything that one switch holds for one tenant: a row for each version that packets may carry,
  * and the stamp. A packet whose version has no row is dropped.
  *
- * @param rows in rising order of version, none of them empty
+ * @param rows in rising order of version, none of them empty but for {@link #dropping}
  * @param openEnded whether the last row also serves every later version; its own is then the floor
  * @param stamp given to packets that enter here, or {@link Stamp#NONE}. Only the attachments of its
  *     version's row admit packets; those of the other rows are reserved.
@@ -68,6 +68,16 @@ public record LiveSlice(List<Row> rows, boolean openEnded, Stamp stamp) {
     return rows.isEmpty()
         ? ABSENT
         : new LiveSlice(rows, !last.isEmpty(), edge ? stamps.of(committed.version()) : Stamp.NONE);
+  }
+
+  /**
+   * With an empty row before the open-ended one, so that this stamp's series goes on meeting no
+   * rule here.
+   */
+  public LiveSlice dropping(Stamp committed) {
+    var all = new ArrayList<>(rows);
+    all.add(all.size() - 1, new Row(committed.version(), Slice.EMPTY, committed.series()));
+    return new LiveSlice(all, openEnded, stamp);
   }
 
   public boolean isAbsent() {

@@ -46,7 +46,7 @@ public final class SliceWrites {
               .setVersion(row.version().value())
               .setSeries(row.series().value())
               .setDigest(row.slice().digest(key)));
-      if (!known.contains(row.slice())) {
+      if (!row.slice().isEmpty() && !known.contains(row.slice())) {
         Slice base = known.isEmpty() ? Slice.EMPTY : known.getLast();
         Edit edit = Edit.between(base, row.slice());
         write.addDerivations(
@@ -93,8 +93,9 @@ public final class SliceWrites {
     }
     var rows = new ArrayList<LiveSlice.Row>(write.getRowsCount());
     for (RowName row : write.getRowsList()) {
-      Slice slice = byDigest.get(row.getDigest());
-      if (slice == null || slice.isEmpty()) {
+      boolean drops = row.getDigest() == 0 && row.getSeries() != 0;
+      Slice slice = drops ? Slice.EMPTY : byDigest.get(row.getDigest());
+      if (slice == null || (slice.isEmpty() && !drops)) {
         return Optional.empty();
       }
       rows.add(

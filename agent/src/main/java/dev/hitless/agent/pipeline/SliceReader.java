@@ -120,7 +120,8 @@ public final class SliceReader {
     var liveRows = new ArrayList<LiveSlice.Row>(rows.size());
     for (Row row : rows) {
       Slice slice = generations.computeIfAbsent(row.bit(), _ -> generationOf(row)).slice();
-      if (Integer.bitCount(row.bit()) != 1 || slice.isEmpty()) {
+      boolean drops = row.label() == 0 && !row.series().equals(Version.NONE);
+      if (Integer.bitCount(row.bit()) != 1 || (slice.isEmpty() && !drops)) {
         return Optional.empty();
       }
       liveRows.add(new LiveSlice.Row(row.version(), slice, row.series()));

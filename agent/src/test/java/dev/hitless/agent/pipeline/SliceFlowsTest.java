@@ -104,6 +104,18 @@ class SliceFlowsTest {
   }
 
   @Test
+  void anEmptyRowHidesAFirstPrepareFromTheSeriesBeforeIt() {
+    install(settled(6, Slice.of(forward(1))).dropping(Stamp.firstOf(new Version(5))));
+
+    assertThat(ports(LINK, tagged(6, 5, 1))).isEmpty();
+    assertThat(ports(LINK, tagged(6, 1))).containsExactly(LINK);
+    assertThat(SliceReader.read(TENANT, SliceFlows.of(TENANT, placement))).contains(placement);
+
+    install(settled(6, Slice.of(forward(1))));
+    assertThat(ports(LINK, tagged(6, 1))).containsExactly(LINK);
+  }
+
+  @Test
   void aFlipChangesOneEntry() {
     Slice first = forwarding(0, 50).with(Slice.of(attachment(1, 20)));
     Slice second = first.with(forwarding(50, 1));

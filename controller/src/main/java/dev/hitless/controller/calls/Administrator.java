@@ -11,6 +11,7 @@ import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
@@ -60,7 +61,8 @@ public final class Administrator {
                 each ->
                     each.id().value().equals(change.getEvict())
                         && around.switches().reaches(each.id())
-                        && !isPinned(each.id()))) {
+                        && !isPinned(each.id())
+                        && !canBeCutOff(each.id()))) {
       reply(
           id,
           Answers.refused(
@@ -79,7 +81,9 @@ public final class Administrator {
     Ledger ledger = around.ledger();
     SwitchId id = findings.switchId();
     if (findings.revision() != ledger.surveyRevision()
-        || !(ledger.unready().contains(id) || ledger.evicted().contains(id))) {
+        || !(ledger.unready().contains(id)
+            || ledger.evicted().contains(id)
+            || ledger.cutOffs().closing().contains(id))) {
       return;
     }
     if (heardAtRevision != findings.revision()) {
@@ -96,6 +100,11 @@ public final class Administrator {
   private boolean isPinned(SwitchId id) {
     return around.ledger().unfinishedTenants().stream()
         .anyMatch(tenant -> tenant.pins().containsKey(id));
+  }
+
+  private boolean canBeCutOff(SwitchId id) {
+    return around.ledger().ownership().level() >= FormatLevel.SECOND_RELEASE
+        && around.ledger().isInTheWay(id);
   }
 
   public void onStartedByForce() {
@@ -136,6 +145,7 @@ public final class Administrator {
       nextSurveyMs = around.nowMs() + RESURVEY_MS;
       around.ledger().unready().forEach(around.switches()::surveyAgain);
       around.ledger().evicted().forEach(around.switches()::surveyAgain);
+      around.ledger().cutOffs().closing().forEach(around.switches()::surveyAgain);
     }
   }
 
@@ -174,7 +184,10 @@ public final class Administrator {
 
   private Acceptance acceptance() {
     return new Acceptance(
-        around.ledger(), around.switches().hellos(), around.tuning().restoreMargin());
+        around.ledger(),
+        around.switches().hellos(),
+        around.switches()::isUnsurveyed,
+        around.tuning().restoreMargin());
   }
 
   private void refuseFirst(String why) {

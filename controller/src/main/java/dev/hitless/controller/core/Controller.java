@@ -279,7 +279,8 @@ public final class Controller {
 
   /** The switches of the fabric that a restore would have to go on without. */
   public List<SwitchId> unheardSwitches() {
-    return new Acceptance(ledger(), switches.hellos(), restoreMargin).unheard();
+    return new Acceptance(ledger(), switches.hellos(), switches::isUnsurveyed, restoreMargin)
+        .unheard();
   }
 
   /** The switches that may have seen commits which this controller's ledger started without. */

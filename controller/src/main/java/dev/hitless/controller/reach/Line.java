@@ -30,6 +30,9 @@ final class Line {
   Epoch surveyedEpoch = Epoch.NONE;
   long surveyedRevision;
 
+  /** If so, its links may no longer be as its hello says. */
+  boolean everSurveyed;
+
   Line(StreamId stream, SwitchId switchId) {
     this.stream = stream;
     this.switchId = switchId;

@@ -143,6 +143,7 @@ public final class Surveys {
     }
     line.surveyedEpoch = epoch;
     line.surveyedRevision = revision;
+    line.everSurveyed = true;
     due.remove(line);
     surveyedMs.putLast(line, lastFlushMs);
     Survey.Builder survey = orderFor(ledger, line.switchId);

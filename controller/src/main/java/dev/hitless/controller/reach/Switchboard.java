@@ -108,6 +108,12 @@ public final class Switchboard {
     return hellos;
   }
 
+  /** Whether its agent is connected, and this controller has told it nothing since its hello. */
+  public boolean isUnsurveyed(SwitchId switchId) {
+    Line line = lines.get(switchId);
+    return line != null && !line.everSurveyed;
+  }
+
   public int upCount() {
     int between = (int) upgrades.switches().stream().filter(id -> isUp(id) && !reaches(id)).count();
     return reachableCount() + between;

@@ -6,6 +6,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.ledger.AcceptLedger;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -83,14 +85,17 @@ public final class Acceptance {
 
   private final Ledger ledger;
   private final Map<SwitchId, Hello> hellos;
+  private final Predicate<SwitchId> isUnsurveyed;
   private final int margin;
   private final Seen recorded;
   private final Seen limit;
   private final SortedMap<SwitchId, Seen> heard = new TreeMap<>();
 
-  public Acceptance(Ledger ledger, Map<SwitchId, Hello> hellos, int margin) {
+  public Acceptance(
+      Ledger ledger, Map<SwitchId, Hello> hellos, Predicate<SwitchId> isUnsurveyed, int margin) {
     this.ledger = ledger;
     this.hellos = hellos;
+    this.isUnsurveyed = isUnsurveyed;
     this.margin = margin;
     recorded = seenBy(ledger);
     limit = recorded.afterRestores(MAX_MARGINS_AHEAD, margin);
@@ -188,14 +193,39 @@ public final class Acceptance {
 
   /**
    * Whether a neighbour has closed a link that this switch has open. A lost restore had then left
-   * it out, and its open rows would serve the packets of that restore's versions.
+   * it out, or a lost eviction cut it off, and its open rows would serve packets that they must
+   * not.
    */
-  private boolean isShutOut(Fabric.Switch candidate) {
+  private boolean isShutOut(Fabric.Switch candidate, boolean afterLostRestore) {
     Hello own = hellos.get(candidate.id());
     return own != null
         && own.getLinkPortsList().stream()
             .flatMap(port -> Stream.ofNullable(candidate.links().get(port)))
-            .anyMatch(link -> isClosed(link.peer()));
+            .map(Fabric.LinkEnd::peer)
+            .anyMatch(peer -> isClosed(peer) && (afterLostRestore || isAsItSaid(peer.switchId())));
+  }
+
+  /**
+   * Whether only its quarantine distrusts it, and the hold came before any neighbour heard of that.
+   * Trusting it then opens no link, and lets no packet get where it can't get now.
+   */
+  private boolean isStillLinked(Quarantine quarantine, List<String> without) {
+    var id = new SwitchId(quarantine.getSwitch());
+    return quarantine.getReason() == Quarantine.Reason.UNKNOWN_MARK
+        && ledger.distrusts(id)
+        && !ledger.cutOffs().contains(id)
+        && isAsItSaid(id)
+        && ledger.fabric().require(id).links().values().stream()
+            .map(Fabric.LinkEnd::peer)
+            .filter(peer -> !without.contains(peer.switchId().value()))
+            .allMatch(peer -> isAsItSaid(peer.switchId()) && !isClosed(peer));
+  }
+
+  /** Whether its links are still as its hello says. A restore under way surveys by itself. */
+  private boolean isAsItSaid(SwitchId id) {
+    return ledger.ownership().level() >= FormatLevel.SECOND_RELEASE
+        && !ledger.quarantines().isRestoring()
+        && isUnsurveyed.test(id);
   }
 
   /** Blank tables have no mark, and have closed nothing. */
@@ -233,13 +263,19 @@ public final class Acceptance {
     }
     List<String> shutOut =
         ledger.fabric().switches().stream()
-            .filter(each -> lostRestores > 0 && isShutOut(each))
+            .filter(each -> isShutOut(each, lostRestores > 0))
             .map(each -> each.id().value())
+            .toList();
+    List<String> stillLinked =
+        ledger.quarantines().current().values().stream()
+            .filter(each -> isStillLinked(each, without))
+            .map(Quarantine::getSwitch)
             .toList();
     return new Skip(
         AcceptLedger.newBuilder()
             .addAllWithout(without)
             .addAllWithout(shutOut)
+            .addAllTrustedAgain(stillLinked)
             .setEpoch(target.epoch())
             .setVersion((int) target.version())
             .setTenantNumber((int) target.tenant())

@@ -167,13 +167,13 @@ final class Admission {
     List<SwitchId> switches = unreachable(tenant, edits.difference(), edits.result());
     return switches.isEmpty()
         ? Optional.empty()
-        : Optional.of(
-            new Stop(unreachableObstacle(switches, around.switches().quarantines()), switches));
+        : Optional.of(new Stop(unreachableObstacle(switches, tenant, around), switches));
   }
 
   private List<SwitchId> unreachable(Tenant tenant, Change difference, Policy result) {
     Fabric fabric = around.ledger().fabric();
-    SortedSet<SwitchId> needed = tenant.neededFor(result, difference.edits().keySet(), fabric);
+    SortedSet<SwitchId> needed =
+        around.ledger().cutOffs().awaitedFor(tenant, result, difference.edits().keySet(), fabric);
     needed.removeIf(around.switches()::isUp);
     for (SwitchId unready : around.ledger().unready()) {
       Edit edit = difference.edits().get(unready);
@@ -192,20 +192,27 @@ final class Admission {
     return List.copyOf(needed);
   }
 
-  static Obstacle unreachableObstacle(List<SwitchId> switches, QuarantineKeeper quarantines) {
+  static Obstacle unreachableObstacle(List<SwitchId> switches, Tenant tenant, Surroundings around) {
+    QuarantineKeeper quarantines = around.switches().quarantines();
+    String wayOut = WayOut.past(switches, tenant, around.ledger());
     Optional<Quarantine> quarantine =
         switches.stream().flatMap(id -> quarantines.find(id).stream()).findFirst();
     if (quarantine.isPresent()) {
       return Obstacle.passing(
           Refusal.Reason.SWITCH_UNREACHABLE,
-          "this change needs " + named(switches) + ", but " + QuarantineText.of(quarantine.get()));
+          "this change needs "
+              + named(switches)
+              + ", but "
+              + QuarantineText.of(quarantine.get())
+              + wayOut);
     }
     return Obstacle.passing(
         Refusal.Reason.SWITCH_UNREACHABLE,
         "this change needs "
             + named(switches)
             + ", which could not be reached in time. Try again later, or move the tenant off: hitless switch show "
-            + switches.getFirst());
+            + switches.getFirst()
+            + wayOut);
   }
 
   static String named(List<SwitchId> switches) {

@@ -186,13 +186,13 @@ final class Backlog {
       } else if (isDelayed(request) && timer.reached(request.lastChanceMs(place.lastWaveMs()))) {
         turnAway(request);
       } else if (timer.reached(request.deadlineMs())) {
-        refuse(record, tenant, request.id(), whyLate(request));
+        refuse(record, tenant, request.id(), whyLate(request, tenant));
       }
     }
   }
 
   /** A switch that it once waited for may be back, and is then not to blame. */
-  private Refusal whyLate(Request request) {
+  private Refusal whyLate(Request request, Tenant tenant) {
     if (request.waitingForSwitches.isEmpty()) {
       return request.waitingFor.orElseGet(
           () -> timedOut("the change did not get its turn before its deadline"));
@@ -203,7 +203,7 @@ final class Backlog {
             "the deadline passed while the change waited to hear from "
                 + Admission.named(request.waitingForSwitches)
                 + ", or for its turn after that")
-        : Admission.unreachableObstacle(silent, around.switches().quarantines()).refusal();
+        : Admission.unreachableObstacle(silent, tenant, around).refusal();
   }
 
   private static Refusal timedOut(String why) {

@@ -197,7 +197,7 @@ final class Delivery {
     List<SwitchId> unreachable =
         unprepared.stream().filter(id -> !around.switches().reaches(id)).toList();
     if (!unreachable.isEmpty()) {
-      return Admission.unreachableObstacle(unreachable, around.switches().quarantines()).refusal();
+      return Admission.unreachableObstacle(unreachable, tenant, around).refusal();
     }
     for (SwitchId id : unprepared) {
       Optional<Declined> declined = find(id).flatMap(Target::lastDecline);
@@ -212,7 +212,8 @@ final class Delivery {
                     + " declined the change until its deadline: "
                     + declined.get().getDetail()
                     + ". See: hitless switch show "
-                    + id)
+                    + id
+                    + WayOut.past(List.of(id), tenant, around.ledger()))
             .refusal();
       }
     }
@@ -222,6 +223,10 @@ final class Delivery {
                 + (unprepared.isEmpty() ? "" : " while waiting for " + Admission.named(unprepared))
                 + ". Try again with a longer timeoutMs")
         .refusal();
+  }
+
+  boolean isDeclining(SwitchId id) {
+    return find(id).flatMap(Target::lastDecline).isPresent();
   }
 
   /** The switch stamps nothing older than this. */

@@ -1,6 +1,7 @@
 package dev.hitless.controller.rollout;
 
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Echo;
@@ -9,20 +10,29 @@ import dev.hitless.wire.agent.Report;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Asks switches whether they still answer, for one tenant. A silence takes seconds to notice, and a
  * wave that continues a series can't make its leftovers harmless (rule 2). So such a wave begins
- * only on switches that have answered an echo since its commits arrived.
+ * only on switches that have just answered an echo.
  */
 final class LivenessCheck {
   /** Until then a commit that waits for the answer doesn't count as blocked. */
   private static final long OVERDUE_MS = 1_000;
 
+  /** If a commit has waited longer than this since some answer, all are asked again. */
+  private static final long FRESH_MS = 100;
+
+  /** On a slow control link or a crowded owner, some answer is always older than that. */
+  private static final int MAX_ROUNDS = 3;
+
+  private record Echoed(long sentMs, long answeredMs) {}
+
   private final Surroundings around;
   private final Timer timer;
   private final Runnable onNews;
-  private final Map<SwitchId, Long> answeredEchoSentMs = new HashMap<>();
+  private final Map<SwitchId, Echoed> echoes = new HashMap<>();
   private final Map<SwitchId, Long> awaitedSinceMs = new HashMap<>();
 
   LivenessCheck(Surroundings around, Timer timer, Runnable onNews) {
@@ -36,20 +46,36 @@ final class LivenessCheck {
     if (tenant.harmless().isEmpty() || !(judgement instanceof Admission.Go(Draft.Edits edits))) {
       return judgement;
     }
-    List<SwitchId> unheard =
-        tenant
-            .neededFor(
-                edits.result(), edits.difference().edits().keySet(), around.ledger().fabric())
-            .stream()
-            .filter(id -> answeredEchoSentMs.getOrDefault(id, Long.MIN_VALUE) < request.arrivedMs())
-            .toList();
+    Ledger ledger = around.ledger();
+    Set<SwitchId> awaited =
+        ledger
+            .cutOffs()
+            .awaitedFor(
+                tenant, edits.result(), edits.difference().edits().keySet(), ledger.fabric());
+    if (request.echoRounds < MAX_ROUNDS
+        && unheardOf(awaited, request).isEmpty()
+        && awaited.stream().anyMatch(this::isStale)) {
+      request.echoRounds++;
+      request.echoRoundMs = around.nowMs();
+    }
+    List<SwitchId> unheard = unheardOf(awaited, request);
     ask(unheard);
     List<SwitchId> overdue = unheard.stream().filter(this::isOverdue).toList();
     if (!overdue.isEmpty()) {
-      return new Admission.Stop(
-          Admission.unreachableObstacle(overdue, around.switches().quarantines()), overdue);
+      return new Admission.Stop(Admission.unreachableObstacle(overdue, tenant, around), overdue);
     }
     return unheard.isEmpty() ? judgement : new Admission.Unheard(unheard);
+  }
+
+  private List<SwitchId> unheardOf(Set<SwitchId> switches, Request request) {
+    return switches.stream()
+        .filter(
+            id -> !(echoes.get(id) instanceof Echoed echo && echo.sentMs() >= request.echoRoundMs))
+        .toList();
+  }
+
+  private boolean isStale(SwitchId id) {
+    return echoes.get(id) instanceof Echoed echo && around.nowMs() - echo.answeredMs() > FRESH_MS;
   }
 
   boolean isOverdue(SwitchId id) {
@@ -71,7 +97,7 @@ final class LivenessCheck {
                 answer -> {
                   awaitedSinceMs.remove(id);
                   if (answer.filter(Report::hasEchoed).isPresent()) {
-                    answeredEchoSentMs.put(id, sentMs);
+                    echoes.put(id, new Echoed(sentMs, around.nowMs()));
                   }
                   onNews.run();
                 });

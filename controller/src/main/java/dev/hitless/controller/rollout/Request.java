@@ -34,6 +34,11 @@ final class Request {
 
   List<SwitchId> waitingForSwitches = List.of();
 
+  /** Only an echo that was sent since then shows that a switch still answers. */
+  long echoRoundMs;
+
+  int echoRounds = 1;
+
   /** Empty for a controller's own request, which is never turned away. */
   Optional<Shares.Claim> room = Optional.empty();
 
@@ -54,6 +59,7 @@ final class Request {
     this.drafter = drafter;
     queuedSinceMs = arrivedMs;
     appealedMs = arrivedMs;
+    echoRoundMs = arrivedMs;
     delayMs = wasHeldUp(call) ? call.getTimeoutUsedMs() : 0;
   }
 

@@ -67,7 +67,8 @@ final class Rollout {
   private long lastBeginMs;
   private OptionalLong flipBeganMs = OptionalLong.empty();
   private long ownAttempt = -1;
-  private boolean alarmed;
+  private boolean alarmedOfPins;
+  private boolean alarmedOfLeftovers;
 
   /** {@code onNews} asks for {@link #advance} to be called soon. */
   Rollout(
@@ -122,6 +123,7 @@ final class Rollout {
     delivery.send();
     collector.observe(tenant);
     alarmIfPinnedFull();
+    alarmIfLeftoversStopCommits();
     if (flipBeganMs.isPresent() && delivery.inForce().equals(tenant.version())) {
       around
           .out()
@@ -273,11 +275,28 @@ final class Rollout {
 
   private void alarmIfPinnedFull() {
     boolean full = isPinnedFull();
-    if (full && !alarmed) {
+    if (full && !alarmedOfPins) {
       String why = Admission.obstacleOfPins(tenant).orElseThrow().refusal().getMessage();
       around.out().emit(new Effect.Alarm(why));
     }
-    alarmed = full;
+    alarmedOfPins = full;
+  }
+
+  /** Once, when a commit first waits for them. */
+  private void alarmIfLeftoversStopCommits() {
+    if (backlog.size() == 0
+        || around.switches().doubtsLedger()
+        || around.switches().awaitsAgents()) {
+      return;
+    }
+    List<SwitchId> stuck =
+        around.ledger().inTheWayOf(tenant).stream()
+            .filter(id -> !around.switches().isUp(id) || delivery.isDeclining(id))
+            .toList();
+    if (!stuck.isEmpty() && !alarmedOfLeftovers) {
+      around.out().emit(new Effect.Alarm(WayOut.of(stuck, tenant, around.ledger())));
+    }
+    alarmedOfLeftovers = !stuck.isEmpty();
   }
 
   private boolean isPressed() {
@@ -297,7 +316,7 @@ final class Rollout {
       record.setAbort(Abort.getDefaultInstance());
     } else if (around.ledger().missesSkip(tenant, wave.begin())) {
       record.setAbort(Abort.getDefaultInstance());
-    } else if (needed.stream().allMatch(id -> delivery.hasPrepared(id, wave))) {
+    } else if (needed.stream().allMatch(id -> isPrepared(id, wave))) {
       record.setCommit(Commit.getDefaultInstance());
     } else if (timer.reached(phaseBeganMs + YIELD_MS)
         && (wave.steps().size() > 1 || backlog.hasMoreThan(wave))
@@ -319,7 +338,14 @@ final class Rollout {
   }
 
   private List<SwitchId> unprepared(Wave wave) {
-    return needed.stream().filter(id -> !delivery.hasPrepared(id, wave)).toList();
+    return needed.stream().filter(id -> !isPrepared(id, wave)).toList();
+  }
+
+  /** Or it is a leftover that no packet can get to. Its links stay closed while it is one. */
+  private boolean isPrepared(SwitchId id, Wave wave) {
+    return delivery.hasPrepared(id, wave)
+        || (around.ledger().cutOffs().isShutOut(id, wave.result(), around.ledger().fabric())
+            && !wave.touched().contains(id));
   }
 
   private void propose(TenantRecord.Builder record) {

@@ -11,6 +11,7 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FabricPatches;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.FabricPatch;
@@ -45,6 +46,7 @@ final class Administration {
   private final Store store;
   private final Quarantines quarantines;
   private final SwitchBindings bindings;
+  private final CutOffs cutOffs;
   private long revision;
   private long fabricRevision;
   private long surveyRevision;
@@ -66,6 +68,7 @@ final class Administration {
     evicted = Tenant.idsOf(stored.getEvictedList());
     unready = Tenant.idsOf(stored.getUnreadyList());
     distrusted = Tenant.idsOf(stored.getDistrustedList());
+    cutOffs = new CutOffs(stored);
     surveyRevision = stored.getSurveyRevision();
     skippedToVersion = new Version(stored.getSkippedToVersion());
     skippedToNumber = new TenantNumber(stored.getSkippedToTenantNumber());
@@ -127,7 +130,23 @@ final class Administration {
     return quarantines;
   }
 
-  Applied apply(AdminRecord record, long timeMs, Tenants tenants) {
+  CutOffs cutOffs() {
+    return cutOffs;
+  }
+
+  Version versionAfter(Version version) {
+    return version.plus(1).max(skippedToVersion);
+  }
+
+  SortedSet<SwitchId> inTheWayOf(Tenant tenant) {
+    return cutOffs.inTheWayOf(tenant, versionAfter(tenant.version()), fabric);
+  }
+
+  boolean isInTheWay(SwitchId id, Tenants tenants) {
+    return tenants.unfinished().stream().anyMatch(tenant -> inTheWayOf(tenant).contains(id));
+  }
+
+  Applied apply(AdminRecord record, long timeMs, Tenants tenants, int level) {
     if (record.getReadRevision() != revision) {
       return new Applied.Stale();
     }
@@ -137,8 +156,8 @@ final class Administration {
     try {
       switch (record.getKindCase()) {
         case PUT_FABRIC -> obstacle = put(record.getPutFabric(), tenants);
-        case EVICT -> evicted.add(fabric.require(new SwitchId(record.getEvict())).id());
-        case SWITCHES_READY -> admit(record.getSwitchesReady());
+        case EVICT -> evict(fabric.require(new SwitchId(record.getEvict())), tenants, level);
+        case SWITCHES_READY -> admit(record.getSwitchesReady(), tenants);
         case SETTING -> put(record.getSetting());
         case QUARANTINE -> quarantine(record.getQuarantine().getSwitchesList(), tenants, timeMs);
         case RELEASE -> obstacle = release(record.getRelease());
@@ -163,10 +182,19 @@ final class Administration {
     evicted.forEach(each -> stored.addEvicted(each.value()));
     unready.forEach(each -> stored.addUnready(each.value()));
     distrusted.forEach(each -> stored.addDistrusted(each.value()));
+    cutOffs.addTo(stored);
     stored.setSurveyRevision(surveyRevision);
     stored.setSkippedToVersion(skippedToVersion.value());
     stored.setSkippedToTenantNumber(skippedToNumber.value());
     store.put(Keys.ADMIN, stored.build().toByteArray());
+  }
+
+  private void evict(Fabric.Switch target, Tenants tenants, int level) {
+    evicted.add(target.id());
+    if (level >= FormatLevel.SECOND_RELEASE && isInTheWay(target.id(), tenants)) {
+      cutOffs.add(target);
+      distrust(List.of(target.id()));
+    }
   }
 
   /** Commits may go on around a switch that shows lost ones, and must not take their versions. */
@@ -194,6 +222,7 @@ final class Administration {
   private void accept(AcceptLedger accept, long timeMs) {
     Set<SwitchId> without = Tenant.idsOf(accept.getWithoutList());
     without.forEach(fabric::require);
+    distrusted.removeAll(Tenant.idsOf(accept.getTrustedAgainList()));
     distrust(without);
     quarantines.accept(new Epoch(accept.getEpoch()), distrusted, timeMs);
     skippedToVersion = new Version(accept.getVersion());
@@ -260,6 +289,7 @@ final class Administration {
       unready.removeAll(removed);
       removed.forEach(quarantines::forget);
       distrusted.removeAll(removed);
+      cutOffs.removeAll(removed);
       if (!tenants.all().isEmpty() || skippedToNumber.value() > 0) {
         unready.addAll(change.rewired());
         distrust(change.entered());
@@ -304,13 +334,20 @@ final class Administration {
     return obstacle;
   }
 
-  private void admit(SwitchesReady ready) {
+  private void admit(SwitchesReady ready, Tenants tenants) {
     if (ready.getSurveyRevision() == surveyRevision) {
       Set<SwitchId> switches = Tenant.idsOf(ready.getSwitchesList());
+      // Commits may be going on without it, and its digests may be older than an aborted wave.
+      switches.removeIf(id -> cutOffs.contains(id) && isLeftover(id, tenants));
+      cutOffs.removeAll(switches);
       unready.removeAll(switches);
       evicted.removeAll(switches);
       trust(switches.stream().filter(distrusted::contains).toList());
     }
+  }
+
+  private static boolean isLeftover(SwitchId id, Tenants tenants) {
+    return tenants.unfinished().stream().anyMatch(tenant -> tenant.leftovers().contains(id));
   }
 
   /** Opens the links to these switches. Commits that would use one wait until its end has heard. */

@@ -155,7 +155,8 @@ public final class Ledger {
   }
 
   private Applied administer(LedgerRecord record) {
-    Applied applied = administration.apply(record.getAdmin(), record.getTimeMs(), tenants);
+    Applied applied =
+        administration.apply(record.getAdmin(), record.getTimeMs(), tenants, ownership.level());
     if (record.getAdmin().getSetting().getRevokes()
         && applied instanceof Applied.Administered
         && ownership.level() >= FormatLevel.SECOND_RELEASE) {
@@ -425,7 +426,7 @@ public final class Ledger {
 
   /** The version that a commit makes of that one. */
   public Version versionAfter(Version version) {
-    return version.plus(1).max(skippedToVersion());
+    return administration.versionAfter(version);
   }
 
   /** Whether its versions have been skipped since it was planned. It can't begin or commit then. */
@@ -441,6 +442,21 @@ public final class Ledger {
   /** Switches whose pins keep no version live, until they are heard from again. */
   public Set<SwitchId> evicted() {
     return copyOf(administration.evicted());
+  }
+
+  /** A live view. */
+  public CutOffs cutOffs() {
+    return administration.cutOffs();
+  }
+
+  /** The switches that its commits need though they don't change them (rule 2). */
+  public SortedSet<SwitchId> inTheWayOf(Tenant tenant) {
+    return administration.inTheWayOf(tenant);
+  }
+
+  /** Whether that goes for any tenant. An eviction then closes its links, from format level 5. */
+  public boolean isInTheWay(SwitchId switchId) {
+    return administration.isInTheWay(switchId, tenants);
   }
 
   /** Switches that have not yet confirmed their new links. Commits that would use them wait. */

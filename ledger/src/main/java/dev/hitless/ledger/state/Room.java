@@ -82,6 +82,11 @@ public final class Room {
     return Math.max(rows, Math.max(held[Table.RULES.ordinal()], held[Table.ATTACHMENTS.ordinal()]));
   }
 
+  /** Whether so many more rows would leave one spare. */
+  boolean hasRowsFor(Fabric.Switch on, int rows) {
+    return held[Table.VERSIONS.ordinal()] + rows < on.capacity();
+  }
+
   /**
    * Deleting part of a slice takes a row beside the old one, and deletes must work on a full table.
    * So the last row goes to a tenant only if no slice here has parts.

@@ -168,9 +168,15 @@ public final class Tenant {
 
   /** What that switch should hold. It includes the open wave, also on a rebuild (rule 9). */
   public LiveSlice sliceOn(SwitchId switchId) {
-    return open == null
-        ? LiveSlice.of(switchId, live, committed(), stamps)
-        : sliceOn(switchId, open.result());
+    if (open == null) {
+      return LiveSlice.of(switchId, live, committed(), stamps);
+    }
+    LiveSlice prepared = sliceOn(switchId, open.result());
+    return harmless.contains(switchId)
+            && prepared.openEnded()
+            && committed().sliceOn(switchId).isEmpty()
+        ? prepared.dropping(stamp())
+        : prepared;
   }
 
   /** What that switch would hold with the given policy prepared. */
@@ -256,12 +262,15 @@ public final class Tenant {
    * If the wave begins a series, the committed version's row on each switch that it touches goes on
    * serving the present one. That makes the switch harmless, unless it has no such row or may hold
    * something else already.
+   *
+   * @param getsEmptyRow whether a switch that the tenant is new to gets a row for that purpose
    */
-  Tenant beginning(Wave wave) {
+  Tenant beginning(Wave wave, Predicate<SwitchId> getsEmptyRow) {
     boolean continues = continuesSeries(wave.result());
     var stillHarmless = new TreeSet<>(harmless);
     for (SwitchId each : wave.touched()) {
-      if (continues || leftovers.contains(each) || committed().sliceOn(each).isEmpty()) {
+      boolean hasRow = !committed().sliceOn(each).isEmpty() || getsEmptyRow.test(each);
+      if (continues || leftovers.contains(each) || !hasRow) {
         stillHarmless.remove(each);
       } else {
         stillHarmless.add(each);
@@ -277,8 +286,11 @@ public final class Tenant {
         });
   }
 
-  Tenant committing(Wave wave, Fabric fabric, LongFunction<ConfirmWindow> windows) {
+  /** A leftover that is cut off stays one, since the wave may have gone on without it. */
+  Tenant committing(
+      Wave wave, Fabric fabric, CutOffs cutOffs, LongFunction<ConfirmWindow> windows) {
     Set<SwitchId> prepared = neededFor(wave.result(), wave.touched(), fabric);
+    prepared.removeIf(cutOffs::contains);
     return changed(
         next -> {
           next.open = null;

@@ -1,6 +1,7 @@
 package dev.hitless.ledger.state;
 
 import com.google.protobuf.ByteString;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
@@ -100,7 +101,16 @@ final class Transition {
     var wave = Wave.of(tenant.revision(), begin, tenant.committed(), ledger.fabric());
     return ledger.stops(tenant, wave)
         ? tenant
-        : tenants.recount(tenant, tenant.beginning(wave), wave.touched());
+        : tenants.recount(
+            tenant, tenant.beginning(wave, id -> getsEmptyRow(tenant, id)), wave.touched());
+  }
+
+  /** It costs a row and a write, so only where packets go already. No commit is refused for it. */
+  private boolean getsEmptyRow(Tenant tenant, SwitchId id) {
+    Fabric.Switch on = ledger.fabric().require(id);
+    return ledger.ownership().level() >= FormatLevel.SECOND_RELEASE
+        && tenant.committed().sendsTo(on)
+        && tenants.on(id).room.hasRowsFor(on, 2);
   }
 
   private Tenant commit(Tenant tenant, Wave wave) {
@@ -122,7 +132,7 @@ final class Transition {
           tenant.id().value());
     }
     tenants.saveSlices(tenant.id(), wave.result(), wave.touched());
-    Tenant committed = tenant.committing(wave, ledger.fabric(), this::windowOf);
+    Tenant committed = tenant.committing(wave, ledger.fabric(), ledger.cutOffs(), this::windowOf);
     var touched = new HashSet<>(wave.touched());
     for (SwitchId edge : wave.result().edges()) {
       if (!touched.contains(edge)) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.policy.Slice;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.ForcedStart;
@@ -44,6 +45,27 @@ class FirstLevelTest extends OneSwitchLedger {
 
     assertThat(ledger.tenantOrUnborn(BOLT).version().value()).isOne();
     assertThat(ledger.tenantOrUnborn(BOLT).open()).isEmpty();
+  }
+
+  @Test
+  void anEvictionClosesNoLinkUntilTheLevelIsRaised() {
+    commit(ACME, "r", rules(1, 2));
+    for (int size = 3; size <= 4; size++) {
+      ledger.apply(begin(ACME, "r" + size, rules(1, size)));
+      ledger.apply(record(ACME, record -> record.setAbort(Abort.getDefaultInstance())));
+    }
+
+    evictLeaf();
+    assertThat(ledger.distrusts(LEAF)).isFalse();
+
+    raiseLevel(FormatLevel.SECOND_RELEASE);
+    evictLeaf();
+    assertThat(new Ledger(store.copy()).cutOffs().contains(LEAF)).isTrue();
+  }
+
+  private void evictLeaf() {
+    var admin = AdminRecord.newBuilder().setReadRevision(ledger.adminRevision());
+    ledger.apply(LedgerRecord.newBuilder().setAdmin(admin.setEvict(LEAF.value())).build());
   }
 
   @Test

@@ -25,6 +25,10 @@ final class LedgerDump {
         "the distrusted",
         ledger.surveyRevision(),
         switches.stream().map(ledger::distrusts).toList());
+    add(
+        "the cut off",
+        switches.stream().map(ledger.cutOffs()::contains).toList(),
+        ledger.cutOffs().closing());
     add("the quarantines", ledger.quarantines().current(), ledger.quarantines().hold());
     add("the released", switches.stream().map(ledger.quarantines()::released).toList());
     add("the mark", ledger.marks().newest());

@@ -76,10 +76,13 @@ final class LinkWatch {
         });
   }
 
+  boolean isOpen(Port port) {
+    return fixtures.getOrDefault(port.switchId(), Set.of()).stream()
+        .anyMatch(flow -> Flows.usesPort(flow, port.number()));
+  }
+
   private void requireClosed(Port port, SwitchId stale) {
     Check.STALE_SWITCH_IS_CUT_OFF.require(
-        fixtures.getOrDefault(port.switchId(), Set.of()).stream()
-            .noneMatch(flow -> Flows.usesPort(flow, port.number())),
-        () -> "%s is open, and %s has not been reconciled".formatted(port, stale));
+        !isOpen(port), () -> "%s is open, and %s has not been reconciled".formatted(port, stale));
   }
 }

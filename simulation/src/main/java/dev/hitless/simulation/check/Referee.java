@@ -45,6 +45,7 @@ public final class Referee implements Observer {
   private final CollectionWatch collections;
   private final QuarantineWatch quarantines;
   private final RestoreWatch restores;
+  private final CutOffWatch cutOffs;
   private final Rest rest;
   private @Nullable RollbackWatch rollback;
 
@@ -64,6 +65,8 @@ public final class Referee implements Observer {
             scenario.cabling(),
             id -> tenants.values().stream().anyMatch(tenant -> tenant.on(id).isStale()));
     restores = new RestoreWatch(engine, scenario, ledger, links, tenants);
+    cutOffs = new CutOffWatch(scenario.cabling(), links);
+    tenants.values().forEach(tenant -> tenant.slices().forEach(slice -> slice.follow(cutOffs)));
     time = new TimeWatch(engine);
     collections = new CollectionWatch(engine);
     scenario.switchIds().forEach(id -> drifts.put(id, new DriftWatch(engine, id)));
@@ -91,7 +94,7 @@ public final class Referee implements Observer {
   }
 
   boolean mayBeClosed(SwitchId on, int port) {
-    return restores.mayBeClosed(on, port);
+    return restores.mayBeClosed(on, port) || cutOffs.mayBeClosed(on, port);
   }
 
   public Rest rest() {
@@ -157,6 +160,7 @@ public final class Referee implements Observer {
       quarantines.recorded(record, ledger());
     }
     restores.recorded();
+    cutOffs.recorded(ledger());
     if (ledger().fabric().switches().size() < switchesBefore) {
       engine.reach(RarePath.SWITCH_REMOVED_FROM_FABRIC);
     }

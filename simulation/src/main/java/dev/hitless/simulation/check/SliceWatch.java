@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Judges what one switch holds for one tenant, each time that it changes. */
@@ -30,6 +31,7 @@ final class SliceWatch {
   private final BitSet keptAway = new BitSet();
   private List<SliceWatch> behindClosedLinks = List.of();
   private Set<Flow> rowsLostWhileDisowned = Set.of();
+  private IntPredicate isShutOutFrom = _ -> false;
   private int newestShown;
   private int inForce;
   private int evictedThrough = -1;
@@ -47,6 +49,10 @@ final class SliceWatch {
     this.scenario = scenario;
     this.on = on;
     this.tenant = tenant;
+  }
+
+  void follow(CutOffWatch cutOffs) {
+    isShutOutFrom = version -> cutOffs.isShutOut(on, tenant.carriedBy(version));
   }
 
   Holding holding() {
@@ -274,7 +280,8 @@ final class SliceWatch {
     if (isExcused()
         || isKeptAway(version)
         || !tenant.reaches(version, on)
-        || (cutOff && holdsLostRows())) {
+        || (cutOff && holdsLostRows())
+        || (holding.stamp() != version && isShutOutFrom.test(version))) {
       return;
     }
     Set<Entry> intended = tenant.carriedBy(version).on(on);

@@ -19,6 +19,8 @@ public enum RarePath {
   FAILED_COMMIT_LEFT_A_SILENT_SWITCH,
   /** A commit continued a series, and went without a switch that may hold an aborted wave. */
   COMMITTED_PAST_A_LEFTOVER,
+  /** A commit went without a switch whose links an eviction had closed. */
+  COMMITTED_PAST_A_CUT_OFF_SWITCH,
   COLLECTED_PAST_A_PIN,
   PIN_WIDENED,
   PINNING_EDGE_EVICTED,

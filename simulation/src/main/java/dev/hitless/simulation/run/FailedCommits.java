@@ -3,6 +3,7 @@ package dev.hitless.simulation.run;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.check.TenantHistory;
 import dev.hitless.simulation.cluster.Cluster;
@@ -90,6 +91,36 @@ final class FailedCommits {
     }
     engine.runFor(SILENT_MICROS);
     finale.settling().await("after " + silent + " came back");
+    List<SwitchNode> used = cluster.sites().stream().filter(this::hasEntriesOn).toList();
+    if (used.size() > 1) {
+      evictWhatIsInTheWay(used);
+    }
+  }
+
+  /** A second switch gets a prepare within a series and falls silent, and maybe a third with it. */
+  private void evictWhatIsInTheWay(List<SwitchNode> used) {
+    var rest = new ArrayList<>(used);
+    for (int count = 0; count < 2; count++) {
+      SwitchNode site = rest.remove(dice.between(0, rest.size() - 1));
+      cluster
+          .tripwire()
+          .arm(Moment.BEGIN_PROPOSED, _ -> silence(site, Silence.REPORTS_LOST, SILENT_MICROS));
+      await(finale.operators().submitWithin(tenant, change(site.id()), 200));
+      cluster.tripwire().disarm();
+    }
+    if (!rest.isEmpty() && dice.percent(50)) {
+      silence(dice.oneOf(rest), dice.oneOf(List.of(Silence.values())), SILENT_MICROS);
+    }
+    engine.runFor(4 * SECOND);
+    for (int round = 0; round < 3; round++) {
+      Ledger ledger = finale.referee().ledger();
+      ledger.inTheWayOf(ledger.tenantOrUnborn(tenant.id())).forEach(finale.administrator()::evict);
+      engine.runFor(SECOND / 2);
+      await(finale.operators().submitWithin(tenant, Amendment.NOTHING, 200));
+    }
+    requireMade(Amendment.NOTHING);
+    engine.runFor(SILENT_MICROS);
+    finale.settling().await("after the evicted switches came back");
   }
 
   /**

@@ -1,0 +1,20 @@
+# A restore closed links that were open (U9)
+
+**Found by** the check under load, in its drill `old-disks`.
+
+**How it showed.** After a start from old disks, `restore --confirm` made every tenant lose packets for 1.4 to 3 s.
+
+**Cause.** The first one or two switches with unknown marks are quarantined and distrusted, and the next holds the cluster. Their neighbours were quarantined too, so no link was closed until the restore surveyed them.
+
+**Fix.** `Acceptance` has the record trust such a switch again if its links are in fact still open: each neighbour's hello says so, and this controller has not surveyed that neighbour since. Trusting it then
+lets no packet get where it couldn't already. If a neighbour has closed its link, the switch stays distrusted until it is reconciled, as before. The same hellos now also keep a link closed that the
+lost history had closed, as [an eviction](in-the-way-of-other-commits.md) does. Both begin with format level 5.
+
+**What was turned down.** To trust it again if nothing was committed since its quarantine. That would open links that are closed, and a neighbour may have been written meanwhile for a commit or an abort
+that was recorded before the quarantine.
+
+**Test.** `RestoredLinksTest`.
+
+**Cost.** A switch with one link that the lost history had closed at the far end has all its links closed until it is reconciled.
+
+**Limit.** Another controller may have surveyed a neighbour in the moment before it learned of the hold. The restore then opens that link again.
