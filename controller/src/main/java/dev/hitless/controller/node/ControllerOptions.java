@@ -141,6 +141,24 @@ final class ControllerOptions {
       description = "Room for a tenant's recorded refusals (default: ${DEFAULT-VALUE}).")
   private long maxRefusalBytes = Tuning.DEFAULT.retention().getRefusalBytes();
 
+  @Option(
+      names = "--max-token-tenants",
+      paramLabel = "N",
+      description = "The tenants that an operator's token may create (default: ${DEFAULT-VALUE}).")
+  private int maxTokenTenants = Tuning.DEFAULT.retention().getTokenTenants();
+
+  @Option(
+      names = "--max-token-bytes",
+      paramLabel = "N",
+      description = "Room on disk for an operator's token's tenants (default: ${DEFAULT-VALUE}).")
+  private long maxTokenBytes = Tuning.DEFAULT.retention().getTokenBytes();
+
+  @Option(
+      names = "--max-token-table-percent",
+      paramLabel = "N",
+      description = "Their share of each switch's tables (default: ${DEFAULT-VALUE}).")
+  private int maxTokenTablePercent = Tuning.DEFAULT.retention().getTokenTablePercent();
+
   /** Throws IllegalArgumentException, naming the setting, if one makes no sense. */
   NodeSettings settings() {
     requireAtLeast("warm-up-ms", warmUpMs, 0);
@@ -154,6 +172,9 @@ final class ControllerOptions {
     requireAtLeast("keep-history-bytes", keepBytes, 1);
     requireAtLeast("max-commit-id-bytes", maxCommitIdBytes, 1);
     requireAtLeast("max-refusal-bytes", maxRefusalBytes, 1);
+    requireAtLeast("max-token-tenants", maxTokenTenants, 0);
+    requireAtLeast("max-token-bytes", maxTokenBytes, 1);
+    requireAtLeast("max-token-table-percent", maxTokenTablePercent, 1);
     if (Stream.of(api, agents, peers, ledger).distinct().count() < 4) {
       throw new IllegalArgumentException("the four addresses to listen on must differ");
     }
@@ -181,6 +202,9 @@ final class ControllerOptions {
                 .setHistoryBytes(keepBytes)
                 .setCommitIdBytes(maxCommitIdBytes)
                 .setRefusalBytes(maxRefusalBytes)
+                .setTokenTenants(maxTokenTenants)
+                .setTokenBytes(maxTokenBytes)
+                .setTokenTablePercent(maxTokenTablePercent)
                 .build(),
             usual.restoreMargin(),
             usual.inlineSteps()));

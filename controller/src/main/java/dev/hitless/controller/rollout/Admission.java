@@ -3,6 +3,7 @@ package dev.hitless.controller.rollout;
 import dev.hitless.controller.reach.QuarantineKeeper;
 import dev.hitless.controller.reach.QuarantineText;
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Budget;
@@ -12,12 +13,14 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.stream.Collectors;
 
@@ -66,7 +69,7 @@ final class Admission {
 
   private Judgement judge(Request request, Tenant tenant, Draft.Edits edits, Budget budget) {
     Optional<Stop> stop =
-        obstacleOnSwitches(tenant, edits)
+        obstacleToEdits(request.call(), tenant, edits)
             .map(obstacle -> asMetBy(request, tenant, obstacle))
             .map(Stop::new)
             .or(() -> stopForUnreachable(tenant, edits))
@@ -101,13 +104,33 @@ final class Admission {
     return !obstacle.passing() && obstacle.refusal().getReason() == Refusal.Reason.TABLE_FULL;
   }
 
-  Optional<Obstacle> obstacleOnSwitches(Tenant tenant, Draft.Edits edits) {
-    return obstacleOfSize(edits)
+  /** On the switches, or else in its token's bounds. A lasting one is preferred. */
+  Optional<Obstacle> obstacleToEdits(Call call, Tenant tenant, Draft.Edits edits) {
+    Ledger ledger = around.ledger();
+    Set<SwitchId> switches = edits.difference().edits().keySet();
+    Optional<Obstacle> shared =
+        obstacleOfSize(edits).or(() -> ledger.obstacleTo(tenant, edits.result(), switches));
+    return shared
+        .filter(obstacle -> !obstacle.passing())
         .or(
             () ->
-                around
-                    .ledger()
-                    .obstacleTo(tenant, edits.result(), edits.difference().edits().keySet()));
+                ledger
+                    .boundExceeded(
+                        chargedTo(call, tenant),
+                        tenant,
+                        edits.result(),
+                        switches,
+                        around.tuning().retention())
+                    .filter(bound -> shared.isEmpty() || !bound.passing()))
+        .or(() -> shared);
+  }
+
+  /** The name of the token whose bounds that call must keep to; empty if it has none. */
+  String chargedTo(Call call, Tenant tenant) {
+    if (!call.getBounded() || around.ledger().ownership().level() < FormatLevel.SECOND_RELEASE) {
+      return "";
+    }
+    return tenant.chargedTo().isEmpty() ? call.getProvenance().getAuthor() : tenant.chargedTo();
   }
 
   /** A slice that is too large already may still be changed, as long as it doesn't grow. */

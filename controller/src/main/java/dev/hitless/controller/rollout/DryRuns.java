@@ -119,7 +119,7 @@ final class DryRuns {
         case Draft.Invalid invalid -> answer(refusal(invalid.obstacle()));
         case Draft.Edits edits -> {
           Optional<Obstacle> obstacle =
-              admission.obstacleOnSwitches(tenant, edits).filter(found -> !found.passing());
+              admission.obstacleToEdits(call, tenant, edits).filter(found -> !found.passing());
           if (obstacle.filter(Admission::cannotFit).isPresent()) {
             answer(refusal(obstacle.get()));
           } else {

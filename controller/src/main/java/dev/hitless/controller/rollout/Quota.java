@@ -23,8 +23,14 @@ record Quota(Archive archive, Retention limits) {
     return new Quota(around.ledger().archive(), around.tuning().retention());
   }
 
-  /** Anybody can think of more names, so what has no tenant counts against the token. */
+  /**
+   * Anybody can think of more names, so what has no tenant counts against the token. So does what
+   * concerns a tenant that is charged to one.
+   */
   static String accountOf(Tenant tenant, Provenance request) {
+    if (!tenant.chargedTo().isEmpty()) {
+      return "token " + tenant.chargedTo();
+    }
     return tenant.version().equals(Version.NONE)
         ? "token " + request.getAuthor()
         : tenant.id().value();

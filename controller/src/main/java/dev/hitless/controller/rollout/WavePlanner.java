@@ -54,8 +54,7 @@ final class WavePlanner {
         break;
       } else if (backlog.isEnding(request)) {
         continue;
-      } else if (begin.getStepsCount() > 0 && request.call().getConfirmWithinMs() > 0) {
-        // Its way back would be a version that never had room or attachments to keep.
+      } else if (begin.getStepsCount() > 0 && !mayJoin(request.call(), begin, tenant)) {
         break;
       }
       request.onTurn(around.nowMs());
@@ -74,7 +73,7 @@ final class WavePlanner {
         case Admission.Go go when mayOvertake(request, go, waiting) -> {
           request.onUnblocked();
           int skipped = go.edits().result().version().value() - policy.version().value() - 1;
-          Step step = stepOf(request, go.edits()).setSkipped(skipped).build();
+          Step step = stepOf(request, tenant, go.edits()).setSkipped(skipped).build();
           begin.addSteps(step);
           bytes += step.getSerializedSize();
           policy = go.edits().result();
@@ -95,6 +94,15 @@ final class WavePlanner {
       record.setBegin(begin);
     }
     return waiting;
+  }
+
+  /**
+   * The way back of a commit with a window must be a version that has had room and attachments. And
+   * the ledger judges a whole wave by one token's bounds.
+   */
+  private boolean mayJoin(Call call, Begin.Builder begin, Tenant tenant) {
+    return call.getConfirmWithinMs() == 0
+        && admission.chargedTo(call, tenant).equals(begin.getSteps(0).getChargedTo());
   }
 
   /** Whether a change that needs that switch would have to wait for it now. */
@@ -146,13 +154,14 @@ final class WavePlanner {
         || timer.reached((request.arrivedMs() + request.deadlineMs()) / 2);
   }
 
-  private Step.Builder stepOf(Request request, Draft.Edits edits) {
+  private Step.Builder stepOf(Request request, Tenant tenant, Draft.Edits edits) {
     Call call = request.call();
     around.out().emit(new Effect.Timed(Effect.Phase.QUEUE, around.nowMs() - request.arrivedMs()));
     return Step.newBuilder()
         .setRequestId(request.id())
         .setFingerprint(call.getFingerprint())
         .setTokenKey(call.getTokenKey())
+        .setChargedTo(admission.chargedTo(call, tenant))
         .setDeadlineMs(around.replica().clocks().toAgreedMs(request.deadlineMs()))
         .setDifference(edits.packed())
         .setProvenance(call.getProvenance().toBuilder().setSource(edits.source()))

@@ -12,6 +12,7 @@ import dev.hitless.protocol.PackedChanges;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
+import dev.hitless.wire.api.Role;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
@@ -48,6 +49,7 @@ final class CommitCalls {
             .setTimeoutMs(timeoutMs(request))
             .setTimed(request.getTimed())
             .setTokenKey(caller.tokenKey())
+            .setBounded(caller.role() != Role.ADMIN)
             .setProvenance(Provenance.newBuilder().setAuthor(caller.name()))
             .setWait(Stage.IN_FORCE);
     if (!request.getSameAs().isEmpty()) {

@@ -80,7 +80,10 @@ class ControllerCommandTest {
             "--keep-versions=10",
             "--keep-history-bytes=3",
             "--max-commit-id-bytes=4",
-            "--max-refusal-bytes=5");
+            "--max-refusal-bytes=5",
+            "--max-token-tenants=6",
+            "--max-token-bytes=7",
+            "--max-token-table-percent=8");
 
     assertThat(options.settings().tuning().retention())
         .isEqualTo(
@@ -90,6 +93,9 @@ class ControllerCommandTest {
                 .setHistoryBytes(3)
                 .setCommitIdBytes(4)
                 .setRefusalBytes(5)
+                .setTokenTenants(6)
+                .setTokenBytes(7)
+                .setTokenTablePercent(8)
                 .build());
   }
 }

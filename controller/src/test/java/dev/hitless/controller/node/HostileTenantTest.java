@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,35 @@ class HostileTenantTest {
     assertThat(claim.problem(409, "CONFLICT"))
         .contains("kept for a rollback")
         .doesNotContain("shop");
+  }
+
+  @Test
+  void oneTokenCannotTakeAllOfASwitchsTable() {
+    mallory.commit("mallory-3", denies(5)).problem(422, "QUOTA");
+    mallory.commit("mallory-3", denies(3)).ok();
+    mallory.commit("mallory-4", denies(1)).problem(422, "QUOTA");
+
+    admin.commit("bank", denies(1)).ok();
+    admin.as(cluster.issueToken("root", "ADMIN")).commit("mallory-3", denies(4)).ok();
+  }
+
+  @Test
+  void oneTokenCannotCreateTenantsWithoutBound() {
+    Rest eve = admin.as(cluster.issueToken("eve", "OPERATOR", "eve-*"));
+    String empty = "{'wait': 'COMMITTED'}";
+    IntStream.range(0, 100).forEach(number -> eve.commit("eve-" + number, empty).ok());
+
+    assertThat(eve.commit("eve-100", empty).problem(422, "QUOTA")).contains("--max-token-tenants");
+    eve.commit("eve-0", empty).ok();
+    admin.commit("eve-100", empty).ok();
+    eve.commit("eve-100", empty).ok();
+  }
+
+  /** On leaf-2, which has room for five. */
+  private static String denies(int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj("{'switch': 'leaf-2', 'priority': %d, 'action': {'drop': true}}"::formatted)
+        .collect(Collectors.joining(", ", "{'put': {'rules': [", "]}}"));
   }
 
   private static String queueOf(Rest reader) {

@@ -3,11 +3,13 @@ package dev.hitless.ledger.state;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Expiry;
+import dev.hitless.wire.ledger.HistoryUsage;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.RequestIdUsage;
@@ -18,6 +20,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -36,6 +39,9 @@ public final class Archive {
           .setHistoryBytes(64L << 20)
           .setCommitIdBytes(2L << 30)
           .setRefusalBytes(256L << 20)
+          .setTokenTenants(100)
+          .setTokenBytes(4L << 30)
+          .setTokenTablePercent(50)
           .build();
 
   /** More than a record adds on average, and few enough not to hold up the next. */
@@ -69,6 +75,17 @@ public final class Archive {
 
   public RequestIdUsage usage(String account) {
     return Keys.parse(RequestIdUsage.parser(), store.get(Keys.requestIdUsage(account)));
+  }
+
+  /** About what its policies, open wave, history and commits' ids take. Refusals count apart. */
+  long storedBytes(Tenant tenant) {
+    Policy policy = tenant.committed();
+    long entries = policy.switches().stream().mapToLong(id -> policy.sliceOn(id).size()).sum();
+    HistoryUsage history = budget.usage(tenant.number());
+    return entries * Slice.ENTRY_BYTES * (1 + history.getSavedCount())
+        + tenant.open().map(wave -> wave.begin().getSerializedSize()).orElse(0)
+        + history.getBytes()
+        + usage(tenant.id().value()).getCommitBytes();
   }
 
   /** The commit that made a version, unless it has been trimmed. */
@@ -154,7 +171,8 @@ public final class Archive {
   }
 
   void add(TenantNumber tenant, Version version, Step step, long timeMs) {
-    var kept = step.toBuilder().setTimeMs(timeMs).clearFingerprint().clearTokenKey();
+    var kept =
+        step.toBuilder().setTimeMs(timeMs).clearFingerprint().clearTokenKey().clearChargedTo();
     if (isFirst(version, step)) {
       // It would be a second copy of nearly every rule in the fabric, and can be worked out.
       kept.clearDifference();
@@ -201,11 +219,13 @@ public final class Archive {
 
   /**
    * Forgets a bounded amount of what has expired. An outcome may be a tick younger than it seems.
+   *
+   * @return the tenants of whose commits something was forgotten
    */
-  void trim(long ageMs, Retention kept, Function<TenantId, Tenant> tenants) {
+  Set<TenantId> trim(long ageMs, Retention kept, Function<TenantId, Tenant> tenants) {
     byte[] until = Keys.expiry(Math.max(0, ageMs - Age.TICK_MS - kept.getMs() + 1), new byte[0]);
     if (Arrays.compareUnsigned(trimmedUntil, until) >= 0) {
-      return;
+      return Set.of();
     }
     var expired = new ArrayList<Map.Entry<byte[], byte[]>>();
     store.scan(
@@ -232,5 +252,6 @@ public final class Archive {
     expiredVersions.forEach((tenant, version) -> budget.trim(tenants.apply(tenant), version, kept));
     trimmedUntil = expired.size() < MAX_TRIMMED_AT_ONCE ? until : expired.getLast().getKey();
     store.put(Keys.LAST_TRIM, trimmedUntil);
+    return expiredVersions.keySet();
   }
 }

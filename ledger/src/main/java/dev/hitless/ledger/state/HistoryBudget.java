@@ -106,7 +106,7 @@ final class HistoryBudget {
         .map(whole -> later.after(later.differenceTo(Policy.NONE.after(whole, version)), version));
   }
 
-  private HistoryUsage usage(TenantNumber tenant) {
+  HistoryUsage usage(TenantNumber tenant) {
     return Keys.parse(HistoryUsage.parser(), store.get(Keys.historyUsage(tenant)));
   }
 

@@ -68,9 +68,9 @@ public final class Ledger {
     ownership =
         map == null ? Ownership.NONE : new Ownership(Keys.parse(StoredOwnership.parser(), map));
     requireUnderstood(ownership.level());
-    tenants = new Tenants(store);
+    tenants = new Tenants(store, archive);
     tenants.found(ownership);
-    tenants.load(fabric(), archive);
+    tenants.load(fabric());
   }
 
   public Applied apply(LedgerRecord record) {
@@ -131,7 +131,7 @@ public final class Ledger {
   private Applied tick(LedgerRecord record) {
     Applied applied = age.tick(record, ownership);
     if (applied instanceof Applied.Ticked) {
-      archive.trim(age.ms(), retentionOf(record), this::tenantOrUnborn);
+      trim(record);
     }
     return applied;
   }
@@ -186,7 +186,13 @@ public final class Ledger {
     return new Applied.Administered(Optional.empty());
   }
 
-  private static Retention retentionOf(LedgerRecord record) {
+  private void trim(LedgerRecord record) {
+    archive
+        .trim(age.ms(), retentionOf(record), this::tenantOrUnborn)
+        .forEach(id -> tenants.measure(tenantOrUnborn(id)));
+  }
+
+  static Retention retentionOf(LedgerRecord record) {
     return record.hasRetention() ? record.getRetention() : Archive.USUAL_RETENTION;
   }
 
@@ -214,8 +220,9 @@ public final class Ledger {
     }
     if (record.hasCommit()) {
       archive.trimHistory(next, retentionOf(envelope));
+      tenants.measure(next);
     }
-    archive.trim(ageMs, retentionOf(envelope), this::tenantOrUnborn);
+    trim(envelope);
     return new Applied.Advanced(id, transition.outcomes());
   }
 
@@ -264,6 +271,24 @@ public final class Ledger {
       holdings.room.admit(fabric().require(each), tenant, result, kept).ifPresent(obstacles::add);
     }
     return obstacles.stream().min(Comparator.comparing(Obstacle::passing));
+  }
+
+  /** Which of a token's bounds that policy would exceed. Without a token there are none. */
+  public Optional<Obstacle> boundExceeded(
+      String token, Tenant tenant, Policy result, Collection<SwitchId> switches, Retention limits) {
+    if (token.isEmpty()) {
+      return Optional.empty();
+    }
+    TokenUse use = tenants.useOf(token);
+    Tenant counted = tenantOrUnborn(tenant.id());
+    return use.obstacleToCreating(tenant, limits)
+        .or(() -> use.obstacleToStoring(limits))
+        .or(
+            () ->
+                switches.stream()
+                    .map(fabric()::require)
+                    .flatMap(on -> use.obstacleOn(on, counted, tenant, result, limits).stream())
+                    .min(Comparator.comparing(Obstacle::passing)));
   }
 
   private Optional<Tenant> keptFrom(Tenant tenant, Holdings holdings, Attachment attachment) {

@@ -51,6 +51,7 @@ public final class Tenant {
   private Version announced = Version.NONE;
   private boolean inForceExact;
   private Version collected = Version.NONE;
+  private String chargedTo = "";
   private @Nullable Rollback rollback;
   private SortedMap<SwitchId, Slice> reserved = Collections.emptySortedMap();
 
@@ -157,6 +158,11 @@ public final class Tenant {
     return reserved.getOrDefault(switchId, Slice.EMPTY);
   }
 
+  /** The name of the first operator's token that began a change of it; empty if none has. */
+  public String chargedTo() {
+    return chargedTo;
+  }
+
   /** Whether its owner has anything left to do. */
   public boolean isUnfinished() {
     return open != null
@@ -206,6 +212,10 @@ public final class Tenant {
     return open != null
         ? stamps.continuesAfter(version())
         : !harmless.isEmpty() && Stamp.canShareSeries(version(), result.version());
+  }
+
+  Tenant charging(String token) {
+    return changed(next -> next.chargedTo = token);
   }
 
   Tenant revised() {
@@ -379,6 +389,7 @@ public final class Tenant {
         StoredTenant.newBuilder()
             .setNumber(number.value())
             .setRevision(revision)
+            .setChargedTo(chargedTo)
             .setInForce(inForce.value())
             .setAnnounced(inForce.isBefore(announced) ? announced.value() : 0)
             .setInForceExact(inForceExact)
@@ -409,6 +420,7 @@ public final class Tenant {
   static Tenant restored(TenantId id, StoredTenant stored, List<Policy> live, Fabric fabric) {
     var tenant = new Tenant(id, new TenantNumber(stored.getNumber()));
     tenant.revision = stored.getRevision();
+    tenant.chargedTo = stored.getChargedTo();
     tenant.live = List.copyOf(live);
     tenant.open =
         stored.hasOpen()
@@ -460,6 +472,7 @@ public final class Tenant {
     next.announced = announced;
     next.inForceExact = inForceExact;
     next.collected = collected;
+    next.chargedTo = chargedTo;
     next.rollback = rollback;
     next.reserved = reserved;
     change.accept(next);

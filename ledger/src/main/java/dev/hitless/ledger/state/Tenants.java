@@ -29,6 +29,7 @@ import java.util.TreeSet;
 /** Every tenant, in memory and in the store, and what they add up to on each switch. */
 final class Tenants {
   private final Store store;
+  private final Archive archive;
   // A commit looks its tenant up a dozen times, and a sorted map of all would miss the cache at
   // each step.
   private final Map<TenantId, Tenant> byName = new HashMap<>();
@@ -36,11 +37,13 @@ final class Tenants {
   private final SortedMap<TenantId, Tenant> unfinished = new TreeMap<>();
   private final List<Map<TenantNumber, Tenant>> byShard = new ArrayList<>();
   private final Map<SwitchId, Holdings> holdings = new HashMap<>();
+  private final Map<String, TokenUse> useByToken = new HashMap<>();
 
   private DigestKey key = new DigestKey(0, 0);
 
-  Tenants(Store store) {
+  Tenants(Store store, Archive archive) {
     this.store = store;
+    this.archive = archive;
   }
 
   /**
@@ -120,6 +123,17 @@ final class Tenants {
     }
   }
 
+  TokenUse useOf(String token) {
+    return useByToken.getOrDefault(token, new TokenUse(token));
+  }
+
+  /** Call it whenever the archive has changed what it holds of the tenant. */
+  void measure(Tenant tenant) {
+    if (!tenant.chargedTo().isEmpty()) {
+      useOf(tenant.chargedTo()).setBytes(tenant.id(), archive.storedBytes(tenant));
+    }
+  }
+
   Version highestVersion() {
     return byName.values().stream().map(Tenant::version).reduce(Version.NONE, Version::max);
   }
@@ -161,6 +175,12 @@ final class Tenants {
       before.reserved().keySet().forEach(each -> on(each).reservations.remove(each, before));
     }
     tenant.reserved().keySet().forEach(each -> on(each).reservations.add(each, tenant));
+    if (!tenant.chargedTo().isEmpty()) {
+      useByToken
+          .computeIfAbsent(tenant.chargedTo(), TokenUse::new)
+          .recount(before == null ? Tenant.unborn(tenant.id()) : before, tenant);
+      measure(tenant);
+    }
     byShard.get(tenant.number().shard(byShard.size())).put(tenant.number(), tenant);
     if (tenant.isUnfinished()) {
       unfinished.put(tenant.id(), tenant);
@@ -170,7 +190,7 @@ final class Tenants {
   }
 
   /** Reads every tenant back. In the store, a tenant's slices come just before the tenant. */
-  void load(Fabric fabric, Archive archive) {
+  void load(Fabric fabric) {
     var committed = new Policy.Builder[] {new Policy.Builder()};
     store.scan(
         Keys.TENANTS,
@@ -183,8 +203,7 @@ final class Tenants {
                 new TenantId(name.substring(0, gap)),
                 Keys.parse(StoredTenant.parser(), value),
                 committed[0],
-                fabric,
-                archive);
+                fabric);
             committed[0] = new Policy.Builder();
           } else {
             var bytes = ByteBuffer.wrap(value);
@@ -198,8 +217,7 @@ final class Tenants {
         });
   }
 
-  private void load(
-      TenantId id, StoredTenant stored, Policy.Builder committed, Fabric fabric, Archive archive) {
+  private void load(TenantId id, StoredTenant stored, Policy.Builder committed, Fabric fabric) {
     Policy policy = committed.build(new Version(stored.getLiveList().getLast()));
     var live = new ArrayList<Policy>();
     for (int version : stored.getLiveList().reversed()) {

@@ -11,6 +11,7 @@ import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Progress;
+import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
 import dev.hitless.wire.ledger.Verdict;
@@ -91,7 +92,14 @@ final class Transition {
    * Room and attachments are shared with other shards, so they are settled here, in the log's
    * order: of two waves that race the earlier wins, and the later doesn't begin and holds nothing.
    */
-  private Tenant begin(Tenant tenant, Begin begin) {
+  private Tenant begin(Tenant before, Begin begin) {
+    String token = begin.getSteps(0).getChargedTo();
+    Retention limits = Ledger.retentionOf(envelope);
+    // A wave that doesn't begin makes its tenant all the same.
+    Tenant tenant =
+        token.isEmpty() || tenants.useOf(token).obstacleToCreating(before, limits).isPresent()
+            ? before
+            : before.charging(token);
     if (begin.getReadFabricRevision() != ledger.fabricRevision()
         || ledger.missesSkip(tenant, begin)
         || !begin.getStepsList().stream()
@@ -100,6 +108,9 @@ final class Transition {
     }
     var wave = Wave.of(tenant.revision(), begin, tenant.committed(), ledger.fabric());
     return ledger.stops(tenant, wave)
+            || ledger
+                .boundExceeded(token, tenant, wave.result(), wave.touched(), limits)
+                .isPresent()
         ? tenant
         : tenants.recount(
             tenant, tenant.beginning(wave, id -> getsEmptyRow(tenant, id)), wave.touched());

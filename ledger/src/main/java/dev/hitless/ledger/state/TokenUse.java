@@ -1,0 +1,120 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Retention;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What the tenants that are charged to one operator's token take together, and its bounds. */
+final class TokenUse {
+  private final String token;
+  private final Map<TenantId, Long> bytesByTenant = new HashMap<>();
+  private final Map<SwitchId, Tally> room = new HashMap<>();
+  private long bytes;
+
+  TokenUse(String token) {
+    this.token = token;
+  }
+
+  /** Takes away a tenant's part of the tables as it was, and adds it as it is. */
+  void recount(Tenant before, Tenant after) {
+    var switches = new HashSet<SwitchId>();
+    if (before.chargedTo().isEmpty()) {
+      switches.addAll(after.committed().switches());
+    }
+    for (Tenant each : List.of(before, after)) {
+      switches.addAll(each.untidy());
+      switches.addAll(each.reserved().keySet());
+    }
+    for (SwitchId on : switches) {
+      Tally sum = room.computeIfAbsent(on, _ -> new Tally());
+      sum.add(partOf(before, on), -1).add(partOf(after, on), 1);
+    }
+  }
+
+  void setBytes(TenantId tenant, long now) {
+    bytes += now - bytesByTenant.getOrDefault(tenant, 0L);
+    bytesByTenant.put(tenant, now);
+  }
+
+  private static Tally partOf(Tenant tenant, SwitchId on) {
+    if (tenant.chargedTo().isEmpty()) {
+      return new Tally();
+    }
+    Slice current = tenant.committed().sliceOn(on);
+    Slice next = tenant.open().map(wave -> wave.result().sliceOn(on)).orElse(current);
+    int[] least =
+        Room.TABLES.stream().mapToInt(each -> Math.min(each.in(current), each.in(next))).toArray();
+    return new Tally(Room.Table.in(tenant.sliceOn(on)), least)
+        .add(Reservations.roomFor(on, tenant), 1);
+  }
+
+  Optional<Obstacle> obstacleToCreating(Tenant tenant, Retention limits) {
+    return tenant.chargedTo().isEmpty()
+            && tenant.version().equals(Version.NONE)
+            && bytesByTenant.size() >= limits.getTokenTenants()
+        ? exceeded(
+            "token %s has %d tenants, and may create no more. Use one of those, or have --max-token-tenants raised"
+                .formatted(token, bytesByTenant.size()))
+        : Optional.empty();
+  }
+
+  Optional<Obstacle> obstacleToStoring(Retention limits) {
+    return bytes >= limits.getTokenBytes()
+        ? exceeded(
+            "the tenants of token %s take all the room on the controllers' disks that they may. Wait for history to expire, or have --max-token-bytes raised"
+                .formatted(token))
+        : Optional.empty();
+  }
+
+  /**
+   * A change that adds nothing to the switch always passes.
+   *
+   * @param counted the tenant as these sums have it, which a record may have moved on from
+   */
+  Optional<Obstacle> obstacleOn(
+      Fabric.Switch on, Tenant counted, Tenant tenant, Policy result, Retention limits) {
+    SwitchId id = on.id();
+    long share = Math.ceilDiv((long) on.capacity() * limits.getTokenTablePercent(), 100);
+    int[] now = Room.Table.in(tenant.sliceOn(id));
+    int[] then = Room.Table.in(tenant.sliceOn(id, result));
+    List<Room.Table> growing =
+        Room.TABLES.stream().filter(each -> then[each.ordinal()] > now[each.ordinal()]).toList();
+    if (share >= on.capacity() || growing.equals(List.of(Room.Table.VERSIONS))) {
+      return Optional.empty();
+    }
+    Tally others =
+        new Tally().add(room.getOrDefault(id, new Tally()), 1).add(partOf(counted, id), -1);
+    Optional<Obstacle> found = Optional.empty();
+    for (Room.Table table : growing) {
+      int index = table.ordinal();
+      int needed = others.held[index] + then[index];
+      if (needed > share) {
+        var both = LiveSlice.of(id, List.of(tenant.committed(), result), tenant.committed());
+        int atBest = others.least[index] + Room.Table.in(both)[index];
+        String why =
+            "the tenants of token %s may have %d %s on %s, and would have %d while this change is made. Split the change, delete some, or have --max-token-table-percent raised"
+                .formatted(token, share, table.contents, id, atBest > share ? atBest : needed);
+        if (atBest > share) {
+          return exceeded(why);
+        }
+        found = Optional.of(Obstacle.passing(Refusal.Reason.QUOTA, why));
+      }
+    }
+    return found;
+  }
+
+  private static Optional<Obstacle> exceeded(String why) {
+    return Optional.of(Obstacle.lasting(Refusal.Reason.QUOTA, why));
+  }
+}

@@ -1,0 +1,112 @@
+package dev.hitless.ledger.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.Commit;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Retention;
+import dev.hitless.wire.ledger.Step;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** The token ana may have two tenants, 10,000 bytes, and five of the switch's ten rules. */
+class TokenUseTest extends OneSwitchLedger {
+  private static final Retention LIMITS =
+      Archive.USUAL_RETENTION.toBuilder()
+          .setMs(60_000)
+          .setVersions(1)
+          .setTokenTenants(2)
+          .setTokenBytes(10_000)
+          .build();
+  private static final TenantId THIRD = new TenantId("third");
+
+  private int requests;
+
+  @Test
+  void wavesThatRaceShareOneShareOfTheTable() {
+    LedgerRecord later = beginAsAna(BOLT, rules(1, 4), 0, 0);
+    ledger.apply(beginAsAna(ACME, rules(1, 4), 0, 0));
+    ledger.apply(later);
+
+    assertThat(ledger.tenantOrUnborn(BOLT).open()).isEmpty();
+    assertThat(boundOn(BOLT, rules(1, 4))).map(Obstacle::passing).hasValue(true);
+    assertThat(boundOn(BOLT, rules(1, 3))).isEmpty();
+  }
+
+  @Test
+  void wavesThatRaceBeginNoMoreTenantsThanAllowed() {
+    List.of(ACME, BOLT, THIRD).stream()
+        .map(id -> beginAsAna(id, Slice.EMPTY, 0, 0))
+        .toList()
+        .forEach(ledger::apply);
+
+    assertThat(ledger.tenantOrUnborn(BOLT).open()).isPresent();
+    assertThat(ledger.tenantOrUnborn(THIRD).open()).isEmpty();
+    assertThat(boundOn(THIRD, Slice.EMPTY)).isPresent();
+  }
+
+  @Test
+  void whatIsKeptForARollbackCountsInTheShare() {
+    commitAsAna(ACME, rules(1, 6), 0, 0);
+    commitAsAna(ACME, Slice.EMPTY, 0, 60_000);
+    collect(ACME, 1);
+    assertThat(boundOn(BOLT, rules(1, 2))).map(Obstacle::passing).hasValue(false);
+
+    commitAsAna(ACME, Slice.EMPTY, 0, 0);
+    assertThat(boundOn(BOLT, rules(1, 6))).isEmpty();
+  }
+
+  @Test
+  void aTenantThatAnAdministratorMadeLargerCanStillShrink() {
+    commit(ACME, "large", rules(1, 9));
+    assertThat(boundOn(ACME, rules(1, 10))).isPresent();
+
+    commitAsAna(ACME, rules(1, 8), 0, 0);
+    assertThat(boundOn(BOLT, rules(1, 2))).isPresent();
+  }
+
+  @Test
+  void storedBytesStopCommitsUntilHistoryExpires() {
+    commitAsAna(ACME, Slice.EMPTY, 6_000, 0);
+    commitAsAna(ACME, Slice.EMPTY, 0, 0);
+    commitAsAna(ACME, Slice.EMPTY, 0, 0);
+    commitAsAna(BOLT, Slice.EMPTY, 6_000, 0);
+    ledger.apply(beginAsAna(BOLT, Slice.EMPTY, 0, 0));
+    assertThat(ledger.tenantOrUnborn(BOLT).open()).isEmpty();
+    assertThat(boundOn(BOLT, Slice.EMPTY)).isPresent();
+
+    age(120_000, LIMITS);
+    assertThat(boundOn(BOLT, Slice.EMPTY)).isEmpty();
+  }
+
+  private LedgerRecord beginAsAna(TenantId tenant, Slice policy, int sourceBytes, long windowMs) {
+    LedgerRecord.Builder begin = begin(tenant, "r" + ++requests, policy).toBuilder();
+    Step.Builder step = begin.getTenantBuilder().getBeginBuilder().getStepsBuilder(0);
+    step.setChargedTo("ana").setConfirmWithinMs(windowMs);
+    step.getProvenanceBuilder().setSource("x".repeat(sourceBytes));
+    return begin.setRetention(LIMITS).build();
+  }
+
+  private void commitAsAna(TenantId tenant, Slice policy, int sourceBytes, long windowMs) {
+    ledger.apply(beginAsAna(tenant, policy, sourceBytes, windowMs));
+    assertThat(ledger.tenantOrUnborn(tenant).open()).isPresent();
+    ledger.apply(record(tenant, record -> record.setCommit(Commit.getDefaultInstance())));
+  }
+
+  /** A replica that starts from the store must say the same. */
+  private Optional<Obstacle> boundOn(TenantId id, Slice slice) {
+    Optional<Obstacle> found = boundOn(ledger, id, slice);
+    assertThat(boundOn(new Ledger(store), id, slice)).isEqualTo(found);
+    return found;
+  }
+
+  private static Optional<Obstacle> boundOn(Ledger ledger, TenantId id, Slice slice) {
+    Policy result = new Policy.Builder().add(LEAF, slice, new Version(99)).build(new Version(99));
+    return ledger.boundExceeded("ana", ledger.tenantOrUnborn(id), result, List.of(LEAF), LIMITS);
+  }
+}
