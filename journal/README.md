@@ -173,3 +173,4 @@ a commit of this repository. Read the first two entries first.
 - [`IN_FORCE` was taken back after a takeover (K13)](in-force-recorded-first.md)
 - [`apply --confirm-within` named a later time than that of the rollback](rollback-time-named-late.md)
 - [One token filled tables and disks (K6)](token-bounds.md)
+- [A starved leader compared its disk with stale heartbeats](compared-with-stale-heartbeats.md)

@@ -53,6 +53,10 @@ final class Judge {
   private final Collection<Evidence> all;
   private final long maxSilenceMs;
   private final boolean starved;
+
+  /** Their disks may have slowed too since they were last heard. */
+  private final boolean mostAreOverdue;
+
   private final Usual decider;
   private final Usual replica;
   private final Usual disk;
@@ -63,6 +67,7 @@ final class Judge {
     long gapMs = median(each -> each.lately.heartbeatMs());
     maxSilenceMs = Math.max(silenceMs, Math.min(SILENCE_FACTOR * gapMs, MAX_HEARTBEAT_GAP_MS));
     starved = maxSilenceMs > silenceMs;
+    mostAreOverdue = median(Evidence::silentMs) >= 2 * HealthMonitor.MAX_HEARTBEAT_PERIOD_MS;
     // Hosts that are late with their heartbeats are late with everything.
     long lateMs = Math.max(0, gapMs - 2 * HealthMonitor.MAX_HEARTBEAT_PERIOD_MS);
     decider = usual(Delays::deciderMs, lateMs);
@@ -85,8 +90,9 @@ final class Judge {
     if (decider.isExceededBy(said.getStalledMs(), MAX_STALL_MS)) {
       found.add(Symptom.STUCK);
     }
-    if (disk.isExceededBy(said.getSyncMs(), MAX_SYNC_MS)
-        || disk.isExceededBy(said.getSyncWaitingMs(), MAX_SYNC_WAITING_MS)) {
+    if (!mostAreOverdue
+        && (disk.isExceededBy(said.getSyncMs(), MAX_SYNC_MS)
+            || disk.isExceededBy(said.getSyncWaitingMs(), MAX_SYNC_WAITING_MS))) {
       found.add(Symptom.SLOW_DISK);
     }
     if (replica.isBacklogOfOneAlone(behindMs(said), MAX_BEHIND_MS)) {

@@ -152,6 +152,20 @@ class HealthMonitorTest {
   }
 
   @Test
+  void aDiskIsNotComparedWithWhatTheOthersSaidBeforeAllSlowedDown() {
+    b.paused = true;
+    c.paused = true;
+    run(100);
+    all.forEach(each -> each.syncMs = 300);
+    run(200);
+    b.paused = false;
+    c.paused = false;
+    run(2_000);
+
+    assertThat(everFound).isEmpty();
+  }
+
+  @Test
   void onAStarvedHostTheLongestBacklogIsNoSymptom() {
     all.forEach(each -> each.oldestEventMs = 400);
     a.oldestEventMs = 5_000;
