@@ -28,7 +28,7 @@ from .faults import LANES, ROOT, Faults, until
 from .intruders import Intruders
 
 # Later faults have lanes of their own, so that a seed still gives the first two lanes the schedule that it always did.
-LANES = [*LANES, compound.FAULTS, commands.FAULTS, members.FAULTS]
+LANES = [*LANES, compound.FAULTS, commands.FAULTS, members.FAULTS, compound.OF_COMMITS]
 
 
 async def drive(options, folder, note):
@@ -85,7 +85,7 @@ async def break_things(options, faults, intruders, sending, run):
             under_way.append(clients.spawn(act(hand.pop(), random.Random(rng.random()))))
         await asyncio.gather(asyncio.sleep(began + options.seconds - time.time()), *under_way)
     await asyncio.gather(lane(0, faults.of_controllers, 10), lane(1, faults.of_switches, 5), lane(2, compound.Compound(faults).act, 25),
-                         lane(3, operator.act, 20), lane(4, members.Members(faults).act, 50),
+                         lane(3, operator.act, 20), lane(4, members.Members(faults).act, 50), lane(5, compound.Compound(faults).act, 30),
                          *([upgrade.there_and_back(faults, options.upgrade_from)] if options.upgrade_from else []))
     await asyncio.sleep(8)
     clients.running = False
@@ -176,7 +176,7 @@ def main():
         parser.error(f"no such drill: {unknown}")
     if "full-disk" in options.drills and not os.environ.get("IN_OWN_MOUNTS"):
         os.execvpe("unshare", ["unshare", "-rm", *sys.orig_argv], os.environ | {"IN_OWN_MOUNTS": "1"})
-    options.leaves = max(options.leaves, 5 if options.drills else 4)
+    options.leaves = max(options.leaves, 7 if {"failed-commit", "false-marks"} & set(options.drills) else 5 if options.drills else 4)
     options.probe_rate = options.probe_rate or (600 if options.dataplane == "ovs" or options.drills else 2000)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     folder = (options.judge or options.keep or Path(tempfile.mkdtemp(prefix="under-load-"))).resolve()

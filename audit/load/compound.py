@@ -11,6 +11,7 @@ from . import model
 from .faults import alive, until
 
 FAULTS = {"long-stall": 5, "stalled-refill": 2, "stalled-repair": 1, "stale-agent": 2, "wrong-clock": 2}
+OF_COMMITS = {"dies-in-force": 2, "fails-on-silent": 2, "cancels-in-handover": 1}
 
 
 class Compound:
@@ -112,3 +113,50 @@ class Compound:
                     faults.note({"k": "count", "what": "wrong clocks noticed"})
                 file.seek(0)
                 file.write(bytes(8))
+
+    async def commit(self, tenant, change, *how, **more):
+        draft = self.faults.clients.draft(tenant, change=change, unconditional=True)
+        self.faults.clients.ids.append((tenant, draft["id"]))
+        return draft, (await self.faults.clients.send(draft, *how, **more))[1]
+
+    async def dies_in_force(self, do, rng, _):
+        """The owner and an edge's agent die just after an answer, and the request is sent again."""
+        faults, tenant = self.faults, rng.choice(("p2", "p3"))
+        draft, answer = await self.commit(tenant, {}, 3000)
+        if owner := answer.get("state") and answer.get("timeSpent", {}).get("owner"):
+            async def repeat():
+                await sleep(.5)
+                await faults.clients.send(draft, 3000)
+            await asyncio.gather(faults.kill_agent(do, rng.choice(model.ring(tenant, 4)), repeat()), *[faults.restart(do, owner, 2)] * (owner in faults.controllers))
+
+    async def fails_on_silent(self, do, rng, _):
+        """A commit fails on a spine whose agent has just been paused, and the tenant's next ones change only leaves."""
+        tenant, spine, changes = rng.choice(("e1", "e2")), rng.choice(model.SPINES), self.faults.clients.changes
+        leaf, to = model.ring(tenant, 4)
+
+        async def meanwhile():
+            await self.commit(tenant, {"put": {"rules": changes.middle(leaf, to, spine)}}, 700, seconds=0)
+            await asyncio.gather(sleep(4), self.commit(tenant, {"put": {"rules": changes.last_hop(tenant, leaf, to)}}, 10_000, "COMMITTED", seconds=0))
+        with self.faults.span(do, [spine], "mute"):
+            await self.faults.freeze([self.faults.agent[spine]], meanwhile)
+
+    async def cancels_in_handover(self, do, rng, _):
+        """Commits wait for a leaf, and are cancelled by id while a controller hands over."""
+        faults, clients, tenant = self.faults, self.faults.clients, rng.choice(("p1", "p2", "p3"))
+        leaf = model.ring(tenant, 4)[0]
+
+        async def one():
+            draft = clients.draft(tenant, whole=True)
+            clients.ids.append((tenant, draft["id"]))
+            sent = asyncio.ensure_future(clients.send(draft))
+            await sleep(rng.uniform(.9, 1.3))
+            await clients.insist("cancel", "POST", f"/v1/tenants/{tenant}/commits/{draft['id']}/cancel", {}, seconds=5, tenant=tenant, id=draft["id"])
+            await sent
+
+        async def hand_over():
+            await sleep(1)
+            await faults.of_controllers("handover", rng)
+        with faults.span(do, [leaf], "mute"):
+            others = asyncio.gather(hand_over(), *(one() for _ in range(12)))
+            await faults.freeze([faults.agent[leaf]], rng.uniform(1, 1.3))
+        await others

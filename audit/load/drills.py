@@ -18,20 +18,24 @@ import subprocess
 import time
 from asyncio import sleep
 
-from . import http2, model, observe
+from . import corners, http2, model, observe
 from .clients import rule
 from .faults import alive, until
 from .http2 import field, fixed64
 from .members import Members
 
-DRILLS = ("restore", "bad-backup", "forced-start", "outlived-start", "old-disks", "refill-stall", "snapshot", "founder", "claims", "hellos", "dry-runs", "full-disk")
+DRILLS = ("restore", "bad-backup", "forced-start", "outlived-start", "old-disks", "refill-stall", "snapshot", "founder", "claims", "hellos", "dry-runs", "full-disk",
+          *corners.DRILLS)
 CAPACITY, TENANTS = 25_000, ("hot", "warm", "p1", "p2", "p3", "e1", "e2", "m1")
 
 
-class Drills:
+class Drills(corners.Corners):
+    capacity = CAPACITY
+
     def __init__(self, faults, rng):
         self.faults, self.clients, self.rng, self.members = faults, faults.clients, rng, Members(faults)
         self.everyone, self.numbers, self.padding = faults.controllers, itertools.count(1), itertools.count()
+        self.tenants = []  # Of the corners.
 
     # The load.
 

@@ -63,6 +63,8 @@ FORGERIES = {
     "lost-commit": lose_the_last,
     "version-order": swap,
     "two-outcomes": lambda j: calls(j, "lookup", lambda c: c["body"]["version"] > 1)["body"].update(version=1),
+    "taken-back": lambda j: calls(j, "lookup", lambda c: c.get("final") and any(
+        a["body"].get("state") == "IN_FORCE" for a in j.by_id[c["tenant"], c["id"]][:-1]))["body"].update(state="COMMITTED"),
     "reused-id": lambda j: calls(j, "commit").update(n=1),
     "stale-read": lambda j: calls(j, "tenant", lambda c: c["tenant"] == "hot" and "old" not in c)["body"].update(version=1),
     "wrong-read": lambda j: calls(j, "tenant")["body"].update(digest="0"),

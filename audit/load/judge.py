@@ -22,9 +22,12 @@ FINDINGS = {  # name: the promises of docs/verdicts.md that it breaks
     "crash": "P56", "alarm": "P56", "no-exit": "P48 P54", "never-ready": "P53", "never-serves": "P50", "never-settles": "P3 P46",
     "undone": "P69 P13", "exit-code": "P68 P85", "members": "P60", "certificate": "P65 P81", "member-certificate": "P65 P81", "protocol-zero": "P71",
     "agent-came-back": "P48 P9", "upgrade": "P62 P78", "reused-number": "P59 P74", "backup": "P13 P75", "restore": "P58 P59 P74",
-    "outage": "P66 P72 P82", "full-disk": "P57 P75",
+    "outage": "P66 P72 P82", "full-disk": "P57 P75", "taken-back": "P14 P33 P35", "in-force-on-drift": "P22", "in-force-after-removal": "P22 P24",
+    "cancel-missed": "P26", "stolen-switch": "P65", "held-by-agents": "P56 P82", "same-as": "P31", "forged-frame": "P41", "fabric-edit": "P89",
+    "full-table": "P88", "audit-trail": "P67", "not-put-back": "P51",
     "lab": "none: the lab failed", "unjudged": "none: a check could not finish"}
 REFUSALS = {"INVALID", "CONFLICT", "TABLE_FULL", "SWITCH_UNREACHABLE", "TIMED_OUT", "CANCELLED", "QUOTA"}
+STATES = {"COMMITTED": 1, "IN_FORCE": 2, "COLLECTED": 3}
 SLACK, REBUILD, ENOUGH = 2, 5, 7  # Seconds: beyond a deadline; for a rebooted switch; of a working cluster, in which a commit must succeed.
 NEVER = float("inf")
 
@@ -198,6 +201,10 @@ class Judge:
                     self.find("stale-read", c["t1"], f"its outcome was known before {self.describe(c)}")
                 if c.get("final") and c is calls[-1] and c["status"] in (0, 503) or c.get("last") and c is calls[-1] and b.get("state") != "COLLECTED":
                     self.find("never-settles", c["t1"], self.describe(c))
+            states = [(c, STATES[c["body"]["state"]]) for c in calls if c["status"] == 200 and c["body"].get("state") in STATES]
+            reached = Floor((c["t1"], state) for c, state in states)
+            for c, state in states:
+                state < reached(c["t0"]) and self.find("taken-back", c["t1"], f"it had got further before {self.describe(c)}")
             if len({outcome for _, outcome in told}) > 1:
                 self.find("two-outcomes", told[0][0]["t1"], " AND ".join(map(self.describe, {o: c for c, o in told}.values())))
             if winner and version <= self.committed[tenant](self.first.get(winner, 0)):
