@@ -19,7 +19,7 @@ from .faults import until
 from .judge import STATES
 from .members import free_ports
 
-DRILLS = ("in-force", "drift", "removal", "failed-commit", "cancel-handover", "hostile-window", "drained-window", "stalled-window", "slow-path", "revoked-controller", "false-marks", "fine-print")
+DRILLS = ("in-force", "drift", "removal", "failed-commit", "declined-commit", "cancel-handover", "hostile-window", "drained-window", "stalled-window", "slow-path", "revoked-controller", "false-marks", "fine-print")
 FAR, NEAR, SPINE, PORT, DROP = "leaf-5", "leaf-4", "spine-1", 4, {"drop": True}
 OPEN, DENIED = "10.5.0.1", "10.5.0.2"
 BUNDLE_CONTROL = 33
@@ -105,6 +105,8 @@ class Corners:
             ends[0][1].write(len(frame).to_bytes(2, "big") + frame)
             await asyncio.wait([arrival], timeout=.05)
         arrived = not arrival.cancel() and not arrival.exception()
+        if any(reader.at_eof() or writer.is_closing() for reader, writer in ends):
+            raise RuntimeError("a port was unplugged while it was probed")
         [writer.close() for _, writer in ends]
         return arrived
 
@@ -138,7 +140,7 @@ class Corners:
 
     @staticmethod
     async def copy(reader, writer, toll=None):
-        while data := await reader.read(4096):
+        while (data := await reader.read(4096)) and not writer.is_closing():
             toll and await toll(len(data))
             writer.write(data)
         raise EOFError
@@ -259,6 +261,18 @@ class Corners:
             await self.faults.freeze([self.faults.agent[FAR]], meanwhile)
         server.close()
         await self.reachable(FAR)
+
+    async def declined_commit(self):
+        """A switch has less room than the fabric says, and declines a commit. The tenant's next changes only a healthy one."""
+        tenant, _ = await self.settled("declined")
+        await self.clients.administer("change", "POST", "/v1/fabric/edits", {"putSwitches": [{"id": FAR, "capacity": 2 * self.capacity}]})
+        stuck = asyncio.ensure_future(self.post(tenant, put=drops(FAR, self.capacity + 100), timeoutMs=20_000))
+        await sleep(5)
+        answer = await self.post(tenant, put=self.deny(NEAR), timeoutMs=10_000, wait="COMMITTED")
+        self.expect(answer[0] == 200, "waited-for-unchanged", f"beside a commit that got {outcome(await stuck)}, one that changes only {NEAR} got {outcome(answer)}")
+        "declined" in (await stuck)[1].get("message", "") and self.faults.note({"k": "count", "what": "commits declined by a switch"})
+        await self.post(tenant, True, replace=True, wait="COLLECTED")
+        await self.clients.administer("change", "POST", "/v1/fabric/edits", {"putSwitches": [{"id": FAR, "capacity": self.capacity}]})
 
     async def cancel_handover(self):
         """Commits wait for a switch, and are cancelled by tenant as their owner hands over or dies, and one by id during a hold."""
@@ -397,6 +411,7 @@ class Corners:
             with faults.span("slow-path", [], "must-serve"):
                 self.expect(await self.passes(vlan, seconds=60), "never-settles", f"60 s after its reboot, {FAR} carries no probe of {tenant}, which has 20,000 rules there")
         [server.close() for server in servers]
+        self.expect(await self.passes(vlan, seconds=20), "tables-not-exact", f"{FAR} carries no probe of {tenant}, though its control path is quick again")
         await self.post(tenant, True, replace=True, wait="COLLECTED")
 
     async def reboot(self, switch):
