@@ -174,3 +174,5 @@ a commit of this repository. Read the first two entries first.
 - [`apply --confirm-within` named a later time than that of the rollback](rollback-time-named-late.md)
 - [One token filled tables and disks (K6)](token-bounds.md)
 - [A starved leader compared its disk with stale heartbeats](compared-with-stale-heartbeats.md)
+- [One disk of a wrong start erased the newer disks of two](wrong-start-erased-newer-disks.md)
+- [`cluster hold` and a restore revoked no token](hold-and-restore-kept-tokens.md)

@@ -1,5 +1,6 @@
 package dev.hitless.controller.service;
 
+import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.core.Controller;
@@ -49,7 +50,7 @@ public final class Restoration {
   /** It is also shown when a folder is filled from a backup. */
   public static final String REVOCATIONS_RETURN =
       "Tokens and certificates may have been revoked since this ledger's state. So only the first admin"
-          + " token works until the restore is confirmed, which revokes every token that it is not told to"
+          + " token can confirm the restore, which revokes every token that it is not told to"
           + " keep. Revoke such certificates again before that. Tokens that were created since are gone.";
 
   private static final Duration DOUBT_TIMEOUT = Duration.ofSeconds(8);
@@ -91,7 +92,9 @@ public final class Restoration {
   private SortedMap<String, String> tokensToRevoke(FinishRestoreRequest request) {
     var names = new TreeMap<String, String>();
     if (!request.getKeepAllTokens()
-        && parts.desk().read(ledger -> ledger.quarantines().mayHaveLostRecords())) {
+        && parts
+            .desk()
+            .read(ledger -> ledger.quarantines().isHeld() && !ledger.quarantines().isRestoring())) {
       Tokens.in(parts.desk().read(Ledger::settings))
           .forEach((key, token) -> names.put(key, token.getName()));
       for (String kept : request.getKeepTokensList()) {
@@ -174,6 +177,12 @@ public final class Restoration {
   }
 
   RestorePlan finish(AdminCall call, FinishRestoreRequest request) {
+    if (request.getConfirm() && !call.caller().equals(Principal.FIRST_ADMIN)) {
+      throw new ProblemException(
+          Problem.Reason.FORBIDDEN,
+          "only the first admin token may confirm a restore, since the ledger may have lost another's"
+              + " revocation. If it is gone, make one with hitless certs --new-admin-token");
+    }
     RestorePlan plan =
         request.getConfirm()
             ? confirmOnce(call, request)

@@ -71,6 +71,23 @@ class LostRevocationTest {
     }
   }
 
+  /** That is the remedy for old disks whose switches are not heard. */
+  @Test
+  void aRestoreAfterAnOperatorsHoldRevokesTokensToo() throws Exception {
+    try (var _ = start()) {
+      admin.send("POST", "/v1/cluster/hold", "{}").ok();
+      String confirm = "'confirm': true, 'withoutUnreachable': true, ";
+      leaver
+          .send("POST", "/v1/restore", "{" + confirm + "'keepAllTokens': true}")
+          .problem(403, "FORBIDDEN");
+
+      restore(confirm + "'keepTokens': ['stayer']").ok();
+
+      stayer.get("/v1/tenants").ok();
+      leaver.send("POST", "/v1/tokens", NEW_ADMIN).problem(401, "UNAUTHENTICATED");
+    }
+  }
+
   /** The disk looks well until the switches say what they have seen. */
   @Test
   void onOldDisksATokenWaitsForTheAgentsAndIsThenRefused() throws Exception {

@@ -120,10 +120,6 @@ public record StartGate(
     return Terms.isFirstOfAnEra(answer.log().term());
   }
 
-  private StartGate waiting(String awaited) {
-    return new StartGate(self, phase, termFloor, bestLog, overridden, awaited);
-  }
-
   /** An entry that this member proposed after it started is committed, and in its own log. */
   public StartGate onCaughtUp() {
     return new StartGate(self, Phase.OPEN, termFloor, bestLog, false, "");
@@ -132,6 +128,12 @@ public record StartGate(
   /** Lets a cold start go ahead with a bare majority, here and at every member that hears of it. */
   public StartGate override() {
     return new StartGate(self, phase, termFloor, bestLog, phase != Phase.OPEN, waitingFor);
+  }
+
+  public StartGate waiting(String awaited) {
+    return phase == Phase.OPEN
+        ? this
+        : new StartGate(self, phase, termFloor, bestLog, overridden, awaited);
   }
 
   /** From now on it follows no leader of an earlier term, and backs only later ones. */

@@ -12,6 +12,7 @@ package dev.hitless.ledger.gate;
 public final class Terms {
   private static final int CLOCK_BITS = 48;
   private static final long CLOCK_MASK = (1L << CLOCK_BITS) - 1;
+  private static final long MIN_SKIP = 1_000;
 
   private Terms() {}
 
@@ -27,6 +28,11 @@ public final class Terms {
   /** No election has such a term, so a log that ends in it is a backup that has not yet run. */
   static boolean isFirstOfAnEra(long term) {
     return term > 0 && (term & CLOCK_MASK) == 0;
+  }
+
+  /** Whether a start has skipped between the two. So many elections are not held in a row. */
+  public static boolean haveASkipBetween(long earlier, long later) {
+    return later - earlier > MIN_SKIP;
   }
 
   /** About when the start took place that skipped to this term. */

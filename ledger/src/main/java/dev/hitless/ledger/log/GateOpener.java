@@ -5,9 +5,11 @@ import dev.hitless.ledger.gate.Phase;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.log.transport.Transport;
 import dev.hitless.wire.replication.MemberAddress;
+import dev.hitless.wire.replication.RollCallAnswer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
@@ -96,7 +98,13 @@ final class GateOpener implements Runnable {
       answer.getOutgoingVotersList().forEach(this::meet);
     }
     var heard = Stream.concat(Stream.of(rollCall.own()), answers.stream()).toList();
-    List<Answer> all = voters.correct(heard).stream().map(RollCall::forGate).toList();
+    List<RollCallAnswer> corrected = voters.correct(heard);
+    Optional<String> fork = Forks.among(corrected);
+    if (fork.isPresent()) {
+      standing.updateGate(gate -> gate.waiting(fork.get()));
+      return;
+    }
+    List<Answer> all = corrected.stream().map(RollCall::forGate).toList();
     standing.onRollCall(all.getFirst(), all.subList(1, all.size()), electionsOver);
   }
 

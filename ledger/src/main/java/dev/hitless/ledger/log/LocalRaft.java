@@ -2,8 +2,10 @@ package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.wire.replication.Parcel;
+import dev.hitless.wire.replication.TermRun;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +28,7 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
@@ -88,6 +91,23 @@ final class LocalRaft {
   LogPosition lastPosition() {
     LogPosition loaded = lastLoadedPosition();
     return loaded.index() < received.index() ? received : loaded;
+  }
+
+  /** Newest first, as far back as the log goes. */
+  List<TermRun> lastTerms(int limit) {
+    var runs = new ArrayList<TermRun>();
+    RaftLog log = division.getRaftLog();
+    TermIndex last = log.getLastEntryTermIndex();
+    while (last != null && runs.size() < limit) {
+      long first = last.getIndex();
+      for (long step = Long.highestOneBit(first); step > 0; step /= 2) {
+        TermIndex earlier = first < step ? null : log.getTermIndex(first - step);
+        first -= earlier != null && earlier.getTerm() == last.getTerm() ? step : 0;
+      }
+      runs.add(TermRun.newBuilder().setTerm(last.getTerm()).setFirstIndex(first).build());
+      last = first == 0 ? null : log.getTermIndex(first - 1);
+    }
+    return runs;
   }
 
   private LogPosition lastLoadedPosition() {

@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Asks members how they stand, and answers when they ask. It works while the gate is shut. */
 final class RollCall {
   private static final Duration DEADLINE = Duration.ofMillis(500);
+  private static final int MAX_TERMS_NAMED = 32;
 
   final Callers callers;
   private final LocalRaft raft;
@@ -81,6 +82,7 @@ final class RollCall {
         .setFitToLead(standing.isFitToLead())
         .setMissesLeader(!raft.leads() && standing.missesLeader())
         .setServing(standing.isServing())
+        .addAllTerms(raft.lastTerms(answer.phase() == Phase.OPEN ? 0 : MAX_TERMS_NAMED))
         .build();
   }
 

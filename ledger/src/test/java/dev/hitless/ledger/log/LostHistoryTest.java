@@ -106,6 +106,49 @@ class LostHistoryTest {
     }
   }
 
+  @Test
+  void oneDiskOfAWrongStartDoesNotEraseTheNewerDisksOfAMajority() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      commit(cluster, "early");
+      ALL.forEach(cluster::crash);
+      for (String name : ALL) {
+        cluster.copyDisk(name);
+      }
+      commit(cluster.startAll(), "kept");
+      ALL.forEach(cluster::crash);
+      for (String name : ALL) {
+        Cluster.copyTree(cluster.disk(name), root.resolve("newer-" + name));
+        cluster.rollBackDisk(name);
+      }
+      long keptMs = System.currentTimeMillis();
+      eventually("a second passes", () -> System.currentTimeMillis() > keptMs + 1_000);
+      cluster.startAll();
+      for (int entry = 0; entry < 30; entry++) {
+        commit(cluster, "wrong");
+      }
+      ALL.forEach(cluster::crash);
+      for (String name : List.of("a", "b")) {
+        cluster.emptyDisk(name);
+        Cluster.copyTree(root.resolve("newer-" + name), cluster.disk(name));
+      }
+
+      for (String name : ALL) {
+        cluster.start(name);
+      }
+      for (Node node : cluster.nodes()) {
+        Standing standing = node.log.parts.standing;
+        eventually(
+            node.name + " has heard all",
+            () -> node.phase() != Phase.SHUT || standing.gate().waitingFor().contains("a, b have"));
+        assertThat(node.phase()).isEqualTo(Phase.SHUT);
+      }
+
+      cluster.crash("c");
+      cluster.emptyDisk("c");
+      assertThat(cluster.start("c").awaitCaughtUp().read()).containsExactly("early", "kept");
+    }
+  }
+
   /** It follows no leader below a term that it has skipped to, and no election would pass that. */
   @Test
   void aNewcomerThatWaitedThroughAForcedStartCanBeAdded() throws Exception {

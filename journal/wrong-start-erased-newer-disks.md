@@ -1,0 +1,18 @@
+# One disk of a wrong start erased the newer disks of two
+
+**Found by** a tester. [The fix of L8](terms-used-twice.md) had made it certain; at `9aeba45` it depended on who had seen more elections.
+
+**How it showed.** All three started from reverted volumes, and the cluster was held. The operator found the newer disks of two, and started from those, as the runbook said.
+The third won, and five acknowledged commits were overwritten with no message.
+
+**The cause.** A cold start skips terms, so any disk of the wrong start has the best log.
+
+**The fix.** At the gate a member names the last terms of its log. If a majority end in entries that the best log lacks, from before a skip, nobody passes, and all say which
+folders to choose between (`Forks`). Force still takes the best log. The runbook now says to empty a folder that has no newer disk.
+
+**The test.** `LostHistoryTest.oneDiskOfAWrongStartDoesNotEraseTheNewerDisksOfAMajority`, which failed without it.
+
+**What it cost.** A new field of the roll call, which `9aeba45` ignores and doesn't give. Two crashes of all controllers in a row, the second just after the first election, could leave a majority with
+entries that were never committed. That start then waits for an operator too.
+
+**Limits.** One newer disk of three looks like a deposed leader's, whose last entries Raft must drop. And nothing is noticed once the best log has been purged past that point. There only the runbook's step protects.
