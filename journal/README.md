@@ -176,3 +176,4 @@ a commit of this repository. Read the first two entries first.
 - [A starved leader compared its disk with stale heartbeats](compared-with-stale-heartbeats.md)
 - [One disk of a wrong start erased the newer disks of two](wrong-start-erased-newer-disks.md)
 - [`cluster hold` and a restore revoked no token](hold-and-restore-kept-tokens.md)
+- [Confirm windows that ended early, or in no rollback](windows-that-failed.md)

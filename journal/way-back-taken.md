@@ -19,4 +19,4 @@ a version in the middle of a wave never had room to keep.
 **What was not chosen.** Keeping the old version live would have needed no new sums, but `COLLECTED` would have waited for the window. Keeping a row of the versions
 table for every rollback would have taken the spare one, and stopped the other tenants' deletes.
 
-**Limits.** A change of the fabric ignores reservations, and a restore that renews the tenant ends them.
+**Limits.** A restore that renews the tenant ends its reservations. Edits of the fabric [keep to them](windows-that-failed.md) only from level 5.

@@ -57,6 +57,25 @@ public final class Fabric {
                         + " is not in the fabric. See the switches with: hitless switch list"));
   }
 
+  /** The same switches and links, with none of them draining. */
+  public Fabric undrained() {
+    Builder result = toBuilder();
+    for (Switch each : switches()) {
+      if (each.draining()) {
+        result.put(each.id(), each.capacity(), false, each.datapath());
+      }
+      each.links()
+          .forEach(
+              (number, link) -> {
+                if (link.draining()) {
+                  var end = new Port(each.id(), number);
+                  result.unlink(end).link(end, link.peer(), false);
+                }
+              });
+    }
+    return result.build();
+  }
+
   public Builder toBuilder() {
     var builder = new Builder();
     builder.switches.putAll(switches);

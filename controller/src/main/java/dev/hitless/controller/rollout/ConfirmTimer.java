@@ -5,21 +5,27 @@ import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.Wave;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Times a commit that must be confirmed, and makes the request that undoes it if it isn't. */
 final class ConfirmTimer {
   private static final int ROLLBACK_TIMEOUT_MS = 10_000;
+  private static final long OVERDUE_MS = 60_000;
   private static final long AGREEMENT_POLL_MS = 500;
 
   private final Surroundings around;
   private final Timer timer;
   private long nextRollbackMs;
   private long versionSeenMs;
+  private boolean sawCommit;
+  private OptionalLong dueMs = OptionalLong.empty();
+  private boolean alarmed;
 
   ConfirmTimer(Surroundings around, Timer timer) {
     this.around = around;
@@ -31,33 +37,59 @@ final class ConfirmTimer {
     versionSeenMs = around.nowMs();
     // The pause between attempts to undo one version must not delay the undoing of the next.
     nextRollbackMs = 0;
+    sawCommit = true;
+    dueMs = OptionalLong.empty();
+    alarmed = false;
   }
 
   /** The next attempt at a rollback, if one is due. */
   Optional<Call> takeRollback(Tenant tenant) {
-    Optional<Rollback> due =
-        tenant
-            .rollback()
-            .filter(rollback -> isOver(rollback.window()) && timer.reached(nextRollbackMs));
-    if (due.isPresent()) {
-      nextRollbackMs = around.nowMs() + ROLLBACK_TIMEOUT_MS;
-      around.out().count(Counters.Name.AUTOMATIC_ROLLBACKS);
+    Rollback rollback = tenant.rollback().filter(each -> isOver(each.window())).orElse(null);
+    if (rollback == null) {
+      return Optional.empty();
     }
-    return due.map(rollback -> callFor(rollback, tenant));
+    alarmIfOverdue(tenant);
+    if (!timer.reached(nextRollbackMs) || isRollingBack(tenant)) {
+      return Optional.empty();
+    }
+    nextRollbackMs = around.nowMs() + ROLLBACK_TIMEOUT_MS;
+    around.out().count(Counters.Name.AUTOMATIC_ROLLBACKS);
+    return Optional.of(callFor(rollback, tenant));
+  }
+
+  /** Whether its open wave is an attempt at its rollback, and nothing else. */
+  static boolean isRollingBack(Tenant tenant) {
+    return tenant.open().stream()
+        .map(Wave::steps)
+        .anyMatch(
+            steps -> steps.size() == 1 && Rollback.isReserved(steps.getFirst().getRequestId()));
+  }
+
+  private void alarmIfOverdue(Tenant tenant) {
+    dueMs = OptionalLong.of(dueMs.orElse(around.nowMs()));
+    if (!alarmed && timer.reached(dueMs.getAsLong() + OVERDUE_MS)) {
+      alarmed = true;
+      String why =
+          "%s is not yet rolled back, a minute after its window. The attempts go on. See what they wait for: hitless queue"
+              .formatted(tenant.id());
+      around.out().emit(new Effect.Alarm(why, Optional.of(tenant.id())));
+    }
   }
 
   /**
-   * None of the three is ever early. The stopwatch is exact until a handover, and the agreed time
-   * after it. The ledger's age needs no wall clock, and is coarse.
+   * The stopwatch is exact until a handover, and the agreed time nearly so after it. The ledger's
+   * age needs no wall clock, and is coarse. Only the agreed time of level 4 can be early, by as
+   * long as the commit record was on its way.
    */
   private boolean isOver(ConfirmWindow window) {
     return timer.reached(versionSeenMs + window.getLengthMs())
-        || timer.reached(
-            around
-                .replica()
-                .clocks()
-                .toStopwatchMs(window.getAgreedEndMs())
-                .orElse(around.nowMs() + AGREEMENT_POLL_MS))
+        || (!sawCommit
+            && timer.reached(
+                around
+                    .replica()
+                    .clocks()
+                    .toStopwatchMs(window.getAgreedEndMs())
+                    .orElse(around.nowMs() + AGREEMENT_POLL_MS)))
         || around.ledger().ageMs() >= window.getEndAgeMs();
   }
 

@@ -2,6 +2,7 @@ package dev.hitless.controller.rollout;
 
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Obstacle;
+import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Budget;
 import dev.hitless.policy.Change;
@@ -129,7 +130,10 @@ sealed interface Draft {
     return budget.trySpend(steps + (change.getReplace() ? base.ruleCount() : 0));
   }
 
-  /** The edits, not yet examined. The archive is read only for a rollback. */
+  /**
+   * The edits, examined only if an automatic rollback makes them. Only a rollback reads the
+   * archive.
+   */
   static Draft of(Call call, Basis basis, Tenant tenant, Archive archive) {
     try {
       Change asked =
@@ -145,8 +149,13 @@ sealed interface Draft {
                   .map(Provenance::getSource)
                   .orElse(call.getProvenance().getSource())
               : call.getProvenance().getSource();
+      // An automatic rollback brings back only what draining would have let stay.
+      boolean examined = Rollback.isReserved(call.getRequestId());
+      if (examined) {
+        Validation.examine(basis.fabric().undrained(), difference, result, Validation.MAX_STEPS);
+      }
       return new Edits(
-          basis, asked, source, difference, PackedChanges.pack(difference), result, false);
+          basis, asked, source, difference, PackedChanges.pack(difference), result, examined);
     } catch (InvalidPolicyException invalid) {
       return new Invalid(basis, invalid.reason());
     }

@@ -306,7 +306,8 @@ final class Rollout {
   /** Rule 1: commit only when every switch that is needed has confirmed this very attempt. */
   private void conclude(Wave wave, TenantRecord.Builder record) {
     if (wave.steps().stream()
-        .anyMatch(step -> deadlineOf(wave, step).map(timer::reached).orElse(true))) {
+            .anyMatch(step -> deadlineOf(wave, step).map(timer::reached).orElse(true))
+        && !mayOverrun(wave)) {
       record.setAbort(Abort.getDefaultInstance());
       Refusal refusal = delivery.whyUnprepared(unprepared(wave));
       wave.steps().stream()
@@ -323,6 +324,16 @@ final class Rollout {
         && !unprepared(wave).stream().allMatch(around.switches()::isUp)) {
       record.setAbort(Abort.getDefaultInstance());
     }
+  }
+
+  /**
+   * Nobody has said how long an automatic rollback may take, and to undo a large one and begin it
+   * again would never end. But it makes way for a commit, which may be the one that confirms.
+   */
+  private boolean mayOverrun(Wave wave) {
+    return ConfirmTimer.isRollingBack(tenant)
+        && !backlog.hasMoreThan(wave)
+        && unprepared(wave).stream().allMatch(around.switches()::isUp);
   }
 
   /**

@@ -2,20 +2,16 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.controller.event.Counters;
 import dev.hitless.policy.Change;
-import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.FabricSpecs;
-import dev.hitless.wire.ledger.AdminRecord;
-import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class RollbackTest extends ThreeSwitches {
+class RollbackTest extends Unconfirmed {
   @Test
   void anUnconfirmedCommitIsRolledBackByTheNextOwner() {
     commitUnconfirmed(2, 3_000);
@@ -68,29 +64,52 @@ class RollbackTest extends ThreeSwitches {
   }
 
   @Test
-  void aRollbackOutlastsALackOfRoom() {
+  void aRollbackBringsRulesBackToASwitchThatIsDraining() {
     dropRulesUnconfirmed();
-    setCapacityOfCore(5);
-    bench.run(30_000);
-    setCapacityOfCore(100);
+    assertThat(setCore(100, true).hasDone()).isTrue();
 
     assertSettles();
     assertThat(acme().committed().sliceOn(CORE).ruleCount()).isEqualTo(11);
-    assertThat(bench.alarms).isEmpty();
   }
 
   @Test
-  void aRollbackThatIsRefusedIsGivenUpWithAnAlarm() {
+  void aCapacityCannotBeLoweredBelowWhatARollbackNeeds() {
     dropRulesUnconfirmed();
-    setCapacityOfCore(5);
-    bench.run(300_000);
-    assertThat(acme().rollback()).isPresent();
-    bench.run(120_000);
+
+    assertThat(setCore(10, false).getRefused().getMessage()).contains("hitless confirm acme");
+    assertThat(setCore(11, false).hasDone()).isTrue();
+    assertSettles();
+    assertThat(acme().committed().sliceOn(CORE).ruleCount()).isEqualTo(11);
+  }
+
+  @Test
+  void theNextOwnerTakesNoStallOffAWindow() {
+    commitThroughAStall();
+    bench.run(1_000);
+    bench.kill(owner());
+
+    assertRolledBackBetween(4_900, 5_900);
+  }
+
+  @Test
+  void aRollbackMayTakeAsLongAsItsSwitchNeeds() {
+    dropRulesUnconfirmed();
+    bench.pause(CORE, 20_000);
 
     assertSettles();
-    assertThat(acme().version()).isEqualTo(new Version(3));
-    assertThat(acme().reserved()).isEmpty();
-    assertThat(bench.alarms).singleElement().asString().contains("acme could not be rolled back");
+    assertThat(acme().committed().sliceOn(CORE).ruleCount()).isEqualTo(11);
+    assertThat(bench.total(Counters.Name.WAVES_ABORTED)).isZero();
+  }
+
+  @Test
+  void aSlowRollbackMakesWayForAConfirmation() {
+    dropRulesUnconfirmed();
+    bench.pause(CORE, 25_000);
+    bench.run(15_000);
+
+    assertThat(commit(new Change.Builder(), Stage.COMMITTED).hasCommitted()).isTrue();
+    assertThat(acme().rollback()).isEmpty();
+    assertThat(acme().committed().sliceOn(CORE)).containsExactly(rule(1));
   }
 
   @Test
@@ -111,36 +130,5 @@ class RollbackTest extends ThreeSwitches {
 
     assertSettles();
     assertThat(acme().committed().sliceOn(CORE)).containsExactly(rule(1), rule(2));
-  }
-
-  /** Leaves acme at version 3, with one rule of its eleven. */
-  private void dropRulesUnconfirmed() {
-    commit(rules(2, 11), Stage.COLLECTED);
-    var drop = new Change.Builder();
-    IntStream.rangeClosed(2, 11).forEach(priority -> drop.delete(CORE, rule(priority)));
-    bench.await(submit(call(drop, Stage.COLLECTED).setConfirmWithinMs(3_000)));
-  }
-
-  private static Change.Builder rules(int first, int last) {
-    var change = new Change.Builder();
-    IntStream.rangeClosed(first, last).forEach(priority -> change.put(CORE, rule(priority)));
-    return change;
-  }
-
-  private void setCapacityOfCore(int capacity) {
-    Fabric fabric =
-        new Fabric.Builder()
-            .add(WEST, 100, false)
-            .add(CORE, capacity, false)
-            .add(EAST, 100, false)
-            .build();
-    var put = PutFabric.newBuilder().setFabric(FabricSpecs.write(fabric));
-    assertThat(bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put))).hasDone())
-        .isTrue();
-  }
-
-  private void commitUnconfirmed(int priority, int confirmWithinMs) {
-    var change = new Change.Builder().put(CORE, rule(priority));
-    bench.await(submit(call(change, Stage.IN_FORCE).setConfirmWithinMs(confirmWithinMs)));
   }
 }

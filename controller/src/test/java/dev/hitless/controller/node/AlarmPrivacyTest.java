@@ -3,6 +3,7 @@ package dev.hitless.controller.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.trust.SerialNumber;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,37 +13,24 @@ class AlarmPrivacyTest {
   void anAlarmAboutATenantIsShownOnlyToThoseWhoMayReadIt(@TempDir Path folder) throws Exception {
     try (var cluster = new TestCluster(folder, "c1")) {
       Rest admin = cluster.api(0);
-      String rule =
-          "{'switch': 'leaf-1', 'priority': 1, 'match': {'ipDst': '10.77.7.7'}, 'action': {'output': 49}}";
-      // The drain must come within the window, and a busy machine may need a second try.
+      String rule = "{'switch': 'leaf-2', 'priority': 1, 'action': {'drop': true}}";
+      admin.commit("bank", "{'put': {'rules': [" + rule + "]}}").ok();
+      // The commit leaves leaf-2, and only its rollback needs that agent.
+      var serial = SerialNumber.read(cluster.certificates().resolve("leaf-2.pem"));
+      admin.send("POST", "/v1/revoked-certificates", "{'id': '" + serial + "'}").ok();
       await()
-          .atMost(TestCluster.PATIENCE.multipliedBy(2))
-          .until(
-              () -> {
-                admin.send("POST", "/v1/fabric/edits", "{'undrainSwitches': ['leaf-2']}").ok();
-                admin.commit("bank", "{'put': {'rules': [" + rule + "]}}").ok();
-                admin.commit("bank", "{'replace': true, 'confirmWithinMs': 2000}").ok();
-                admin.send("POST", "/v1/fabric/edits", "{'drainSwitches': ['leaf-2']}").ok();
-                await()
-                    .atMost(TestCluster.PATIENCE)
-                    .until(
-                        () ->
-                            showsTheRule(admin, "/v1/cluster")
-                                || showsTheRule(admin, "/v1/tenants/bank"));
-                return showsTheRule(admin, "/v1/cluster");
-              });
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> !admin.get("/v1/switches/leaf-2").ok().path("reachable").asBoolean());
+      admin.commit("bank", "{'replace': true, 'confirmWithinMs': 1, 'wait': 'COMMITTED'}").ok();
+      await().atMost(TestCluster.PATIENCE.multipliedBy(3)).until(() -> showsTheAlarm(admin));
 
-      assertThat(
-              showsTheRule(admin.as(cluster.issueToken("own", "OPERATOR", "bank")), "/v1/cluster"))
-          .isTrue();
-      assertThat(
-              showsTheRule(
-                  admin.as(cluster.issueToken("other", "OPERATOR", "shop")), "/v1/cluster"))
+      assertThat(showsTheAlarm(admin.as(cluster.issueToken("own", "OPERATOR", "bank")))).isTrue();
+      assertThat(showsTheAlarm(admin.as(cluster.issueToken("other", "OPERATOR", "shop"))))
           .isFalse();
     }
   }
 
-  private static boolean showsTheRule(Rest reader, String path) {
-    return reader.get(path).ok().toString().contains("10.77.7.7");
+  private static boolean showsTheAlarm(Rest reader) {
+    return reader.get("/v1/cluster").ok().toString().contains("bank");
   }
 }

@@ -155,7 +155,7 @@ final class Administration {
     Optional<Obstacle> obstacle = Optional.empty();
     try {
       switch (record.getKindCase()) {
-        case PUT_FABRIC -> obstacle = put(record.getPutFabric(), tenants);
+        case PUT_FABRIC -> obstacle = put(record.getPutFabric(), tenants, level);
         case EVICT -> evict(fabric.require(new SwitchId(record.getEvict())), tenants, level);
         case SWITCHES_READY -> admit(record.getSwitchesReady(), tenants);
         case SETTING -> put(record.getSetting());
@@ -257,7 +257,7 @@ final class Administration {
     surveyRevision++;
   }
 
-  private Optional<Obstacle> put(PutFabric put, Tenants tenants) {
+  private Optional<Obstacle> put(PutFabric put, Tenants tenants, int level) {
     if (quarantines.isRestoring()) {
       return Optional.of(
           Obstacle.lasting(
@@ -279,6 +279,9 @@ final class Administration {
             : FabricPatches.between(fabric, FabricSpecs.read(put.getFabric()));
     var change = FabricChange.of(fabric, patch, tenants);
     Optional<Obstacle> obstacle = change.obstacle();
+    if (level >= FormatLevel.SECOND_RELEASE) {
+      obstacle = obstacle.or(change::obstacleOfRollbacks);
+    }
     if (obstacle.isEmpty()) {
       Set<SwitchId> removed = change.removed();
       if (!removed.isEmpty()) {

@@ -7,6 +7,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricPatches;
 import dev.hitless.wire.ledger.FabricPatch;
 import dev.hitless.wire.ledger.Refusal;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,19 +95,14 @@ record FabricChange(
               + next.capacity()
               + ". Move tenants off it first");
     }
-    var changed = new TreeSet<>(namedPorts.getOrDefault(id, Set.of()));
-    changed.removeIf(port -> peerOf(old, port).equals(peerOf(next, port)));
+    Set<Integer> changed = changedPorts(old, next);
     Set<Integer> linked = linked(old);
     Holdings held = tenants.on(id);
     if (changed.stream().noneMatch(held::sendsTo)
         && (linked.isEmpty() || !held.hasAttachmentOn(linked::contains))) {
       return Optional.empty();
     }
-    return usedBy(
-            id,
-            slice ->
-                slice.sendsTo(changed::contains)
-                    || slice.attachments().stream().anyMatch(each -> linked.contains(each.port())))
+    return usedBy(id, slice -> uses(slice, changed, linked))
         .map(
             users ->
                 "ports "
@@ -116,6 +112,49 @@ record FabricChange(
                     + " are used by "
                     + users
                     + ". Move them off before the links there change");
+  }
+
+  /** What the rollbacks of unconfirmed commits have against it. */
+  Optional<Obstacle> obstacleOfRollbacks() {
+    return before.switches().stream()
+        .flatMap(old -> rollbacksHarmedOn(old).map(tenant -> keptFor(tenant, old)))
+        .min(Comparator.naturalOrder())
+        .map(message -> Obstacle.lasting(Refusal.Reason.CONFLICT, message));
+  }
+
+  private static String keptFor(Tenant tenant, Fabric.Switch on) {
+    return "the rollback of tenant %s's unconfirmed commit needs %s as it is. Wait for the end of its window, or first: hitless confirm %s"
+        .formatted(tenant.id(), on.id(), tenant.id());
+  }
+
+  private Stream<Tenant> rollbacksHarmedOn(Fabric.Switch old) {
+    Holdings held = tenants.on(old.id());
+    if (held.reservations.tenants().isEmpty()) {
+      return Stream.empty();
+    }
+    Stream<Tenant> waiting =
+        held.reservations.tenants().stream().flatMap(number -> tenants.find(number).stream());
+    Fabric.Switch next = after.find(old.id()).orElse(null);
+    if (next == null
+        || next.capacity()
+            < Math.min(old.capacity(), held.room.fullestWith(held.reservations.room()))) {
+      return waiting;
+    }
+    return old.equals(next)
+        ? Stream.empty()
+        : waiting.filter(
+            tenant -> uses(tenant.reservedOn(old.id()), changedPorts(old, next), linked(old)));
+  }
+
+  private Set<Integer> changedPorts(Fabric.Switch old, Fabric.Switch next) {
+    var changed = new TreeSet<>(namedPorts.getOrDefault(old.id(), Set.of()));
+    changed.removeIf(port -> peerOf(old, port).equals(peerOf(next, port)));
+    return changed;
+  }
+
+  private static boolean uses(Slice slice, Set<Integer> changed, Set<Integer> linked) {
+    return slice.sendsTo(changed::contains)
+        || slice.attachments().stream().anyMatch(each -> linked.contains(each.port()));
   }
 
   private static Optional<Port> peerOf(Fabric.Switch on, int port) {

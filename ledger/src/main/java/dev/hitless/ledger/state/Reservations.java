@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -62,6 +63,14 @@ final class Reservations {
   /** A tenant may use its own, since any commit of its own ends the window. */
   Tally roomKeptFrom(Tenant tenant) {
     return new Tally().add(total, 1).add(byTenant.getOrDefault(tenant.number(), new Tally()), -1);
+  }
+
+  Tally room() {
+    return total;
+  }
+
+  Set<TenantNumber> tenants() {
+    return byTenant.keySet();
   }
 
   /** The tenants for which that port and VLAN are kept. */

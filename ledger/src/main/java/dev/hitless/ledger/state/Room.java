@@ -78,8 +78,16 @@ public final class Room {
 
   /** The entries in the fullest table, with the row that is kept spare. */
   int fullest() {
-    int rows = held[Table.VERSIONS.ordinal()] + spareRows(held, Slice.EMPTY);
-    return Math.max(rows, Math.max(held[Table.RULES.ordinal()], held[Table.ATTACHMENTS.ordinal()]));
+    return fullestOf(held);
+  }
+
+  int fullestWith(Tally kept) {
+    return fullestOf(new Tally().add(new Tally(held, least), 1).add(kept, 1).held);
+  }
+
+  private static int fullestOf(int[] use) {
+    int rows = use[Table.VERSIONS.ordinal()] + spareRows(use, Slice.EMPTY);
+    return Math.max(rows, Math.max(use[Table.RULES.ordinal()], use[Table.ATTACHMENTS.ordinal()]));
   }
 
   /** Whether so many more rows would leave one spare. */

@@ -362,6 +362,20 @@ public final class Tenant {
     return restored(id, renewed.build(), List.of(committed().renewedAs(version)), fabric).revised();
   }
 
+  /** Gives its window an agreed end, if it has none and that time, after the commit, is not 0. */
+  Tenant timingWindowFrom(long agreedMs) {
+    if (rollback == null || rollback.window().getAgreedEndMs() != 0 || agreedMs == 0) {
+      return this;
+    }
+    ConfirmWindow window = rollback.window();
+    var timed =
+        new Rollback(
+            rollback.unconfirmed(),
+            rollback.to(),
+            window.toBuilder().setAgreedEndMs(agreedMs + window.getLengthMs()).build());
+    return changed(next -> next.rollback = timed);
+  }
+
   Tenant withoutRollback() {
     return changed(
         next -> {

@@ -45,7 +45,7 @@ final class Transition {
       tenant = progress(tenant, record.getProgress());
     }
     if (ledger.ownership().level() >= FormatLevel.SECOND_RELEASE) {
-      tenant = tenant.exactIfAnnounced();
+      tenant = tenant.exactIfAnnounced().timingWindowFrom(envelope.getAgreedTimeMs());
     }
     for (Binding binding : record.getBindingsList()) {
       bind(tenant, binding);
@@ -153,9 +153,13 @@ final class Transition {
     return tenants.recount(tenant, committed, wave.touched());
   }
 
-  /** The next tick may come at once, so it doesn't count. */
+  /**
+   * The next tick may come at once, so it doesn't count. This record may have been long on its way,
+   * so from level 5 the agreed time is taken from the tenant's next one.
+   */
   private ConfirmWindow windowOf(long lengthMs) {
-    long agreedMs = envelope.getAgreedTimeMs();
+    long agreedMs =
+        ledger.ownership().level() < FormatLevel.SECOND_RELEASE ? envelope.getAgreedTimeMs() : 0;
     return ConfirmWindow.newBuilder()
         .setLengthMs(lengthMs)
         .setAgreedEndMs(agreedMs == 0 ? 0 : agreedMs + lengthMs)

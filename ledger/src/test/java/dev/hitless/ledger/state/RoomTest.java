@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Commit;
@@ -119,6 +121,24 @@ class RoomTest extends OneSwitchLedger {
     assertThat(obstacleTo(BOLT, Slice.of(otherHost))).isPresent();
     assertThat(obstacleTo(ACME, Slice.of(HOST))).isEmpty();
     assertThat(obstacleTo(leaver, rules(1, 2))).isEmpty();
+  }
+
+  @Test
+  void aSwitchOrPortThatARollbackNeedsStaysInTheFabric() {
+    var spine = new SwitchId("spine");
+    Fabric.Builder relinked =
+        new Fabric.Builder()
+            .add(LEAF, 10, false)
+            .add(spine, 10, false)
+            .link(new Port(LEAF, HOST.port()), new Port(spine, 1), false);
+    commit(ACME, "r1", Slice.of(HOST));
+    commitUnconfirmed(ACME, "r2", Slice.EMPTY);
+    collect(ACME, 1);
+
+    assertThat(putFabric(new Fabric.Builder())).isPresent();
+    assertThat(putFabric(relinked)).isPresent();
+    commit(ACME, "r3", Slice.EMPTY);
+    assertThat(putFabric(relinked)).isEmpty();
   }
 
   @Test
