@@ -19,5 +19,13 @@ The review's scripts passed once each: nine silent edges left 19 live versions, 
 
 **Cost.** None was found.
 
-**What is left.** The bound itself: 16 to 31 edges that fall silent between different commits still reach it, as each may stamp another version. A new owner doesn't know what its predecessor sent, so it
-keeps all that is live in the range. Several handovers beside an edge that answers and takes no write can therefore reach the bound too, which a test that is marked as a known bug shows.
+**Later: handovers.** A new owner didn't know what its predecessor had sent, and kept all that was live in the range. So handovers beside an edge that answers and takes no write reached the bound too.
+The owner now asks such an edge what it stamps, with the listing that repair uses, and keeps nothing later that it has not sent itself. That is one listing of one shard for each pinned tenant and owner,
+at any format level. Two cases of `PinnedVersionsTest` fail without it. An edge whose slice is damaged lists no stamp, and still pins its whole range.
+
+## Why the bound stays
+
+Edges that fall silent between different commits each go on stamping another version, and a silent edge can't be told otherwise. If those versions differ on a switch that their packets cross, it needs a row and
+a generation for each. With all of them taken, one more commit must remove a version that packets carry, which drops them (promise 4), or show them another version's rules (promise 1), or wait. Tables are finite, so
+some number of silent edges does this in any design. Here it is 16 to 31, since a generation is one of 32 bits. Counting rows by switch and not by tenant would spare tenants whose versions differ on different switches,
+and was not tried. So the commit waits, the refusal and an alarm name the edges, and the operator may choose the dropped packets by evicting them. `KnownPinnedVersionsBugTest` shows it.

@@ -11,9 +11,13 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.agent.ListSlices;
 import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.SliceList;
 import dev.hitless.wire.ledger.Refusal;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -169,9 +173,46 @@ final class Delivery {
                             ? Counters.Name.WRITES_MISMATCHED
                             : Counters.Name.WRITES_DECLINED);
                 target.onDeclined(declined, proof, around.nowMs());
+                askForStampIfPinned(target);
               }
               onNews.run();
             });
+  }
+
+  private void askForStampIfPinned(Target target) {
+    if (!tenant.pins().containsKey(target.id)
+        || !target.shouldBeAskedForStamp()
+        || !around.switches().reaches(target.id)) {
+      return;
+    }
+    int shardCount = around.ledger().ownership().shardCount();
+    var listing =
+        ListSlices.newBuilder()
+            .setShardCount(shardCount)
+            .addShards(tenant.number().shard(shardCount))
+            .setDigestKey(DigestKeys.write(target.key));
+    target.onAskedForStamp();
+    around
+        .switches()
+        .send(
+            target.id,
+            Order.newBuilder().setListSlices(listing),
+            answer -> {
+              answer
+                  .filter(Report::hasSliceList)
+                  .ifPresentOrElse(
+                      report -> stampIn(report.getSliceList()).ifPresent(target::onStampListed),
+                      target::onStampUnheard);
+              onNews.run();
+            });
+  }
+
+  /** A damaged slice lists no stamp, and may have any. */
+  private Optional<Version> stampIn(SliceList list) {
+    int index = list.getTenantsList().indexOf(tenant.number().value());
+    return index >= 0 && index < list.getStampsCount() && list.getStamps(index).getVersion() > 0
+        ? Optional.of(new Version(list.getStamps(index).getVersion()))
+        : Optional.empty();
   }
 
   Optional<SwitchId> lastConfirmed() {

@@ -47,6 +47,7 @@ final class Target {
   /** The stamps of the writes that may have got there since it last confirmed one. */
   private final Set<Version> doubtfulStamps = new HashSet<>();
 
+  private boolean askedForStamp;
   private Version stampOnItsWay = Version.NONE;
   private OptionalLong confirmedDigest = OptionalLong.empty();
   private boolean writing;
@@ -107,6 +108,26 @@ final class Target {
     return !inheritedStamp.max(proven.stamp()).isBefore(stamp)
         || doubtfulStamps.contains(stamp)
         || (writing && stampOnItsWay.equals(stamp));
+  }
+
+  /** Whether it takes no write, so that only asking shows what an earlier rollout has sent it. */
+  boolean shouldBeAskedForStamp() {
+    return lastDecline.isPresent() && !askedForStamp && proven.stamp().isBefore(inheritedStamp);
+  }
+
+  void onAskedForStamp() {
+    askedForStamp = true;
+  }
+
+  /**
+   * An earlier rollout's write can't arrive after this: it is fenced, or was ahead in the stream.
+   */
+  void onStampListed(Version stamp) {
+    inheritedStamp = inheritedStamp.min(stamp);
+  }
+
+  void onStampUnheard() {
+    askedForStamp = false;
   }
 
   boolean isWriting() {

@@ -2,7 +2,6 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -118,8 +117,27 @@ class PinnedVersionsTest {
 
     Answer next = commit();
 
-    KnownBug.shows(
-        "C1", "SWITCH_UNREACHABLE", () -> assertThat(next.hasCommitted()).as("%s", next).isTrue());
+    assertThat(next.hasCommitted()).as("%s", next).isTrue();
+    bench.run(1_000);
+    assertThat(acme().live()).extracting(policy -> policy.version().value()).containsExactly(1, 33);
+  }
+
+  @Test
+  void aNewOwnerKeepsTheVersionThatADecliningEdgeTookFromItsPredecessor() {
+    SwitchId edge = EDGES.get(1);
+    commit();
+    bench.agent(edge).declinesWrites = true;
+    for (int i = 0; i < 6; i++) {
+      bench.controllers.keySet().forEach(bench::restore);
+      commit();
+    }
+    bench.controllers.keySet().forEach(bench::restore);
+    bench.run(2_000);
+
+    assertThat(acme().live())
+        .extracting(policy -> policy.version().value())
+        .contains(2)
+        .doesNotContain(3, 4, 5, 6, 7);
   }
 
   private Answer evict(SwitchId id) {
