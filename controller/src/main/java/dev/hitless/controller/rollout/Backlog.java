@@ -70,13 +70,18 @@ final class Backlog {
   private final Set<String> refused = new HashSet<>();
 
   Backlog(
-      Surroundings around, Timer timer, FairQueue.Place place, Budgets budgets, Runnable onNews) {
+      Surroundings around,
+      Timer timer,
+      Delivery delivery,
+      FairQueue.Place place,
+      Budgets budgets,
+      Runnable onNews) {
     this.place = place;
     this.budgets = budgets;
     this.around = around;
     this.timer = timer;
     this.onNews = onNews;
-    this.planner = new WavePlanner(around, timer, this, onNews);
+    this.planner = new WavePlanner(around, timer, delivery, this, onNews);
   }
 
   int size() {

@@ -15,6 +15,9 @@ final class Request {
   private static final long USUAL_WAY_MS = 250;
   private static final int BYTES_READ_PER_MS = 1_024;
 
+  /** Why a switch declined its wave, and until when it leaves the turn to other commits. */
+  record Setback(Refusal why, long untilMs) {}
+
   private final Call call;
   private final long arrivedMs;
   private final Drafter drafter;
@@ -33,6 +36,9 @@ final class Request {
   Optional<Refusal> waitingFor = Optional.empty();
 
   List<SwitchId> waitingForSwitches = List.of();
+
+  /** After one it shares no wave. */
+  Optional<Setback> setback = Optional.empty();
 
   /** Only an echo that was sent since then shows that a switch still answers. */
   long echoRoundMs;

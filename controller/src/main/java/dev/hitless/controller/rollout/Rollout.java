@@ -42,7 +42,9 @@ final class Rollout {
   /** However slow the ledger was: after a stall, that says nothing of how busy the machines are. */
   private static final long MAX_STUCK_MS = 2_000;
 
-  /** A wave that waits for a dead switch makes way for other commits after this long. */
+  /**
+   * A wave that waits for a dead or declining switch makes way for other commits after this long.
+   */
   private static final long YIELD_MS = 1_000;
 
   /** With more live versions than this, waves are spaced so that collection keeps up. */
@@ -85,7 +87,7 @@ final class Rollout {
     delivery = new Delivery(around, timer, tenant, onNews);
     collector = new Collector(around, timer, delivery, needs);
     place = queue.newPlace(tenant.id());
-    backlog = new Backlog(around, timer, place, budgets, onNews);
+    backlog = new Backlog(around, timer, delivery, place, budgets, onNews);
     claims = new Claims(around, timer, delivery, tenant);
     waiters = new Waiters(around, timer, delivery, claims, budgets, onNews);
     cancellations = new Cancellations(around, backlog, waiters);
@@ -321,8 +323,25 @@ final class Rollout {
       record.setCommit(Commit.getDefaultInstance());
     } else if (timer.reached(phaseBeganMs + YIELD_MS)
         && (wave.steps().size() > 1 || backlog.hasMoreThan(wave))
-        && !unprepared(wave).stream().allMatch(around.switches()::isUp)) {
+        && unprepared(wave).stream()
+            .anyMatch(id -> !around.switches().isUp(id) || delivery.isDeclining(id))) {
       record.setAbort(Abort.getDefaultInstance());
+      unprepared(wave).stream().filter(delivery::isDeclining).forEach(id -> setBack(wave, id));
+    }
+  }
+
+  /** The commits that need that switch would otherwise take the others into their next wave. */
+  private void setBack(Wave wave, SwitchId declining) {
+    var setback =
+        new Request.Setback(delivery.whyUnprepared(List.of(declining)), around.nowMs() + YIELD_MS);
+    for (Step step : wave.steps()) {
+      if (!wave.touched().contains(declining)
+          || step.getDifference().getEditsList().stream()
+              .anyMatch(edit -> edit.getSwitch().equals(declining.value()))) {
+        backlog
+            .find(step.getRequestId())
+            .ifPresent(request -> request.setback = Optional.of(setback));
+      }
     }
   }
 

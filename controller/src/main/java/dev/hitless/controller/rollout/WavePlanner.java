@@ -6,9 +6,11 @@ import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Budget;
+import dev.hitless.policy.Edit;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.Begin;
+import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
 import dev.hitless.wire.peer.Call;
@@ -28,14 +30,17 @@ final class WavePlanner {
 
   private final Surroundings around;
   private final Timer timer;
+  private final Delivery delivery;
   private final Backlog backlog;
   private final Admission admission;
   private final LivenessCheck liveness;
   private final RoomAppeal appeal;
 
-  WavePlanner(Surroundings around, Timer timer, Backlog backlog, Runnable onNews) {
+  WavePlanner(
+      Surroundings around, Timer timer, Delivery delivery, Backlog backlog, Runnable onNews) {
     this.around = around;
     this.timer = timer;
+    this.delivery = delivery;
     this.backlog = backlog;
     admission = new Admission(around);
     liveness = new LivenessCheck(around, timer, onNews);
@@ -48,9 +53,10 @@ final class WavePlanner {
     var waiting = new ArrayList<Request>();
     Policy policy = tenant.committed();
     long bytes = 0;
+    boolean shared = true;
     var budget = new Budget(around.tuning().inlineSteps());
     for (Request request : requests) {
-      if (begin.getStepsCount() == MOST_STEPS || bytes > MOST_SHARED_BYTES) {
+      if (!shared || begin.getStepsCount() == MOST_STEPS || bytes > MOST_SHARED_BYTES) {
         break;
       } else if (backlog.isEnding(request)) {
         continue;
@@ -63,6 +69,13 @@ final class WavePlanner {
         // Whatever passed it would change the policy that it is being checked against.
         break;
       }
+      Optional<Refusal> declined = whyDeclined(judgement, request, tenant);
+      if (declined.isPresent()) {
+        request.onUnblocked();
+        request.waitingFor = declined;
+        waiting.add(request);
+        continue;
+      }
       switch (liveness.review(judgement, request, tenant)) {
         case Admission.Pending _ -> {}
         case Admission.Unheard(List<SwitchId> switches) -> {
@@ -70,6 +83,8 @@ final class WavePlanner {
           request.waitingForSwitches = switches;
           waiting.add(request);
         }
+        case Admission.Go _ when request.setback.isPresent() && begin.getStepsCount() > 0 ->
+            waiting.add(request);
         case Admission.Go go when mayOvertake(request, go, waiting) -> {
           request.onUnblocked();
           int skipped = go.edits().result().version().value() - policy.version().value() - 1;
@@ -77,6 +92,7 @@ final class WavePlanner {
           begin.addSteps(step);
           bytes += step.getSerializedSize();
           policy = go.edits().result();
+          shared = request.setback.isEmpty();
           around.out().count(Counters.Name.COMMITS_OVERTAKING, waiting.isEmpty() ? 0 : 1);
         }
         case Admission.Go _ -> waiting.add(request);
@@ -103,6 +119,31 @@ final class WavePlanner {
   private boolean mayJoin(Call call, Begin.Builder begin, Tenant tenant) {
     return call.getConfirmWithinMs() == 0
         && admission.chargedTo(call, tenant).equals(begin.getSteps(0).getChargedTo());
+  }
+
+  /**
+   * A change that could begin waits out its setback. It also adds nothing to a harmless leftover
+   * that takes no write, as a second abort would put that switch in every commit's way (rule 2).
+   */
+  private Optional<Refusal> whyDeclined(
+      Admission.Judgement judgement, Request request, Tenant tenant) {
+    if (!(judgement instanceof Admission.Go(Draft.Edits edits))) {
+      return Optional.empty();
+    }
+    List<SwitchId> declining =
+        tenant.harmless().stream()
+            .filter(delivery::isDeclining)
+            .filter(
+                id ->
+                    edits.difference().edits().get(id) instanceof Edit edit
+                        && !edit.put().isEmpty())
+            .toList();
+    return declining.isEmpty()
+        ? request
+            .setback
+            .filter(setback -> !timer.reached(setback.untilMs()))
+            .map(Request.Setback::why)
+        : Optional.of(delivery.whyUnprepared(declining));
   }
 
   /** Whether a change that needs that switch would have to wait for it now. */
