@@ -128,6 +128,7 @@ a commit of this repository. Read the first two entries first.
 - [A revoked certificate was let in at every start (A1)](revoked-certificate-at-a-start.md)
 - [One switch's key froze every controller, or filled its heap (A3, A6)](one-agent-froze-the-controllers.md)
 - [A revoked controller took a switch over (K12)](revoked-controller-took-a-switch.md)
+- [Three agents' keys held the whole cluster (K30)](false-marks.md)
 - [A restore brought a revoked token back, and it made another (K11)](restore-revived-tokens.md)
 - [The first admin token's commits outlived it, and alarms showed another tenant's rules (A11)](first-admin-token-and-alarms.md)
 - [An operator could erase the audit trail, and it had gaps (A10, K28)](audit-trail-erased.md)

@@ -15,6 +15,11 @@ public record DigestKey(long high, long low) {
     return new DigestKey(hash("high " + id.value()), hash("low " + id.value()));
   }
 
+  /** What nobody can make of those numbers without this key. It tells nothing of a switch's. */
+  public long seal(long first, long second, long third) {
+    return hash(new long[] {0, first, second, third});
+  }
+
   long hash(long[] words) {
     var bytes = ByteBuffer.allocate(words.length * Long.BYTES);
     bytes.asLongBuffer().put(words);

@@ -1,5 +1,6 @@
 package dev.hitless.agent.pipeline;
 
+import dev.hitless.openflow.flow.Action;
 import dev.hitless.openflow.flow.Action.SetField;
 import dev.hitless.openflow.flow.Action.WriteMetadata;
 import dev.hitless.openflow.flow.Field;
@@ -20,20 +21,22 @@ public final class MarkEntry {
       Match.ANY.with(Field.IN_PORT, 2).with(Field.METADATA, 0, Layout.PORT_MASK);
   private static final long ADDRESS_MASK = (1L << 48) - 1;
 
+  /** Among the actions. A mark with no seal has the entry that the release before writes. */
+  private static final int SEAL_INDEX = 2;
+
   private MarkEntry() {}
 
   /** Writing it replaces the one before. */
   public static Flow of(Mark mark) {
     long hashes = (long) mark.getEpochHash() << 32 | Integer.toUnsignedLong(mark.getRecordHash());
-    return new Flow(
-        Layout.EGRESS,
-        PRIORITY,
-        0,
-        MATCH,
-        List.of(
-            new SetField(Field.ETH_DST, mark.getEpoch() & ADDRESS_MASK),
-            new SetField(Field.ETH_SRC, mark.getPosition() & ADDRESS_MASK),
-            new WriteMetadata(hashes, -1L)));
+    var actions = new ArrayList<Action>();
+    actions.add(new SetField(Field.ETH_DST, mark.getEpoch() & ADDRESS_MASK));
+    actions.add(new SetField(Field.ETH_SRC, mark.getPosition() & ADDRESS_MASK));
+    if (mark.getSeal() != 0) {
+      actions.add(SEAL_INDEX, new SetField(Field.ETH_DST, mark.getSeal() & ADDRESS_MASK));
+    }
+    actions.add(new WriteMetadata(hashes, -1L));
+    return new Flow(Layout.EGRESS, PRIORITY, 0, MATCH, List.copyOf(actions));
   }
 
   /** Those fixtures, with this mark in place of any other. */
@@ -68,6 +71,13 @@ public final class MarkEntry {
         .setPosition(Assigned.field(entry, Field.ETH_SRC, 0))
         .setEpochHash((int) (hashes >>> 32))
         .setRecordHash((int) hashes)
+        .setSeal(sealIn(entry.actions()))
         .build();
+  }
+
+  private static long sealIn(List<Action> actions) {
+    return actions.size() > SEAL_INDEX && actions.get(SEAL_INDEX) instanceof SetField seal
+        ? seal.value()
+        : 0;
   }
 }

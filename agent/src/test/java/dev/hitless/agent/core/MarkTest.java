@@ -49,6 +49,14 @@ class MarkTest {
   }
 
   @Test
+  void aSealOutlivesTheAgentToo() {
+    Mark sealed = mark(1, 9).toBuilder().setSeal((1L << 48) - 3).build();
+    writeUnder(rig.serving(), sealed, 7);
+
+    assertThat(rig.starting().reports.getFirst().getHello().getMark()).isEqualTo(sealed);
+  }
+
+  @Test
   void aChangeOfTheFabricLeavesItsMarkToo() {
     Order.Builder survey = Examples.survey(1, Rig.CAPACITY).setMark(mark(1, 9));
     survey.getSurveyBuilder().setRevision(99);

@@ -1,5 +1,6 @@
 package dev.hitless.agent.process;
 
+import dev.hitless.wire.agent.Mark;
 import static dev.hitless.agent.Examples.LINK;
 import static dev.hitless.agent.Examples.attachment;
 import static dev.hitless.agent.Examples.forwarding;
@@ -102,6 +103,17 @@ class OpenVswitchTest {
     assertThat(old.awaitFinished()).isTrue();
     assertThat(site.nextHello().ask(survey(1, CAPACITY)).join().getSurveyed()).isEqualTo(before);
     assertThat(peer.drifted).isNotDone();
+  }
+
+  @Test
+  void aSuccessorReadsBackASealedMark() throws Exception {
+    Mark mark = Mark.newBuilder().setEpoch(1).setPosition(9).setSeal((1L << 48) - 3).build();
+    Host old = site.startAgent(ovs.openflow());
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 1))).setMark(mark)).join();
+    old.stop(Site.ID);
+    site.startAgent(ovs.openflow());
+
+    assertThat(site.nextHello().hello.getMark()).isEqualTo(mark);
   }
 
   /** The user-space datapath forwards nothing while it builds an answer. */

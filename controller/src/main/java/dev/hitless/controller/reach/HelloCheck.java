@@ -1,5 +1,6 @@
 package dev.hitless.controller.reach;
 
+import dev.hitless.policy.SwitchId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
@@ -42,6 +43,9 @@ final class HelloCheck {
       if (!ledger.quarantines().isGivenUp(mark)) {
         if (ledger.ownership().level() >= FormatLevel.SECOND_RELEASE) {
           found.setHighestVersion(hello.getHighest().getVersion());
+        }
+        if (ledger.disowns(mark, new SwitchId(hello.getSwitch()))) {
+          found.setUnsealed(true).setEvidence(found.getEvidence() + ". The mark lacks this cluster's seal, so its agent may have made it up");
         }
         return Optional.of(found.build());
       }

@@ -194,7 +194,7 @@ public final class Switchboard {
             order
                 .setId(lastOrderId)
                 .setEpoch(replica.ledger().ownership().epoch().value())
-                .setMark(replica.ledger().marks().newest())
+                .setMark(replica.ledger().markForSwitches())
                 .build()));
   }
 

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.wire.agent.Mark;
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Attachment;
@@ -348,6 +349,33 @@ public final class Ledger {
   /** A live view. */
   public Marks marks() {
     return marks;
+  }
+
+  /** The newest mark, as switches are given it. */
+  public Mark markForSwitches() {
+    Mark newest = marks.newest();
+    return sealsMarks() ? newest.toBuilder().setSeal(sealOf(newest)).build() : newest;
+  }
+
+  /**
+   * Whether a mark that this ledger lacks is shown by its seal to be made up. Every history of a
+   * cluster has the same key, and whatever was lost after this state was sealed if this state is.
+   * Marks from before that were looked up when the level was raised, but for evicted switches'.
+   */
+  public boolean disowns(Mark mark, SwitchId shownBy) {
+    return sealsMarks()
+        && mark.getSeal() != sealOf(mark)
+        && !administration.evicted().contains(shownBy);
+  }
+
+  private boolean sealsMarks() {
+    return ownership.level() >= FormatLevel.SECOND_RELEASE;
+  }
+
+  /** It fits an Ethernet address, and is never 0, which stands for none. */
+  private long sealOf(Mark mark) {
+    long hashes = (long) mark.getEpochHash() << 32 | Integer.toUnsignedLong(mark.getRecordHash());
+    return ownership.digestKey().seal(mark.getEpoch(), mark.getPosition(), hashes) >>> 16 | 1;
   }
 
   /** A live view. */

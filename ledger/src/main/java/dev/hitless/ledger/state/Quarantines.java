@@ -24,7 +24,7 @@ import java.util.TreeMap;
  * and the hold, during which none may write to any switch. Only an operator ends either.
  */
 public final class Quarantines {
-  /** This many switches with marks that the ledger lacks hold a fabric of any size. */
+  /** This many switches with true marks that the ledger lacks hold a fabric of any size. */
   private static final int MIN_TO_HOLD = 3;
 
   /** For other reasons it takes this share of the fabric too, as a spare machine is none. */
@@ -124,9 +124,13 @@ public final class Quarantines {
     List<Quarantine> all = bySwitch.values().stream().filter(each -> !each.getReviewed()).toList();
     int switches = fabric.switches().size();
     int few = Math.clamp(switches / 2 + 1, 2, MIN_TO_HOLD);
-    return all.stream().filter(each -> each.getReason() == Quarantine.Reason.UNKNOWN_MARK).count()
+    return all.stream().filter(Quarantines::provesLoss).count()
             >= few
         || all.size() >= Math.max(few, Math.ceilDiv(switches * MIN_PERCENT_TO_HOLD, 100));
+  }
+
+  private static boolean provesLoss(Quarantine quarantine) {
+    return quarantine.getReason() == Quarantine.Reason.UNKNOWN_MARK && !quarantine.getUnsealed();
   }
 
   /** Whether its tables may hold rows of a history that is not this ledger's. */

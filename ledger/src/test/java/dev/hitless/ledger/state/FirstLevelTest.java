@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.wire.agent.Mark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.policy.Slice;
@@ -74,5 +75,13 @@ class FirstLevelTest extends OneSwitchLedger {
 
     assertThat(ledger.apply(forced.build())).isInstanceOf(Applied.Stale.class);
     assertThat(ledger.quarantines().isHeld()).isFalse();
+  }
+
+  @Test
+  void marksHaveNoSealAndNeedNone() {
+    Mark newest = ledger.marks().newest();
+
+    assertThat(ledger.markForSwitches()).isEqualTo(newest);
+    assertThat(ledger.disowns(newest.toBuilder().setPosition(999).build(), LEAF)).isFalse();
   }
 }
