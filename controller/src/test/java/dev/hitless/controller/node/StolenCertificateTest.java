@@ -1,5 +1,6 @@
 package dev.hitless.controller.node;
 
+import dev.hitless.knownbug.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -48,7 +49,47 @@ class StolenCertificateTest {
     }
     try (var _ = new Node(settings.getFirst(), _ -> {})) {
       assertThat(reaches(stolen, "RollCall")).isFalse();
-      await().atMost(TestCluster.PATIENCE).until(() -> reaches(genuine("c2"), "RollCall"));
+      assertThat(reaches(stolen, "Introduce")).isFalse();
+      await().atMost(TestCluster.PATIENCE).until(() -> reaches(genuine("c2"), "Introduce"));
+      try (var _ = new Node(settings.get(1), _ -> {})) {
+        await().atMost(TestCluster.PATIENCE).until(() -> reaches(genuine("c2"), "RollCall"));
+      }
+    }
+  }
+
+  /** It has no list, and has heard of none. */
+  @Test
+  void anEmptyDiskAnswersNoRollCallButOfTheProcessAtAMembersAddress() throws Exception {
+    Credentials stolen = stealAndRenew("c2");
+    try (var _ = new Node(settings.getFirst(), _ -> {})) {
+      await().atMost(TestCluster.PATIENCE).until(() -> reaches(stolen, "CheckAddresses"));
+      assertThat(reaches(stolen, "RollCall")).isFalse();
+
+      try (var _ = new Node(settings.get(1), _ -> {})) {
+        await().atMost(TestCluster.PATIENCE).until(() -> reaches(genuine("c2"), "RollCall"));
+        assertThat(reaches(stolen, "RollCall")).isFalse();
+      }
+    }
+  }
+
+  /** To the empty disk, the thief is the member that its flags name. */
+  @Test
+  void anEmptyDiskAnswersNoRollCallOfAThiefWhoHasTheMembersAddressToo() throws Exception {
+    try (var cluster = new TestCluster(settings, _ -> {})) {
+      cluster.node(1).close();
+      revoke(cluster, genuine("c2"));
+    }
+    Files.move(settings.getFirst().dataDirectory(), folder.resolve("lost"));
+    Files.move(settings.get(1).dataDirectory(), folder.resolve("stolen"));
+    try (var empty = new Node(settings.getFirst(), _ -> {});
+        var _ = new Node(settings.get(1), _ -> {})) {
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> empty.parts.log().isCertificateOf("c2", genuine("c2").serial()));
+      boolean answered = reaches(genuine("c2"), "RollCall");
+
+      KnownBug.shows(
+          "A1", "is answered", () -> assertThat(answered).as("the thief is answered").isFalse());
     }
   }
 

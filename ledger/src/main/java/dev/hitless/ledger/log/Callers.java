@@ -1,5 +1,7 @@
 package dev.hitless.ledger.log;
 
+import dev.hitless.wire.replication.Introduction;
+import com.google.protobuf.Empty;
 import static java.util.stream.Collectors.toSet;
 
 import dev.hitless.ledger.log.transport.Call;
@@ -31,6 +33,8 @@ final class Callers {
   /** Several roll calls long. */
   private static final Duration HEARSAY_LASTS = Duration.ofSeconds(5);
 
+  private static final Duration INTRODUCTION_DEADLINE = Duration.ofMillis(500);
+
   private final LocalRaft raft;
   private final Standing standing;
   private final Transport transport;
@@ -38,6 +42,8 @@ final class Callers {
   private final Revocations revocations;
   private final Function<String, CompletableFuture<?>> ask;
   private final Map<String, Set<SerialNumber>> certificates = new ConcurrentHashMap<>();
+  private final Map<String, Set<SerialNumber>> introduced = new ConcurrentHashMap<>();
+  private final Set<String> beingIntroduced = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> namedAsVoterNanos = new ConcurrentHashMap<>();
   private final Set<String> beingAsked = ConcurrentHashMap.newKeySet();
 
@@ -55,18 +61,48 @@ final class Callers {
     this.ask = ask;
     revocations = own.map(Credentials::revocations).orElseGet(Revocations::new);
     transport.admit(this::mayMake);
+    transport.serve(Calls.INTRODUCE, _ -> CompletableFuture.completedFuture(introduction()));
   }
 
   private boolean mayMake(Call<?, ?> call, Peer caller) {
-    if (call.equals(Calls.CHECK_ADDRESSES)) {
-      // A newcomer need not know the member that checks it, and the check changes nothing.
+    if (call.equals(Calls.CHECK_ADDRESSES) || call.equals(Calls.INTRODUCE)) {
+      // A newcomer need not know the member that checks it. Neither call tells or changes anything.
       return true;
     }
     boolean isMember = isOnRoster(caller.name()) || isSaidToVote(caller.name());
     boolean isGenuine = isMember && isCertificateOf(caller.name(), caller.certificate());
-    // Each member must answer before it has heard the other, and a newcomer asks before it is
-    // added.
-    return isGenuine || (call.equals(Calls.ROLL_CALL) && (isMember || standing.isServing()));
+    // A newcomer asks before it is added. Only a member that serves knows whether it is revoked.
+    return isGenuine
+        || (call.equals(Calls.ROLL_CALL)
+            && (standing.isServing() || (isMember && isIntroduced(caller))));
+  }
+
+  /**
+   * Two members that start together would each wait for the other's answer to a roll call. So each
+   * first asks at the other's address for its certificates alone. A no asks again.
+   */
+  private boolean isIntroduced(Peer caller) {
+    String name = caller.name();
+    if (introduced.getOrDefault(name, Set.of()).contains(caller.certificate())) {
+      return true;
+    }
+    if (!name.equals(raft.name()) && beingIntroduced.add(name)) {
+      Context.ROOT.run(
+          () ->
+              transport
+                  .call(name, Calls.INTRODUCE, Empty.getDefaultInstance(), INTRODUCTION_DEADLINE)
+                  .thenAccept(answer -> introduced.put(name, parse(answer.getCertificatesList())))
+                  .whenComplete((_, _) -> beingIntroduced.remove(name)));
+    }
+    return false;
+  }
+
+  private Introduction introduction() {
+    var introduction = Introduction.newBuilder();
+    ownCertificates().stream()
+        .filter(each -> !revoked().contains(each))
+        .forEach(each -> introduction.addCertificates(each.toString()));
+    return introduction.build();
   }
 
   private boolean isOnRoster(String name) {
@@ -128,6 +164,7 @@ final class Callers {
           new RevocationList(
               answer.getRevocationsRevision(), parse(answer.getRevokedCertificatesList())));
     }
+    introduced.remove(answer.getName());
     certificates.put(answer.getName(), parse(answer.getCertificatesList()));
     answer.getVotersList().forEach(this::meet);
     answer.getOutgoingVotersList().forEach(this::meet);

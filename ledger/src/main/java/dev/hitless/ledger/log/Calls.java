@@ -1,5 +1,6 @@
 package dev.hitless.ledger.log;
 
+import dev.hitless.wire.replication.Introduction;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.hitless.ledger.log.transport.Call;
@@ -48,6 +49,8 @@ final class Calls {
       new Call<>("Propose", own(Parcel::parseFrom), own(Empty::parseFrom));
   static final Call<RollCallRequest, RollCallAnswer> ROLL_CALL =
       new Call<>("RollCall", own(RollCallRequest::parseFrom), own(RollCallAnswer::parseFrom));
+  static final Call<Empty, Introduction> INTRODUCE =
+      new Call<>("Introduce", own(Empty::parseFrom), own(Introduction::parseFrom));
   static final Call<RoleChange, RoleChangeResult> CHANGE_ROLE =
       new Call<>("ChangeRole", own(RoleChange::parseFrom), own(RoleChangeResult::parseFrom));
   static final Call<AddressCheck, AddressCheckAnswer> CHECK_ADDRESSES =
