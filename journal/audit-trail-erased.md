@@ -15,4 +15,4 @@ the administrators' file, it finds the entry after its flood.
 
 **Cost.** One sync for each administrator's call, and up to 1 GiB more disk. Whoever ships the trail has two more files to read.
 
-**Left.** A commit's entry can still be lost in a crash. The ledger has its author, and a sync for each would slow every commit. Millions of real commits still push older ones out.
+**Left.** A commit's entry could still be lost in a crash, [until later](commits-missing-from-the-audit-trail.md). Millions of real commits still push older ones out.

@@ -1,5 +1,8 @@
 package dev.hitless.controller.access;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.util.Timestamps;
 import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.api.AuditEntry;
@@ -37,6 +40,12 @@ public final class AuditLog implements AutoCloseable {
   /** A disk that hangs must not keep an administrator from dealing with it. */
   private static final long SYNC_TIMEOUT_MS = 2_000;
 
+  /** A disk that takes longer is sick, and must not slow every commit down as well. */
+  public static final long COMMIT_SYNC_TIMEOUT_MS = 200;
+
+  /** After such a sync, no commit waits for this long. */
+  public static final long SLOW_DISK_MS = 1_000;
+
   private record Trail(AuditFile file, BlockingQueue<AuditEntry> waiting) {
     Trail(Path file) {
       this(new AuditFile(file, FILE_BYTES), new ArrayBlockingQueue<>(MOST_WAITING));
@@ -49,6 +58,8 @@ public final class AuditLog implements AutoCloseable {
   private final Trail attempts;
   private final Trail denials;
   private final LongAdder lost = new LongAdder();
+  private final AtomicReference<@Nullable CompletableFuture<Void>> nextWrite = new AtomicReference<>();
+  private volatile long slowUntilNanos = System.nanoTime();
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("audit").daemon().factory());
@@ -67,7 +78,7 @@ public final class AuditLog implements AutoCloseable {
   public void administered(AuditEntry.Builder entry) {
     add(administration, entry);
     try {
-      writer.submit(this::write).get(SYNC_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      writer.submit(() -> write()).get(SYNC_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
@@ -83,6 +94,37 @@ public final class AuditLog implements AutoCloseable {
 
   public void changed(AuditEntry.Builder entry) {
     add(changes, entry);
+  }
+
+  /** A change of a tenant that was made. Returns once it is on the disk, unless that is slow. */
+  public void made(AuditEntry.Builder entry) {
+    add(changes, entry);
+    if (System.nanoTime() - slowUntilNanos < 0) {
+      return;
+    }
+    try {
+      writeSoon().get(COMMIT_SYNC_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException | RejectedExecutionException _) {
+      slowUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(SLOW_DISK_MS);
+    }
+  }
+
+  /** All who come before the write begins share its sync. */
+  private CompletableFuture<Void> writeSoon() {
+    var own = new CompletableFuture<Void>();
+    CompletableFuture<Void> shared = nextWrite.compareAndExchange(null, own);
+    if (shared != null) {
+      return shared;
+    }
+    writer.execute(
+        () -> {
+          nextWrite.set(null);
+          write(changes);
+          own.complete(null);
+        });
+    return own;
   }
 
   public void denied(AuditEntry.Builder entry) {
@@ -118,17 +160,19 @@ public final class AuditLog implements AutoCloseable {
     return List.of(administration, changes, attempts, denials);
   }
 
-  private synchronized void write() {
-    for (Trail trail : trails()) {
-      var entries = new ArrayList<AuditEntry>();
-      try {
-        if (trail.waiting.drainTo(entries) > 0) {
-          trail.file.append(entries);
-        }
-      } catch (IOException e) {
-        lost.add(entries.size());
-        LOG.error("lost {} audit entries: {}", entries.size(), e.toString());
+  private void write() {
+    trails().forEach(this::write);
+  }
+
+  private synchronized void write(Trail trail) {
+    var entries = new ArrayList<AuditEntry>();
+    try {
+      if (trail.waiting.drainTo(entries) > 0) {
+        trail.file.append(entries);
       }
+    } catch (IOException e) {
+      lost.add(entries.size());
+      LOG.error("lost {} audit entries: {}", entries.size(), e.toString());
     }
   }
 

@@ -182,8 +182,10 @@ public final class Gateway {
           entry.setDetail(answer instanceof Problem ? "dry run: " + entry.getDetail() : "dry run"));
     } else if (answer instanceof Problem problem && changedNothing(problem)) {
       audit.attempted(entry);
-    } else {
+    } else if (answer instanceof Problem) {
       audit.changed(entry);
+    } else {
+      audit.made(entry);
     }
   }
 

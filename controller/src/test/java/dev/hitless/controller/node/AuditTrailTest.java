@@ -1,5 +1,8 @@
 package dev.hitless.controller.node;
 
+import dev.hitless.controller.access.AuditLog;
+import dev.hitless.wire.api.AuditEntry;
+import java.time.Duration;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,22 +68,38 @@ class AuditTrailTest {
     }
   }
 
+  /** An answer that took long may have given up on the disk, as may those just after it. */
   @Test
-  void aCommitsEntryIsWrittenBeforeItsAnswer() throws IOException {
-    Path changes = files.resolve("changes.jsonl");
-    int unwritten = 0;
+  void aCommitsEntryIsWrittenBeforeItsAnswer() throws Exception {
+    Thread.sleep(AuditLog.SLOW_DISK_MS);
     for (int i = 0; i < 20; i++) {
       String id = "answered-%02d".formatted(i);
+      long beganNanos = System.nanoTime();
       admin.commit("prompt", "{'requestId': '%s'}".formatted(id)).ok();
-      unwritten += Files.exists(changes) && Files.readString(changes).contains(id) ? 0 : 1;
+      if (Duration.ofNanos(System.nanoTime() - beganNanos).toMillis() < AuditLog.COMMIT_SYNC_TIMEOUT_MS) {
+        assertThat(Files.readString(files.resolve("changes.jsonl"))).contains(id);
+      } else {
+        Thread.sleep(AuditLog.SLOW_DISK_MS);
+      }
     }
-    int atRisk = unwritten;
 
     assertThat(admin.get("/v1/audit").text()).contains("answered-19");
-    KnownBug.mayShow(
-        "K28",
-        "a crash would lose",
-        () -> assertThat(atRisk).as("entries that a crash would lose").isZero());
+  }
+
+  /** The log writes under its own lock, so holding that is a disk that hangs. */
+  @Test
+  void aCommitIsAnsweredThoughTheDiskHangsAndItsEntryIsSafe(@TempDir Path folder) throws Exception {
+    try (var log = new AuditLog(folder, "c1")) {
+      boolean written;
+      synchronized (log) {
+        log.made(AuditEntry.newBuilder().setSubject("hung"));
+        written = Files.exists(folder.resolve("changes.jsonl"));
+      }
+
+      assertThat(log.latest(1)).extracting(AuditEntry::getSubject).containsExactly("hung");
+      KnownBug.shows(
+          "K28", "on the disk", () -> assertThat(written).as("it was on the disk").isTrue());
+    }
   }
 
   @Test

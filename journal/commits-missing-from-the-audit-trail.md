@@ -1,0 +1,16 @@
+# A crash lost the last commits from the audit trail (K28)
+
+**Found by** the review of `9aeba45`.
+
+**How it showed.** Commits had been answered, and their entries were not yet in `changes.jsonl`.
+
+**Cause.** Those entries were written every 200 ms, in the background.
+
+**Fix.** A commit or a cancellation that succeeded is answered once its entry is synced. All that come during one sync share the next.
+
+**Tests.** `AuditTrailTest.aCommitsEntryIsWrittenBeforeItsAnswer` fails without the fix.
+
+**Cost.** Each such answer waits for one or two more syncs. MEASURED
+
+**Left.** The wait ends after 200 ms, and for a second after that nobody waits. One controller's slow disk [must not stall commits](../docs/health.md), and the commit is made by then, so it can't be refused.
+Refusals and unknown outcomes don't wait, since many come at their deadline. A call that dies with its controller has no entry. For all of these the ledger has each version's author.
