@@ -11,7 +11,7 @@ refuses while the cluster is held, or about to be, for a restore, a forced start
 Confirming revokes every token that is not kept, each by an ordinary record before the one that accepts the ledger. So it works at format level 4, and a crash in between leaves the hold on.
 
 **Certificates.** A controller's that was replaced, or is no member's, [opens nothing](revoked-certificate-at-a-start.md), whatever the list says. An agent's is heard for its own
-switch until it is revoked again, and nothing is written to any switch before the operator confirms. No record of that revocation is left to go by.
+switch until it is revoked again, and nothing is written to any switch before the operator confirms. No record of that revocation was left to go by, [until agents kept one](agents-remember-revocations.md).
 
 **Tests.** Both cases of `LostRevocationTest` fail without the fix. The review's script waits for an answer other than 503, and now gives up. Changed to ask once, it gets 503 for both calls.
 

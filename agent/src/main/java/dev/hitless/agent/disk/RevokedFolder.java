@@ -52,6 +52,10 @@ public final class RevokedFolder {
     return revoked.containsKey(serial);
   }
 
+  public List<SerialNumber> besides(Set<SerialNumber> named) {
+    return revoked.keySet().stream().filter(each -> !named.contains(each)).toList();
+  }
+
   /**
    * Whatever is named counts, at any revision, or a thief could outbid its own revocation in
    * advance. Only a whole list of a later revision reinstates one, so a controller that lags can't.

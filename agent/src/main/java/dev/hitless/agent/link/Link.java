@@ -184,7 +184,7 @@ final class Link implements Call.Listener {
       dialer.redialer().reached(address);
     }
     if (orders.hasRevoked() && certificate != null) {
-      owner.onRevoked(orders.getRevoked(), certificate);
+      owner.onRevoked(orders.getRevoked(), this, certificate);
     }
     if (orders.getControllersCount() > 0) {
       owner.follow(this, orders.getControllersList());

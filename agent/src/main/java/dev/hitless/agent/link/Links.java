@@ -1,5 +1,7 @@
 package dev.hitless.agent.link;
 
+import dev.hitless.trust.PackedSerials;
+import com.google.protobuf.ByteString;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.RelayChoice;
 import dev.hitless.agent.core.StallDetector;
@@ -194,18 +196,23 @@ public final class Links implements AutoCloseable {
    * What a controller says of its own certificate doesn't count. A thief wouldn't say it, and one
    * that has been reinstated may not know yet.
    */
-  void onRevoked(Revoked list, SerialNumber from) {
+  void onRevoked(Revoked list, Link from, SerialNumber own) {
     if (beat.isCancelled()) {
       return;
     }
     Set<SerialNumber> serials =
         list.getSerialsList().stream()
             .map(each -> new SerialNumber(new BigInteger(1, each.toByteArray())))
-            .filter(each -> !each.equals(from))
+            .filter(each -> !each.equals(own))
             .collect(Collectors.toSet());
     dialer.revoked().learn(list.getRevision(), serials, list.getWhole(), dialer.disk());
     links.values().forEach(Link::endIfRevoked);
     relays.forEach(RelayedLink::endIfRevoked);
+    if (list.getAsks()) {
+      byte[] others = PackedSerials.pack(dialer.revoked().besides(serials));
+      Reports answer = Reports.newBuilder().setRemembered(ByteString.copyFrom(others)).build();
+      from.inUse().ifPresent(call -> call.send(answer));
+    }
   }
 
   void follow(Link from, List<String> named) {

@@ -1,5 +1,6 @@
 package dev.hitless.agent.process;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.protocol.OrderPieces;
 import dev.hitless.trust.Credentials;
@@ -91,6 +92,7 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
   final class Peer implements StreamObserver<Reports> {
     final CompletableFuture<Void> ended = new CompletableFuture<>();
     final CompletableFuture<Void> drifted = new CompletableFuture<>();
+    final CompletableFuture<ByteString> remembered = new CompletableFuture<>();
     volatile boolean silent;
     volatile Hello hello = Hello.getDefaultInstance();
     private final StreamObserver<Orders> orders;
@@ -121,6 +123,9 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
 
     @Override
     public void onNext(Reports reports) {
+      if (reports.hasRemembered()) {
+        remembered.complete(reports.getRemembered());
+      }
       for (Report report : reports.getReportsList()) {
         if (report.hasHello()) {
           hello = report.getHello();

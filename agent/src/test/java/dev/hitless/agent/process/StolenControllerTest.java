@@ -1,5 +1,6 @@
 package dev.hitless.agent.process;
 
+import dev.hitless.trust.PackedSerials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -121,6 +122,21 @@ class StolenControllerTest {
     revoked.learn(9, Set.of(), false, Runnable::run);
 
     assertThat(disk().contains(stolen)).isTrue();
+  }
+
+  @Test
+  void aHeldLedgerIsToldOfTheRevocationsThatItLacks() throws Exception {
+    SerialNumber kept = SerialNumber.parse("f1");
+    SerialNumber longest = SerialNumber.parse("f".repeat(40));
+    disk().learn(7, Set.of(kept, stolen, longest), true, Runnable::run);
+    startAgent();
+    Peer restored = next("c1");
+    Orders.Builder question = revoked(9, kept);
+    question.getRevokedBuilder().setWhole(false).setAsks(true);
+    tell(restored, question);
+
+    assertThat(PackedSerials.unpack(restored.remembered.get().toByteArray()))
+        .containsExactlyInAnyOrder(stolen, longest);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.hitless.controller.link;
 
+import dev.hitless.trust.PackedSerials;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.StreamId;
@@ -63,6 +65,7 @@ public final class AgentLink implements StreamObserver<BytesValue> {
   private volatile boolean takesPieces;
   private volatile String release = "";
   private volatile Map<String, String> relays = Map.of();
+  private volatile ByteString remembered = ByteString.EMPTY;
   private volatile long signSentNanos = System.nanoTime();
   private RevocationNews told = RevocationNews.NONE;
   private boolean claimed;
@@ -122,6 +125,11 @@ public final class AgentLink implements StreamObserver<BytesValue> {
     return relays;
   }
 
+  /** The revoked certificates that the agent knows and a held ledger lacked, packed. */
+  public ByteString remembered() {
+    return remembered;
+  }
+
   /** For the log and the alarm. */
   public String describe(TurnAway why) {
     return "an agent for %s, at %s with certificate %s, is turned away: %s"
@@ -176,7 +184,10 @@ public final class AgentLink implements StreamObserver<BytesValue> {
   }
 
   private synchronized void take(Reports reports, long bytes) {
-    if (reports.getReportsCount() == 0) {
+    if (reports.hasRemembered()) {
+      boolean isDue = told.asks() && reports.getRemembered().size() <= PackedSerials.MAX_BYTES;
+      remembered = isDue ? reports.getRemembered() : ByteString.EMPTY;
+    } else if (reports.getReportsCount() == 0) {
       relays =
           reports.getRelaysMap().entrySet().stream()
               .filter(each -> Identity.isName(each.getKey()) && Identity.isName(each.getValue()))
@@ -257,10 +268,11 @@ public final class AgentLink implements StreamObserver<BytesValue> {
   }
 
   /** The controller that relays a stream tells the agent itself. */
-  private void tellOfRevocations() {
+  public synchronized void tellOfRevocations() {
     RevocationNews news = port.revoked();
     if (!isRelayed()) {
       news.since(told).ifPresent(this::send);
+      remembered = news.asks() ? remembered : ByteString.EMPTY;
       told = news;
     }
   }

@@ -14,7 +14,7 @@ import java.util.Set;
  */
 final class RevocationNews {
   static final RevocationNews NONE =
-      new RevocationNews(0, Set.of(), false, Optional.empty(), Optional.empty());
+      new RevocationNews(0, Set.of(), true, Optional.empty(), Optional.empty());
 
   private final long number;
   private final Set<SerialNumber> serials;
@@ -37,16 +37,21 @@ final class RevocationNews {
 
   /** This one, if nothing has changed. */
   RevocationNews next(RevocationList list, boolean isWhole) {
-    if (isWhole == whole && list.serials().equals(serials)) {
+    if (number > 0 && isWhole == whole && list.serials().equals(serials)) {
       return this;
     }
-    boolean onlyAdds = isWhole == whole && list.serials().containsAll(serials);
+    boolean onlyAdds = number > 0 && isWhole == whole && list.serials().containsAll(serials);
     return new RevocationNews(
         number + 1,
         list.serials(),
         isWhole,
-        Optional.of(orders(list, Set.of(), isWhole)),
-        onlyAdds ? Optional.of(orders(list, serials, false)) : Optional.empty());
+        Optional.of(orders(naming(list, Set.of()).setWhole(isWhole).setAsks(!isWhole))),
+        onlyAdds ? Optional.of(orders(naming(list, serials))) : Optional.empty());
+  }
+
+  /** Whether the ledger is held, and agents are asked what it may have lost. */
+  boolean asks() {
+    return !whole;
   }
 
   /** For an agent that was last told of that one. */
@@ -57,11 +62,15 @@ final class RevocationNews {
     return told.number + 1 == number ? added.or(() -> all) : all;
   }
 
-  private static Orders orders(RevocationList list, Set<SerialNumber> known, boolean whole) {
-    var revoked = Revoked.newBuilder().setRevision(list.revision()).setWhole(whole);
+  private static Revoked.Builder naming(RevocationList list, Set<SerialNumber> known) {
+    var revoked = Revoked.newBuilder().setRevision(list.revision());
     list.serials().stream()
         .filter(each -> !known.contains(each))
         .forEach(each -> revoked.addSerials(ByteString.copyFrom(each.value().toByteArray())));
+    return revoked;
+  }
+
+  private static Orders orders(Revoked.Builder revoked) {
     return Orders.newBuilder().setRevoked(revoked).build();
   }
 }

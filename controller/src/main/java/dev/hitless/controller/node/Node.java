@@ -1,5 +1,6 @@
 package dev.hitless.controller.node;
 
+import dev.hitless.controller.service.LostRevocations;
 import dev.hitless.controller.access.AuditLog;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.api.ApiServer;
@@ -67,6 +68,7 @@ public final class Node implements AutoCloseable {
   private final Gateway gateway;
   private final ApiServer api;
   private final Thread firstAdminWatch;
+  private final Thread lostRevocations;
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer-", 1).daemon().factory());
   private boolean joined;
@@ -134,6 +136,7 @@ public final class Node implements AutoCloseable {
         Thread.ofVirtual()
             .name("first-admin")
             .unstarted(guarded(new FirstAdminWatch(firstAdmin, parts)::run));
+    lostRevocations = Thread.ofVirtual().name("lost-revocations").unstarted(guarded(new LostRevocations(parts)::run));
     health.startingUp(this::waitingFor);
     gateway = new Gateway(health::whyNotServing, tokens, this::catchUp, audit, scrapes.meters());
     addGauges(scrapes, parts, credentials, audit);
@@ -246,6 +249,7 @@ public final class Node implements AutoCloseable {
     decider.connect(new Dispatch(decider, workers, parts, audit, scrapes.meters(), logger));
     lane.start(parts.log(), parts.peers()::broadcast, onFatal);
     firstAdminWatch.start();
+    lostRevocations.start();
     health.started();
     joined = true;
     logger.info("serving on port {}", settings.listening().api().getPort());
@@ -302,6 +306,7 @@ public final class Node implements AutoCloseable {
     health.leave();
     health.close();
     firstAdminWatch.interrupt();
+    lostRevocations.interrupt();
     lane.close();
     decider.disconnect();
     parts.desk().abandonAll();

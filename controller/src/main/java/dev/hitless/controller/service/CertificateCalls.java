@@ -52,6 +52,15 @@ final class CertificateCalls {
         storing(settingOf(serial).setValue(revoked.toByteString()).setRevokes(true)), revoked);
   }
 
+  /** False if it is revoked already, or may not be. */
+  boolean restore(SerialNumber serial, RevokedCertificate revoked) {
+    if (find(serial).isPresent() || serial.equals(own.serial()) || own.revocations().list().serials().size() >= MAX_REVOKED) {
+      return false;
+    }
+    CoreAnswers.administer(desk, storing(settingOf(serial).setValue(revoked.toByteString()).setRevokes(true)));
+    return true;
+  }
+
   private void check(SerialNumber serial, String comment) {
     if (comment.length() > MAX_COMMENT_LENGTH) {
       throw ProblemException.invalid("a comment has " + MAX_COMMENT_LENGTH + " characters at most");

@@ -51,7 +51,7 @@ public final class Restoration {
   public static final String REVOCATIONS_RETURN =
       "Tokens and certificates may have been revoked since this ledger's state. So only the first admin"
           + " token can confirm the restore, which revokes every token that it is not told to"
-          + " keep. Revoke such certificates again before that. Tokens that were created since are gone.";
+          + " keep. Revoke such certificates again before that, unless the agents have. Tokens that were created since are gone.";
 
   private static final Duration DOUBT_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration DOUBT_POLL = Duration.ofMillis(20);
@@ -239,7 +239,10 @@ public final class Restoration {
   }
 
   private RestorePlan.Builder plan() {
+    // An agent names the revocations that it remembers before it answers a later echo.
+    parts.agents().all().forEach(AgentLink::tellOfRevocations);
     Map<SwitchId, Echoed> echoes = Switches.echo(parts.agents().all());
+    new LostRevocations(parts).record();
     Set<SwitchId> unheard = Set.copyOf(parts.desk().peek(Controller::unheardSwitches));
     Fabric fabric = parts.desk().read(Ledger::fabric);
     int shardCount = parts.desk().read(Ledger::ownership).shardCount();

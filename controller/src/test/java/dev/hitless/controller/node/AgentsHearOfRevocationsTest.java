@@ -1,5 +1,14 @@
 package dev.hitless.controller.node;
 
+import dev.hitless.policy.SwitchIdentity;
+import com.google.protobuf.ByteString;
+import dev.hitless.trust.PackedSerials;
+import dev.hitless.trust.SerialNumber;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.Claim;
+import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Report;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -49,7 +58,7 @@ class AgentsHearOfRevocationsTest {
     try (var cluster = new TestCluster(List.of(settings), _ -> {})) {
       Rest admin = cluster.api(0);
       admin.send("POST", REVOKED, "{'id': 'f1'}").ok();
-      var agent = new Listener();
+      var agent = new Listener("leaf-1");
       Revoked first = agent.next();
       assertThat(describe(first)).isEqualTo("all [f1]");
 
@@ -65,25 +74,51 @@ class AgentsHearOfRevocationsTest {
 
   @Test
   void aRestoredLedgerReinstatesNothingUntilItIsConfirmed() throws Exception {
-    Rest admin;
-    Path backup;
-    try (var cluster = new TestCluster(List.of(settings), _ -> {})) {
-      admin = cluster.api(0);
-      admin.send("POST", REVOKED, "{'id': 'f1'}").ok();
-      String made = admin.send("POST", "/v1/backups", "{}").ok().get("directory").asText();
-      backup = Files.move(Path.of(made), folder.resolve("backup"));
-    }
-    Files.move(settings.dataDirectory(), folder.resolve("lost"));
-    Restoration.seed(backup, settings.ledgerDirectory());
-    try (var node = new Node(settings, _ -> {})) {
-      node.joinWhenCaughtUp();
-      await().atMost(TestCluster.PATIENCE).until(node::isReady);
-      var agent = new Listener();
+    Rest admin = restoreABackupThatRevokes("f1");
+    try (var _ = start()) {
+      var agent = new Listener("leaf-1");
       assertThat(describe(agent.next())).isEqualTo("also [f1]");
 
       admin.send("POST", "/v1/restore", "{'confirm': true, 'withoutUnreachable': true}").ok();
       assertThat(describe(agent.next())).isEqualTo("all [f1]");
     }
+  }
+
+  @Test
+  void aRestoredLedgerRevokesAgainWhatMostAgentsRemember() throws Exception {
+    Rest admin = restoreABackupThatRevokes("f1");
+    var spare = SerialNumber.read(settings.certificates().resolve("spare.pem"));
+    try (var _ = start()) {
+      var thief = new Listener("spare");
+      thief.remember(SerialNumber.parse("bad"));
+      new Listener("leaf-1").remember(spare, SerialNumber.parse("bad"));
+      new Listener("leaf-2").remember(spare);
+
+      assertThatThrownBy(thief::readToTheEnd).isInstanceOf(StatusException.class);
+      assertThat(admin.get(REVOKED).ok().findValuesAsText("serial"))
+          .containsExactlyInAnyOrder(SerialNumber.parse("f1").toString(), spare.toString());
+    }
+  }
+
+  private Rest restoreABackupThatRevokes(String serial) throws Exception {
+    Rest admin;
+    Path backup;
+    try (var cluster = new TestCluster(List.of(settings), _ -> {})) {
+      admin = cluster.api(0);
+      admin.send("POST", REVOKED, "{'id': '" + serial + "'}").ok();
+      String made = admin.send("POST", "/v1/backups", "{}").ok().get("directory").asText();
+      backup = Files.move(Path.of(made), folder.resolve("backup"));
+    }
+    Files.move(settings.dataDirectory(), folder.resolve("lost"));
+    Restoration.seed(backup, settings.ledgerDirectory());
+    return admin;
+  }
+
+  private Node start() throws Exception {
+    var node = new Node(settings, _ -> {});
+    node.joinWhenCaughtUp();
+    await().atMost(TestCluster.PATIENCE).until(node::isReady);
+    return node;
   }
 
   private static String describe(Revoked list) {
@@ -93,15 +128,17 @@ class AgentsHearOfRevocationsTest {
             .toList();
   }
 
-  /** An agent's stream that carries only signs of life. */
+  /** An agent's stream that answers no order. */
   private final class Listener {
+    private final String id;
     private final BlockingClientCall<Reports, Orders> call;
 
-    Listener() throws Exception {
+    Listener(String id) throws Exception {
+      this.id = id;
       ManagedChannel channel =
           NettyChannelBuilder.forAddress(settings.listening().agents())
               .sslContext(
-                  Credentials.load(settings.certificates(), Identity.agent("leaf-1"))
+                  Credentials.load(settings.certificates(), Identity.agent(id))
                       .forDialingControllers())
               .build();
       channels.add(channel);
@@ -111,11 +148,33 @@ class AgentsHearOfRevocationsTest {
 
     private void showLife() {
       try {
-        while (call.write(Reports.getDefaultInstance())) {
+        while (write(Reports.newBuilder())) {
           Thread.sleep(200);
         }
       } catch (InterruptedException | StatusException _) {
         // The test is over.
+      }
+    }
+
+    private synchronized boolean write(Reports.Builder reports) throws InterruptedException, StatusException {
+      return call.write(reports.build());
+    }
+
+    void remember(SerialNumber... serials) throws Exception {
+      long number = SwitchIdentity.instanceFrom(id.hashCode());
+      var hello =
+          Hello.newBuilder()
+              .setSwitch(id)
+              .setLevel(FormatLevel.SUPPORTED)
+              .setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number));
+      write(Reports.newBuilder().addReports(Report.newBuilder().setHello(hello)));
+      assertThat(next().getAsks()).isTrue();
+      write(Reports.newBuilder().setRemembered(ByteString.copyFrom(PackedSerials.pack(List.of(serials)))));
+    }
+
+    void readToTheEnd() throws Exception {
+      while (true) {
+        next();
       }
     }
 

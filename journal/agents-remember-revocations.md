@@ -1,0 +1,17 @@
+# A restore brought an agent's revoked certificate back (K11)
+
+**Found by** the review of `9aeba45`. [The first fix](restore-revived-tokens.md) left it.
+
+**How it showed.** The restored ledger had the backup's list, so a certificate that was revoked since was valid until an operator thought of it.
+
+**Cause.** No record of the revocation was left.
+
+**Fix.** From level 5 [every agent keeps the list](revoked-controller-took-a-switch.md). A held ledger asks each what it has besides. `LostRevocations` revokes again what the agents of over half of the fabric's switches
+name, and at least two. It looks four times a second, and once more before a restore is confirmed. An agent's word isn't signed, so a lower number would let a few stolen keys revoke everybody.
+
+**Tests.** `AgentsHearOfRevocationsTest.aRestoredLedgerRevokesAgainWhatMostAgentsRemember` fails without the fix. `StolenControllerTest` has the agent's part.
+
+**Cost.** A certificate that is reinstated during a hold is revoked again.
+
+**Left.** The holder is heard until those agents are, though nothing is written during a hold. It stays valid if they never are, or if the revocation was made at level 4. Refusing every agent meanwhile would leave nobody to ask.
+A revocation that no disk and no switch has seen leaves no trace to go by, and `LostRevocationTest` shows that.
