@@ -1,10 +1,10 @@
 package dev.hitless.agent.link;
 
-import dev.hitless.trust.PackedSerials;
 import com.google.protobuf.ByteString;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.RelayChoice;
 import dev.hitless.agent.core.StallDetector;
+import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;

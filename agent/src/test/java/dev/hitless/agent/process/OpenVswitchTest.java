@@ -1,6 +1,5 @@
 package dev.hitless.agent.process;
 
-import dev.hitless.wire.agent.Mark;
 import static dev.hitless.agent.Examples.LINK;
 import static dev.hitless.agent.Examples.attachment;
 import static dev.hitless.agent.Examples.forwarding;
@@ -33,6 +32,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Surveyed;

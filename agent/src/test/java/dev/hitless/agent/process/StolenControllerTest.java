@@ -1,6 +1,5 @@
 package dev.hitless.agent.process;
 
-import dev.hitless.trust.PackedSerials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -19,6 +18,7 @@ import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Order;

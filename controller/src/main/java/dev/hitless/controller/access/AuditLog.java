@@ -1,8 +1,5 @@
 package dev.hitless.controller.access;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.util.Timestamps;
 import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.api.AuditEntry;
@@ -14,13 +11,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +58,8 @@ public final class AuditLog implements AutoCloseable {
   private final Trail attempts;
   private final Trail denials;
   private final LongAdder lost = new LongAdder();
-  private final AtomicReference<@Nullable CompletableFuture<Void>> nextWrite = new AtomicReference<>();
+  private final AtomicReference<@Nullable CompletableFuture<Void>> nextWrite =
+      new AtomicReference<>();
   private volatile long slowUntilNanos = System.nanoTime();
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(

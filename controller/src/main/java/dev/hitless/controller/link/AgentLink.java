@@ -1,6 +1,5 @@
 package dev.hitless.controller.link;
 
-import dev.hitless.trust.PackedSerials;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.hitless.controller.event.Event;
@@ -9,6 +8,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.OrderPieces;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;

@@ -115,7 +115,8 @@ public final class AgentPort implements AutoCloseable {
   /**
    * Has each agent told which certificates are revoked, at its next check. On the deciding thread.
    *
-   * @param whole false if the ledger may have lost revocations. Agents then keep those, and name them
+   * @param whole false if the ledger may have lost revocations. Agents then keep those, and name
+   *     them
    */
   public void shareRevocations(boolean whole) {
     revoked = revoked.next(revocations.list(), whole);

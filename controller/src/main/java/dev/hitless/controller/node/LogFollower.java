@@ -115,7 +115,8 @@ final class LogFollower implements ReplicatedState {
     if (isCaughtUp) {
       revocations.follow(revoked);
       if (level >= FormatLevel.SECOND_RELEASE) {
-        agents.shareRevocations(!ledger.quarantines().isHeld() || ledger.quarantines().isRestoring());
+        agents.shareRevocations(
+            !ledger.quarantines().isHeld() || ledger.quarantines().isRestoring());
       }
       tokens.follow(ledger.settings());
       announce(QuarantineText.alarms(ledger.quarantines()));

@@ -1,6 +1,5 @@
 package dev.hitless.controller.node;
 
-import dev.hitless.controller.service.LostRevocations;
 import dev.hitless.controller.access.AuditLog;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.api.ApiServer;
@@ -21,6 +20,7 @@ import dev.hitless.controller.metrics.Scrapes;
 import dev.hitless.controller.service.AgentCertificates;
 import dev.hitless.controller.service.FirstAdminWatch;
 import dev.hitless.controller.service.Health;
+import dev.hitless.controller.service.LostRevocations;
 import dev.hitless.controller.service.OperatorApi;
 import dev.hitless.controller.service.OwnPart;
 import dev.hitless.controller.service.Parts;
@@ -136,7 +136,10 @@ public final class Node implements AutoCloseable {
         Thread.ofVirtual()
             .name("first-admin")
             .unstarted(guarded(new FirstAdminWatch(firstAdmin, parts)::run));
-    lostRevocations = Thread.ofVirtual().name("lost-revocations").unstarted(guarded(new LostRevocations(parts)::run));
+    lostRevocations =
+        Thread.ofVirtual()
+            .name("lost-revocations")
+            .unstarted(guarded(new LostRevocations(parts)::run));
     health.startingUp(this::waitingFor);
     gateway = new Gateway(health::whyNotServing, tokens, this::catchUp, audit, scrapes.meters());
     addGauges(scrapes, parts, credentials, audit);

@@ -1,9 +1,9 @@
 package dev.hitless.controller.reach;
 
-import dev.hitless.policy.SwitchId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
@@ -45,7 +45,11 @@ final class HelloCheck {
           found.setHighestVersion(hello.getHighest().getVersion());
         }
         if (ledger.disowns(mark, new SwitchId(hello.getSwitch()))) {
-          found.setUnsealed(true).setEvidence(found.getEvidence() + ". The mark lacks this cluster's seal, so its agent may have made it up");
+          found
+              .setUnsealed(true)
+              .setEvidence(
+                  found.getEvidence()
+                      + ". The mark lacks this cluster's seal, so its agent may have made it up");
         }
         return Optional.of(found.build());
       }

@@ -54,10 +54,13 @@ final class CertificateCalls {
 
   /** False if it is revoked already, or may not be. */
   boolean restore(SerialNumber serial, RevokedCertificate revoked) {
-    if (find(serial).isPresent() || serial.equals(own.serial()) || own.revocations().list().serials().size() >= MAX_REVOKED) {
+    if (find(serial).isPresent()
+        || serial.equals(own.serial())
+        || own.revocations().list().serials().size() >= MAX_REVOKED) {
       return false;
     }
-    CoreAnswers.administer(desk, storing(settingOf(serial).setValue(revoked.toByteString()).setRevokes(true)));
+    CoreAnswers.administer(
+        desk, storing(settingOf(serial).setValue(revoked.toByteString()).setRevokes(true)));
     return true;
   }
 

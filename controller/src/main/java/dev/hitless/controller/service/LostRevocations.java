@@ -62,7 +62,9 @@ public record LostRevocations(Parts parts) implements Runnable {
               .setRevokedBy("the agents")
               .setRevoked(Timestamps.now());
       if (calls.restore(serial, revoked.build())) {
-        LOG.warn("revoked certificate {} again: the ledger had lost that, and the agents had not", serial);
+        LOG.warn(
+            "revoked certificate {} again: the ledger had lost that, and the agents had not",
+            serial);
       }
     }
   }

@@ -1,23 +1,23 @@
 package dev.hitless.controller.node;
 
-import dev.hitless.policy.SwitchIdentity;
-import com.google.protobuf.ByteString;
-import dev.hitless.trust.PackedSerials;
-import dev.hitless.trust.SerialNumber;
-import dev.hitless.protocol.FormatLevel;
-import dev.hitless.wire.agent.Claim;
-import dev.hitless.wire.agent.Hello;
-import dev.hitless.wire.agent.Report;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.controller.rehearsal.PrivateCluster;
 import dev.hitless.controller.service.Restoration;
+import dev.hitless.policy.SwitchIdentity;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.PackedSerials;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.wire.agent.Claim;
+import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
 import dev.hitless.wire.agent.Revoked;
 import io.grpc.ManagedChannel;
@@ -156,7 +156,8 @@ class AgentsHearOfRevocationsTest {
       }
     }
 
-    private synchronized boolean write(Reports.Builder reports) throws InterruptedException, StatusException {
+    private synchronized boolean write(Reports.Builder reports)
+        throws InterruptedException, StatusException {
       return call.write(reports.build());
     }
 
@@ -169,7 +170,9 @@ class AgentsHearOfRevocationsTest {
               .setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number));
       write(Reports.newBuilder().addReports(Report.newBuilder().setHello(hello)));
       assertThat(next().getAsks()).isTrue();
-      write(Reports.newBuilder().setRemembered(ByteString.copyFrom(PackedSerials.pack(List.of(serials)))));
+      write(
+          Reports.newBuilder()
+              .setRemembered(ByteString.copyFrom(PackedSerials.pack(List.of(serials)))));
     }
 
     void readToTheEnd() throws Exception {

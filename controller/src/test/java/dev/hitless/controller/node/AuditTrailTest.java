@@ -1,16 +1,16 @@
 package dev.hitless.controller.node;
 
-import dev.hitless.controller.access.AuditLog;
-import dev.hitless.wire.api.AuditEntry;
-import java.time.Duration;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.controller.access.AuditLog;
 import dev.hitless.controller.rehearsal.PrivateCluster;
 import dev.hitless.knownbug.KnownBug;
+import dev.hitless.wire.api.AuditEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -76,7 +76,8 @@ class AuditTrailTest {
       String id = "answered-%02d".formatted(i);
       long beganNanos = System.nanoTime();
       admin.commit("prompt", "{'requestId': '%s'}".formatted(id)).ok();
-      if (Duration.ofNanos(System.nanoTime() - beganNanos).toMillis() < AuditLog.COMMIT_SYNC_TIMEOUT_MS) {
+      if (Duration.ofNanos(System.nanoTime() - beganNanos).toMillis()
+          < AuditLog.COMMIT_SYNC_TIMEOUT_MS) {
         assertThat(Files.readString(files.resolve("changes.jsonl"))).contains(id);
       } else {
         Thread.sleep(AuditLog.SLOW_DISK_MS);

@@ -1,11 +1,11 @@
 package dev.hitless.controller.node;
 
-import dev.hitless.knownbug.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.rehearsal.PrivateCluster;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.log.transport.Call;
 import dev.hitless.ledger.log.transport.Transport;
 import dev.hitless.trust.Authority;

@@ -1,9 +1,8 @@
 package dev.hitless.ledger.log;
 
-import dev.hitless.wire.replication.Introduction;
-import com.google.protobuf.Empty;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.protobuf.Empty;
 import dev.hitless.ledger.log.transport.Call;
 import dev.hitless.ledger.log.transport.Peer;
 import dev.hitless.ledger.log.transport.Transport;
@@ -11,6 +10,7 @@ import dev.hitless.trust.Credentials;
 import dev.hitless.trust.RevocationList;
 import dev.hitless.trust.Revocations;
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.replication.Introduction;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
 import dev.hitless.wire.replication.RollCallRequest;

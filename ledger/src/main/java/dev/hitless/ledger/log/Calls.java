@@ -1,6 +1,5 @@
 package dev.hitless.ledger.log;
 
-import dev.hitless.wire.replication.Introduction;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.hitless.ledger.log.transport.Call;
@@ -8,6 +7,7 @@ import dev.hitless.ledger.log.transport.Call.Codec;
 import dev.hitless.ledger.log.transport.Call.Parser;
 import dev.hitless.wire.replication.AddressCheck;
 import dev.hitless.wire.replication.AddressCheckAnswer;
+import dev.hitless.wire.replication.Introduction;
 import dev.hitless.wire.replication.Parcel;
 import dev.hitless.wire.replication.RoleChange;
 import dev.hitless.wire.replication.RoleChangeResult;

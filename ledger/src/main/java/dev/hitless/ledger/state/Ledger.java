@@ -1,6 +1,5 @@
 package dev.hitless.ledger.state;
 
-import dev.hitless.wire.agent.Mark;
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Attachment;
@@ -14,6 +13,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.CallNote;

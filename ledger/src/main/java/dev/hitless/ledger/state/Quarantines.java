@@ -124,8 +124,7 @@ public final class Quarantines {
     List<Quarantine> all = bySwitch.values().stream().filter(each -> !each.getReviewed()).toList();
     int switches = fabric.switches().size();
     int few = Math.clamp(switches / 2 + 1, 2, MIN_TO_HOLD);
-    return all.stream().filter(Quarantines::provesLoss).count()
-            >= few
+    return all.stream().filter(Quarantines::provesLoss).count() >= few
         || all.size() >= Math.max(few, Math.ceilDiv(switches * MIN_PERCENT_TO_HOLD, 100));
   }
 
