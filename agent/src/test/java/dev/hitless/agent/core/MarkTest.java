@@ -53,7 +53,10 @@ class MarkTest {
     Mark sealed = mark(1, 9).toBuilder().setSeal((1L << 48) - 3).build();
     writeUnder(rig.serving(), sealed, 7);
 
-    assertThat(rig.starting().reports.getFirst().getHello().getMark()).isEqualTo(sealed);
+    Rig.Running next = rig.starting();
+    next.ask(Examples.survey(1, Rig.CAPACITY));
+
+    assertThat(next.reports.getFirst().getHello().getMark()).isEqualTo(sealed);
   }
 
   @Test
