@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.policy.Slice;
 import dev.hitless.protocol.FormatLevel;
-import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.ForcedStart;
