@@ -57,6 +57,6 @@ with `ovs-save`. No packet was mixed in 15 restarts under commits.
 
 ## What remains
 
-A commit that needs no write to a switch doesn't wait for it, so it can be in force during the moment that the switch is wrong.
+A commit that needs no write to a switch didn't wait for it, even when it was known to be wrong. That was [mended later](switches-in-doubt.md).
 A program that writes without pause stops all commits on that switch. An agent that restarts together with its switch depends on
 the controllers. Stale slices that each wait for the other's room were [mended later](slices-waited-for-room.md). Changes to ports are not watched.

@@ -94,6 +94,10 @@ public final class Agent {
       }
       case Event.TablesChanged(List<FlowUpdate> updates) -> {
         suspicion.note(updates, tables);
+        if (!updates.isEmpty()) {
+          // Mending may take long, and commits that leave this switch alone must wait for it too.
+          streams.tellOfDrift();
+        }
         identification.lookAgain();
       }
       case Event.Checked(boolean switchWasHeard) -> progress.check(switchWasHeard);

@@ -44,6 +44,16 @@ class ForeignWriteTest {
   }
 
   @Test
+  void theControllersHearOfAForeignWriteBeforeItIsMended() {
+    rig.writeAsAStranger(FLUSH);
+    while (agent.reports.stream().noneMatch(Report::hasDrifted)) {
+      agent.step();
+    }
+
+    assertThat(rig.flows()).isEmpty();
+  }
+
+  @Test
   void aWriteUnderWayIsConfirmedOnlyOnceAnotherTenantsRuleIsMended() {
     Flow rule = ruleOf(20);
     long id = agent.send(1, write(1, 7, settled(2, forwarding(0, 6))));

@@ -42,6 +42,7 @@ public final class Switchboard {
   private final Replica replica;
   private final Outbox out;
   private final Surveys surveys;
+  private final Doubts doubts;
   private final AnswerTimes answerTimes = new AnswerTimes();
   private final Map<SwitchId, Line> lines = new LinkedHashMap<>();
   private final Map<StreamId, Line> byStream = new HashMap<>();
@@ -63,6 +64,7 @@ public final class Switchboard {
     this.replica = replica;
     this.out = out;
     quarantines = new QuarantineKeeper(replica);
+    doubts = new Doubts(replica, this::reaches);
     surveys = new Surveys(replica, this::send, onFindings);
   }
 
@@ -166,6 +168,10 @@ public final class Switchboard {
     return changes;
   }
 
+  public Doubts doubts() {
+    return doubts;
+  }
+
   public AnswerTimes answerTimes() {
     return answerTimes;
   }
@@ -206,6 +212,7 @@ public final class Switchboard {
       }
     } else if (report.hasDrifted()) {
       out.count(Counters.Name.DRIFTS_REPORTED);
+      doubts.onDrift(line.switchId);
       surveys.repeat(line);
     } else {
       Consumer<Optional<Report>> then = line.awaited.remove(report.getId());
@@ -338,6 +345,7 @@ public final class Switchboard {
   public void surveyAll() {
     boolean wasHeld = quarantines.isHeld();
     quarantines.follow();
+    doubts.follow();
     lines.values().forEach(this::admit);
     changes += wasHeld == quarantines.isHeld() ? 0 : 1;
   }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Compares digests: per switch and shard, then per tenant where those differ. It reads back no
@@ -67,10 +68,13 @@ public final class Reconciler {
   public void onFindings(Surveys.Findings findings) {
     around.out().count(Counters.Name.SWITCHES_SURVEYED);
     SwitchId id = findings.switchId();
-    List<Integer> differing =
-        around.replica().ownedShards().stream()
+    List<Integer> ofAnyOwner =
+        IntStream.range(0, findings.digests().size())
             .filter(shard -> findings.digests().get(shard) != around.ledger().digest(id, shard))
+            .boxed()
             .toList();
+    around.switches().doubts().onSurveyed(id, ofAnyOwner);
+    List<Integer> differing = ofAnyOwner.stream().filter(around.replica()::owns).toList();
     if (differing.isEmpty()) {
       toList.remove(id);
     } else {
@@ -159,7 +163,7 @@ public final class Reconciler {
           return;
         }
         if (expected != list.getDigests(i)) {
-          repairs.add(id, new Repair(number, false));
+          enqueue(repairs, id, new Repair(number, false));
         }
       }
     }
@@ -173,7 +177,22 @@ public final class Reconciler {
             .toList();
     // Commits may have put a few slices on a blank switch before it was listed.
     RepairQueue queue = 2 * missing.size() > owned.size() ? refills : repairs;
-    missing.forEach(number -> queue.add(id, new Repair(number, true)));
+    missing.forEach(number -> enqueue(queue, id, new Repair(number, true)));
+    around.switches().doubts().onListed(id, shards);
+  }
+
+  /** A slice that has yet to get a write may differ for that reason alone. */
+  private void enqueue(RepairQueue queue, SwitchId id, Repair repair) {
+    queue.add(id, repair);
+    around
+        .ledger()
+        .tenant(repair.tenant())
+        .filter(
+            tenant ->
+                (repair.missing() && !tenant.committed().sliceOn(id).isEmpty())
+                    || around.switches().doubts().mayHaveDrifted(id, tenant.number())
+                    || !rollouts.awaitsWrite(tenant.id(), id))
+        .ifPresent(tenant -> around.switches().doubts().onWrong(id, tenant.number()));
   }
 
   /** Returns the number of entries that it sends. */

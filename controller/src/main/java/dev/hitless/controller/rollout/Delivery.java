@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Makes one tenant's slices what the ledger says. Prepare, flip, undo, collection, takeover and
@@ -101,6 +102,13 @@ final class Delivery {
     if (around.switches().doubtsLedger()) {
       return;
     }
+    if (tenant.collected().isBefore(tenant.version())) {
+      // An answer waits for these, so they don't wait their turn among the repairs.
+      inDoubt().stream()
+          .filter(
+              id -> around.switches().reaches(id) && find(id).map(Target::isSatisfied).orElse(true))
+          .forEach(id -> suspect(id, false));
+    }
     for (Target target : targets.values()) {
       if (isOwed(target)
           && !isPinnedShut(target.id)
@@ -164,6 +172,7 @@ final class Delivery {
               } else if (answer.get().hasWritten()) {
                 target.onWritten(digest, proof, current);
                 lastConfirmed = Optional.of(target.id);
+                around.switches().doubts().onConfirmed(target.id, tenant.number());
               } else {
                 Declined declined = answer.get().getDeclined();
                 around
@@ -174,6 +183,9 @@ final class Delivery {
                             : Counters.Name.WRITES_DECLINED);
                 target.onDeclined(declined, proof, around.nowMs());
                 askForStampIfPinned(target);
+                if (declined.getCause() == Declined.Cause.MISMATCH) {
+                  around.switches().doubts().onWrong(target.id, tenant.number());
+                }
               }
               onNews.run();
             });
@@ -286,13 +298,22 @@ final class Delivery {
 
   /** No edge stamps anything older. */
   Version stamped() {
-    stamped = stamped.max(leastOfEdges(edge -> edge.proven().stamp()));
+    stamped = raised(stamped, leastOfEdges(edge -> edge.proven().stamp())).max(tenant.inForce());
     return stamped;
   }
 
   Version inForce() {
-    inForce = inForce.max(leastOfEdges(this::inForceAt));
+    inForce = raised(inForce, leastOfEdges(this::inForceAt)).max(tenant.inForce());
     return inForce;
+  }
+
+  /** What the writes have proved counts only while no other switch is in doubt. */
+  private Version raised(Version known, Version proved) {
+    return known.isBefore(proved) && inDoubt().isEmpty() ? proved : known;
+  }
+
+  private List<SwitchId> inDoubt() {
+    return around.switches().doubts().about(tenant);
   }
 
   private Version leastOfEdges(Function<Target, Version> version) {
@@ -302,7 +323,7 @@ final class Delivery {
         least = least.min(version.apply(target));
       }
     }
-    return least.max(tenant.inForce());
+    return least;
   }
 
   Version collected() {
@@ -312,17 +333,20 @@ final class Delivery {
         least = least.min(target(id).proven().oldest());
       }
     }
-    collected = collected.max(least).max(tenant.collected());
+    collected = raised(collected, least).max(tenant.collected());
     return collected;
   }
 
-  /** The edges at which that version may not be in force. */
-  List<SwitchId> edgesBehind(Version version) {
+  /** The edges at which that version may not be in force, and the switches that are in doubt. */
+  List<SwitchId> pendingFor(Version version) {
     return !inForce().isBefore(version)
         ? List.of()
-        : targets.values().stream()
-            .filter(target -> target.isEdge() && inForceAt(target).isBefore(version))
-            .map(target -> target.id)
+        : Stream.concat(
+                targets.values().stream()
+                    .filter(target -> target.isEdge() && inForceAt(target).isBefore(version))
+                    .map(target -> target.id),
+                inDoubt().stream())
+            .distinct()
             .sorted()
             .toList();
   }

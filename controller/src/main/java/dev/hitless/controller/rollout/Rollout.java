@@ -114,6 +114,11 @@ final class Rollout {
     outcomes.forEach((requestId, outcome) -> confirmTimer.onOutcome(tenant, requestId, outcome));
   }
 
+  boolean awaitsWrite(SwitchId switchId) {
+    follow();
+    return delivery.find(switchId).filter(target -> !target.isSatisfied()).isPresent();
+  }
+
   void repair(SwitchId switchId, boolean missing) {
     follow();
     delivery.suspect(switchId, missing);

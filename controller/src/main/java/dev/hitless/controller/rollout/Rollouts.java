@@ -101,6 +101,12 @@ public final class Rollouts {
     needs.onWanted(wanted);
   }
 
+  /** Whether the switch has yet to confirm what the tenant's rollout wants there. */
+  public boolean awaitsWrite(TenantId id, SwitchId switchId) {
+    Rollout rollout = active.get(id);
+    return rollout != null && rollout.awaitsWrite(switchId);
+  }
+
   /** Has a slice of a tenant that this controller owns written again. */
   public void repair(TenantId id, SwitchId switchId, boolean missing) {
     change(id, rollout -> rollout.repair(switchId, missing));

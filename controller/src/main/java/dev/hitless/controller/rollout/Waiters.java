@@ -344,7 +344,7 @@ final class Waiters {
   }
 
   private Answer doubt(Tenant tenant) {
-    List<SwitchId> silent = delivery.edgesBehind(claims.inherited());
+    List<SwitchId> silent = delivery.pendingFor(claims.inherited());
     var answer =
         Answers.undecided(
             ("whether version %s of %s is in force is unknown until %s answers or"
@@ -360,7 +360,7 @@ final class Waiters {
     if (evicted.isEmpty()) {
       return false;
     }
-    List<SwitchId> behind = delivery.edgesBehind(version);
+    List<SwitchId> behind = delivery.pendingFor(version);
     return !behind.isEmpty() && evicted.containsAll(behind);
   }
 
@@ -372,7 +372,7 @@ final class Waiters {
             .setTenantNumber(tenant.number().value())
             .setInForceVersion(inForce.value());
     if (stage == Stage.COMMITTED) {
-      delivery.edgesBehind(version).forEach(edge -> standing.addPendingSwitches(edge.value()));
+      delivery.pendingFor(version).forEach(edge -> standing.addPendingSwitches(edge.value()));
     }
     standing.setEdgeCount(
         Math.max(tenant.committed().edges().size(), standing.getPendingSwitchesCount()));

@@ -2,14 +2,11 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.controller.event.Event;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.protocol.FabricSpecs;
-import dev.hitless.wire.agent.Drifted;
-import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.peer.Answer;
@@ -20,24 +17,6 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs in what is said of a version's stage. */
 class KnownInForceBugsTest extends ThreeSwitches {
-  @Test
-  void nothingIsInForceWhileASwitchIsKnownToLackTheTenantsRules() {
-    FakeAgent core = bench.agent(CORE);
-    core.slices.clear();
-    core.declinesSurveys = true;
-    var drifted = Report.newBuilder().setDrifted(Drifted.getDefaultInstance()).build();
-    bench.tellAll(new Event.AgentSaid(bench.streamsOf(CORE).getLast(), drifted));
-    bench.run(100);
-
-    Answer answer = commit(new Change.Builder().put(WEST, rule(2)), Stage.IN_FORCE);
-
-    assertThat(core.slices).isEmpty();
-    KnownBug.shows(
-        "K9",
-        "but was: IN_FORCE",
-        () -> assertThat(answer.getCommitted().getStage()).isEqualTo(Stage.COMMITTED));
-  }
-
   @Test
   void aRevocationIsNotInForceWhileTheLinkToItsRemovedSwitchIsOpen() {
     var rest = new Fabric.Builder().add(CORE, 100, false).add(EAST, 100, false).build();
