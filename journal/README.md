@@ -182,3 +182,4 @@ a commit of this repository. Read the first two entries first.
 - [One disk of a wrong start erased the newer disks of two](wrong-start-erased-newer-disks.md)
 - [`cluster hold` and a restore revoked no token](hold-and-restore-kept-tokens.md)
 - [Confirm windows that ended early, or in no rollback](windows-that-failed.md)
+- [`IN_FORCE` was said while a switch was in doubt (K9)](switches-in-doubt.md)

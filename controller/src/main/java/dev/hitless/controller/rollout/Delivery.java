@@ -104,7 +104,7 @@ final class Delivery {
     }
     if (tenant.collected().isBefore(tenant.version())) {
       // An answer waits for these, so they don't wait their turn among the repairs.
-      inDoubt().stream()
+      around.switches().doubts().about(tenant).stream()
           .filter(
               id -> around.switches().reaches(id) && find(id).map(Target::isSatisfied).orElse(true))
           .forEach(id -> suspect(id, false));
@@ -313,7 +313,9 @@ final class Delivery {
   }
 
   private List<SwitchId> inDoubt() {
-    return around.switches().doubts().about(tenant);
+    return Stream.concat(
+            around.switches().doubts().about(tenant).stream(), tenant.unclosed().stream())
+        .toList();
   }
 
   private Version leastOfEdges(Function<Target, Version> version) {

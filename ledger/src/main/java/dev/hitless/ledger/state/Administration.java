@@ -284,9 +284,12 @@ final class Administration {
     }
     if (obstacle.isEmpty()) {
       Set<SwitchId> removed = change.removed();
+      if (level >= FormatLevel.SECOND_RELEASE) {
+        cutOffs.addClosing(change.unlinked());
+      }
       if (!removed.isEmpty()) {
         List.copyOf(tenants.unfinished())
-            .forEach(tenant -> tenants.save(tenant.forgetting(removed)));
+            .forEach(tenant -> tenants.save(tenant.forgetting(removed, cutOffs.closing())));
       }
       evicted.removeAll(removed);
       unready.removeAll(removed);
@@ -343,6 +346,9 @@ final class Administration {
       // Commits may be going on without it, and its digests may be older than an aborted wave.
       switches.removeIf(id -> cutOffs.contains(id) && isLeftover(id, tenants));
       cutOffs.removeAll(switches);
+      List.copyOf(tenants.unfinished()).stream()
+          .filter(tenant -> tenant.unclosed().stream().anyMatch(switches::contains))
+          .forEach(tenant -> tenants.save(tenant.closedAt(switches)));
       unready.removeAll(switches);
       evicted.removeAll(switches);
       trust(switches.stream().filter(distrusted::contains).toList());

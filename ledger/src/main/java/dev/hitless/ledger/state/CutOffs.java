@@ -32,7 +32,10 @@ public final class CutOffs {
     return switches.contains(id);
   }
 
-  /** A live view of their neighbours that have not yet confirmed that the links are closed. */
+  /**
+   * A live view of the switches that have yet to confirm closing a link: to one of these, or one
+   * that has left the fabric.
+   */
   public SortedSet<SwitchId> closing() {
     return Collections.unmodifiableSortedSet(closing);
   }
@@ -96,6 +99,10 @@ public final class CutOffs {
   void add(Fabric.Switch target) {
     switches.add(target.id());
     target.links().values().forEach(link -> closing.add(link.peer().switchId()));
+  }
+
+  void addClosing(Collection<SwitchId> unlinked) {
+    closing.addAll(unlinked);
   }
 
   /** They have heard which links are closed and are reconciled, or have left the fabric. */

@@ -49,6 +49,19 @@ record FabricChange(
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
+  /** The switches that stay, and have a port that is no longer a link. */
+  List<SwitchId> unlinked() {
+    return after.switches().stream()
+        .filter(
+            next ->
+                before
+                    .find(next.id())
+                    .filter(old -> !next.links().keySet().containsAll(old.links().keySet()))
+                    .isPresent())
+        .map(Fabric.Switch::id)
+        .toList();
+  }
+
   List<SwitchId> entered() {
     return after.switches().stream()
         .map(Fabric.Switch::id)

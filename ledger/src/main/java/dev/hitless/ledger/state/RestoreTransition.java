@@ -51,12 +51,14 @@ record RestoreTransition(Ledger ledger, Tenants tenants, long timeMs) {
     var progress = Progress.newBuilder();
     trusted(tenant.untidy()).forEach(progress::addConfirmed);
     trusted(tenant.pins().keySet()).forEach(progress::addUnpin);
-    if (Stream.concat(tenant.committed().edges().stream(), tenant.pins().keySet().stream())
-        .noneMatch(ledger::distrusts)) {
+    if (tenant.unclosed().isEmpty()
+        && Stream.concat(tenant.committed().edges().stream(), tenant.pins().keySet().stream())
+            .noneMatch(ledger::distrusts)) {
       progress.setInForce(tenant.version().value());
     }
-    if (Stream.concat(tenant.untidy().stream(), tenant.pins().keySet().stream())
-        .noneMatch(ledger::distrusts)) {
+    if (tenant.unclosed().isEmpty()
+        && Stream.concat(tenant.untidy().stream(), tenant.pins().keySet().stream())
+            .noneMatch(ledger::distrusts)) {
       progress.setCollected(tenant.version().value());
     }
     tenants.save(tenant.revised().with(progress.build()));

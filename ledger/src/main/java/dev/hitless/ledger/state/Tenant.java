@@ -48,6 +48,7 @@ public final class Tenant {
   private SortedSet<SwitchId> untidy = Collections.emptySortedSet();
   private SortedMap<SwitchId, Pin> pins = Collections.emptySortedMap();
   private Version inForce = Version.NONE;
+  private SortedSet<SwitchId> unclosed = Collections.emptySortedSet();
   private Version announced = Version.NONE;
   private boolean inForceExact;
   private Version collected = Version.NONE;
@@ -122,6 +123,11 @@ public final class Tenant {
     return pins;
   }
 
+  /** Switches that may still take its packets from an edge that was removed while it was behind. */
+  public SortedSet<SwitchId> unclosed() {
+    return unclosed;
+  }
+
   /** No edge stamps anything older. The owner may know of more than is recorded. */
   public Version inForce() {
     return inForce;
@@ -169,6 +175,7 @@ public final class Tenant {
         || rollback != null
         || !untidy.isEmpty()
         || !pins.isEmpty()
+        || !unclosed.isEmpty()
         || collected.isBefore(version());
   }
 
@@ -384,8 +391,17 @@ public final class Tenant {
         });
   }
 
-  /** Stops waiting for switches that have left the fabric. */
-  Tenant forgetting(Set<SwitchId> removed) {
+  /**
+   * Stops waiting for switches that have left the fabric. Hosts may still get in through one that
+   * is pinned, so it waits instead for those of its switches that have yet to close a link.
+   */
+  Tenant forgetting(Set<SwitchId> removed, Set<SwitchId> closing) {
+    boolean leavesAWayIn =
+        removed.stream().anyMatch(each -> pins.containsKey(each) || unclosed.contains(each));
+    List<SwitchId> ways =
+        closing.stream()
+            .filter(each -> leavesAWayIn && (untidy.contains(each) || !sliceOn(each).isAbsent()))
+            .toList();
     var nextPins = new TreeMap<>(pins);
     nextPins.keySet().removeAll(removed);
     return changed(
@@ -395,7 +411,12 @@ public final class Tenant {
           next.harmless = without(harmless, removed::contains);
           next.untidy = without(untidy, removed::contains);
           next.pins = frozen(nextPins);
+          next.unclosed = without(union(unclosed, ways), removed::contains);
         });
+  }
+
+  Tenant closedAt(Set<SwitchId> switches) {
+    return revised().changed(next -> next.unclosed = without(unclosed, switches::contains));
   }
 
   StoredTenant stored() {
@@ -418,6 +439,7 @@ public final class Tenant {
               .setFirst(series.first().value())
               .setLast(series.last().value()));
     }
+    unclosed.forEach(each -> stored.addUnclosed(each.value()));
     untidy.forEach(each -> stored.addUntidy(each.value()));
     pins.forEach(
         (edge, pin) ->
@@ -461,6 +483,7 @@ public final class Tenant {
                     new Pin(new Version(pin.getFrom()), new Version(pin.getThrough()))));
     tenant.pins = frozen(pins);
     tenant.inForce = new Version(stored.getInForce());
+    tenant.unclosed = frozen(idsOf(stored.getUnclosedList()));
     tenant.announced = new Version(stored.getAnnounced());
     tenant.inForceExact = stored.getInForceExact();
     tenant.collected = new Version(stored.getCollected());
@@ -483,6 +506,7 @@ public final class Tenant {
     next.untidy = untidy;
     next.pins = pins;
     next.inForce = inForce;
+    next.unclosed = unclosed;
     next.announced = announced;
     next.inForceExact = inForceExact;
     next.collected = collected;

@@ -15,6 +15,7 @@ public final class AnswerCheck {
   public static final int AMPLE_TIMEOUT_MS = 10_000;
 
   private final Engine engine;
+  private final Referee referee;
   private final TenantWatch tenant;
   private final TenantHistory history;
   private final Call call;
@@ -24,8 +25,9 @@ public final class AnswerCheck {
   private final int collectedWhenAsked;
   private final boolean decidedWhenAsked;
 
-  AnswerCheck(Engine engine, TenantWatch tenant, Call call, boolean calm) {
+  AnswerCheck(Engine engine, Referee referee, TenantWatch tenant, Call call, boolean calm) {
     this.engine = engine;
+    this.referee = referee;
     this.tenant = tenant;
     this.history = tenant.history();
     this.call = call;
@@ -81,6 +83,9 @@ public final class AnswerCheck {
         () ->
             "a read of %s gave %d as in force after %d"
                 .formatted(history, inForce, inForceWhenAsked));
+    if (inForce > history.saidInForce()) {
+      referee.requireRemovedEdgesCutOff(tenant, inForce);
+    }
     history.sayInForce(inForce);
     if (standing.getStage() == Stage.COLLECTED) {
       engine.reach(RarePath.ANSWERED_COLLECTED);

@@ -52,6 +52,7 @@ final class LedgerDump {
         tenant.revision(),
         tenant.inForce(),
         tenant.announced(),
+        tenant.unclosed(),
         tenant.isInForceExact(),
         tenant.collected());
     add(name + "'s debts", tenant.leftovers(), tenant.untidy(), tenant.pins(), tenant.rollback());

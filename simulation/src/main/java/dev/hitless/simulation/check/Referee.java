@@ -7,6 +7,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
@@ -110,9 +111,32 @@ public final class Referee implements Observer {
     collections.asked(call);
     return new AnswerCheck(
         engine,
+        this,
         watch(new TenantId(call.getTenant())),
         call,
         scenario.isCalm() && !restores.hasGoneBack());
+  }
+
+  /** An edge that was removed while it was behind must have no way to the tenant's rules. */
+  void requireRemovedEdgesCutOff(TenantWatch tenant, int inForce) {
+    if (!hasOneHistory() || restores.hasGoneBack()) {
+      return;
+    }
+    for (SwitchId id : scenario.switchIds()) {
+      if (ledger().fabric().find(id).isEmpty() && tenant.on(id).wasRemovedBefore(inForce)) {
+        for (Fabric.LinkEnd link : scenario.cabling().require(id).links().values()) {
+          SliceWatch next = tenant.on(link.peer().switchId());
+          Check.IN_FORCE_IS_TRUE.require(
+              next.isExcused()
+                  || next.isStale()
+                  || next.holding().flowCount() == 0
+                  || !links.isOpen(link.peer()),
+              () ->
+                  "version %d was answered to be in force, yet %s is open to %s"
+                      .formatted(inForce, link.peer(), tenant.on(id)));
+        }
+      }
+    }
   }
 
   /** Empty if no tenant is admitted there, or its stamp can't be trusted. */

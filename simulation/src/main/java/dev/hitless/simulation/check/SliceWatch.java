@@ -216,6 +216,12 @@ final class SliceWatch {
     }
   }
 
+  /** Whether it still admits hosts under a version from before that one, outside the fabric. */
+  boolean wasRemovedBefore(int version) {
+    int stamp = holding.stamp();
+    return disowned && !isExcused() && stamp > 0 && stamp < version && !isBystander(stamp);
+  }
+
   void requireStampInOrder() {
     if (isExcused()) {
       return;

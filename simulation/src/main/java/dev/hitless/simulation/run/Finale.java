@@ -281,6 +281,32 @@ record Finale(
     engine.runFor(SECOND / 10);
     commitWithout(site);
     settling.await("after " + site + " came back");
+    removeBesideASilentNeighbour(site, engine.dice().oneOf(referee.histories()));
+  }
+
+  /** A dead edge still admits a revoked host, and its neighbour can't be told to close the link. */
+  private void removeBesideASilentNeighbour(SwitchNode edge, TenantHistory tenant) {
+    Engine engine = cluster.engine();
+    var links = List.copyOf(cluster.scenario().cabling().require(edge.id()).links().values());
+    SwitchNode neighbour = cluster.site(engine.dice().oneOf(links).peer().switchId());
+    emptyEveryTenant();
+    attachEveryTenant(edge, List.of(tenant));
+    requireCollected(
+        operators.submit(tenant, Operators.filling(neighbour.id(), 1), Stage.COLLECTED));
+    edge.unattended().lastFor(DEAD_MICROS);
+    edge.killAgents();
+    engine.runFor(SECOND / 10);
+    requireCommittedUnlessFull(operators.moveOff(tenant, edge.id()));
+    administrator.evict(edge.id());
+    engine.runFor(2 * SECOND);
+
+    neighbour.unattended().lastFor(DEAD_MICROS / 2);
+    neighbour.killAgents();
+    administrator.remove(edge.id());
+    engine.runFor(SECOND);
+    requireCommittedUnlessFull(operators.submit(tenant, Amendment.NOTHING, Stage.COMMITTED));
+    administrator.putWholeFabric();
+    settling.await("after " + edge + " was removed while " + neighbour + " was silent");
   }
 
   void commitWithout(SwitchNode site) {

@@ -78,6 +78,10 @@ public final class Administrator {
     insistOn(cabling);
   }
 
+  public void remove(SwitchId id) {
+    put(without(id));
+  }
+
   private void insistOn(FabricSpec wanted) {
     FabricSpec normal = FabricSpecs.write(FabricSpecs.read(wanted));
     for (int attempt = 0; !isCurrent(normal); attempt++) {
