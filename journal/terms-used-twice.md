@@ -13,7 +13,7 @@ The member that returns is then an ordinary one with a conflicting log: it is pu
 
 **Test.** `LostHistoryTest`, whose three cases failed before the fix, on a term that was used again. The review's own test is its forced case.
 
-**Cost.** A cold start should take one or two more election time-outs, which was not measured. `term` in the API is the low 32 bits. No format changes.
+**Cost.** A cold start should take one or two more election time-outs, which was not measured. `term` in the API is the low 32 bits, so the lab can't count elections across a cold start. No format changes.
 
 **Limits.** Two starts from the same disks get the same terms if a clock was set back to within a few milliseconds of the first. A cold start
 whose clock is behind the stored term skips nothing. A lone voter skips only in a restore or a forced start.
@@ -21,3 +21,5 @@ whose clock is behind the stored term skips nothing. A lone voter skips only in 
 **A second reader** found that a controller which waited to be added skipped too. No election had to pass its term, so it followed no leader, and `cluster add`
 hung. Only voters skip now. `LostHistoryTest.aNewcomerThatWaitedThroughAForcedStartCanBeAdded` failed before that.
 On real processes at level 4, commits went on with no hold after cold starts of this release, of `9aeba45` on the skipped terms, and of the two mixed. A forced start beside `9aeba45` was held.
+
+**Testers** then found two ways in which the skipped terms lost commits: [one restored controller](one-restored-overruled-two.md), and [one disk of a wrong start](wrong-start-erased-newer-disks.md).

@@ -69,6 +69,9 @@ public final class ControllerCommand implements Callable<Integer> {
         out.printf(
             "The settings%s are good. The certificate of %s lasts until %s.%n",
             config == null ? "" : " in " + config, settings.name(), credentials.expiry());
+      } else if (backup != null && settings.joining()) {
+        throw new IllegalArgumentException(
+            "every controller of a restored cluster is a founder. Take join out of its settings first");
       } else if (backup != null) {
         Restoration.seed(backup, settings.ledgerDirectory());
         out.println("Restored. Do the same for the other founders, and start them all.");

@@ -24,6 +24,7 @@ import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Quarantine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -33,6 +34,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -249,6 +251,7 @@ public final class Restoration {
     var comparison =
         new SliceComparison(Paging.tenantsAfter(parts.desk(), Optional.empty()), shardCount);
     var plan = RestorePlan.newBuilder().addWarnings(REVOCATIONS_RETURN);
+    parts.desk().read(Restoration::lostRecords).ifPresent(plan::addWarnings);
     for (Fabric.Switch each : fabric.switches()) {
       Echoed echoed = unheard.contains(each.id()) ? null : echoes.get(each.id());
       Optional<SwitchRewrite> rewrite =
@@ -269,6 +272,24 @@ public final class Restoration {
         .sorted()
         .forEach(id -> plan.addAgentsOutsideFabric(id.value()));
     return plan;
+  }
+
+  /** A lost edit of the fabric or a lost revocation changes no slice, so only the marks show it. */
+  private static Optional<String> lostRecords(Ledger ledger) {
+    List<String> witnesses =
+        ledger.quarantines().current().values().stream()
+            .filter(each -> each.getReason() == Quarantine.Reason.UNKNOWN_MARK)
+            .map(Quarantine::getSwitch)
+            .toList();
+    if (witnesses.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("Records were lost that had reached %s%s. They may have removed switches or links, or revoked"
+                + " keys. Confirming opens every link of this ledger's fabric, so repeat such changes first.")
+            .formatted(
+                witnesses.getFirst(),
+                witnesses.size() > 1 ? " and " + (witnesses.size() - 1) + " more" : ""));
   }
 
   private Optional<SwitchRewrite> compare(SliceComparison comparison, SwitchId id, Echoed echoed) {

@@ -33,6 +33,10 @@ class ControllerCommandTest {
   private final StringWriter said = new StringWriter();
 
   private int check(String from, String to) throws Exception {
+    return run(from, to, "--check");
+  }
+
+  private int run(String from, String to, String option) throws Exception {
     Authority.in(folder).issueController("c1", List.of());
     Authority.in(folder).issueAgents(List.of("c2"));
     String text = CONFIG.formatted(folder);
@@ -40,7 +44,7 @@ class ControllerCommandTest {
     return new CommandLine(new ControllerCommand())
         .setOut(new PrintWriter(said, true))
         .setErr(new PrintWriter(said, true))
-        .execute("--config", file.toString(), "--check");
+        .execute("--config", file.toString(), option);
   }
 
   @Test
@@ -65,6 +69,13 @@ class ControllerCommandTest {
   void mistakeInTheConfigIsNamed(String from, String to, String message) throws Exception {
     assertThat(check(from, to)).isNotZero();
     assertThat(said.toString()).contains(message);
+  }
+
+  /** If all had the flag, none would ever stand for election. */
+  @Test
+  void aControllerThatWaitsToBeAddedIsNotFilledFromABackup() throws Exception {
+    assertThat(run("join = false", "join = true", "--restore-from=" + folder)).isNotZero();
+    assertThat(said.toString()).contains("Take join out");
   }
 
   @Test

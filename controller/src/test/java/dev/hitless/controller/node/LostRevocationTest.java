@@ -117,6 +117,27 @@ class LostRevocationTest {
     }
   }
 
+  /** The lost records may have been about no tenant, so that there is no slice to rewrite. */
+  @Test
+  void thePlanOfARestoreNamesTheSwitchesThatSawLostRecords() throws Exception {
+    try (var _ = start()) {
+      admin.send("POST", "/v1/cluster/hold", "{}").ok();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .pollInterval(Duration.ofSeconds(1))
+          .until(
+              () -> {
+                ManagedChannel agent = sayAhead("leaf-1");
+                boolean found = admin.get("/v1/switches/leaf-1").ok().has("quarantine");
+                agent.shutdown();
+                return found;
+              });
+
+      assertThat(restore("").ok().get("warnings").toString())
+          .contains("Records were lost that had reached leaf-1");
+    }
+  }
+
   /** A switch keeps the mark of a survey with a new revision, and so shows that disks are old. */
   @Test
   void everyRevocationIsNewsForTheSwitches() throws Exception {

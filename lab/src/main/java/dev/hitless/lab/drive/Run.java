@@ -167,7 +167,7 @@ public final class Run {
 
   private Report.Moves movesSince(ClusterStatus before) {
     ClusterStatus now = cluster.status();
-    return new Report.Moves(now.getTerm() - before.getTerm(), now.getEpoch() - before.getEpoch());
+    return Report.Moves.of(now.getTerm() - before.getTerm(), now.getEpoch() - before.getEpoch());
   }
 
   private void onLoaded(String line, CommitStatus status) {

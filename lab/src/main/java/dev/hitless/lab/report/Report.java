@@ -43,7 +43,14 @@ public record Report(
   public record Probes(long sent, long excused, long perSecond) {}
 
   /** By how much the ledger's term and the epoch rose while the clock ran. */
-  public record Moves(long elections, long epochs) {}
+  public record Moves(long elections, long epochs) {
+    private static final long MAX_ELECTIONS = 1_000;
+
+    /** A start of all controllers skips terms. The elections are then given as -1. */
+    public static Moves of(long terms, long epochs) {
+      return new Moves(terms < 0 || terms > MAX_ELECTIONS ? -1 : terms, epochs);
+    }
+  }
 
   public record Load(long tenants, long rules, double seconds) {}
 
