@@ -165,6 +165,7 @@ a commit of this repository. Read the first two entries first.
 - [Reading a large slice stopped Open vSwitch's forwarding (S3)](large-dumps.md)
 - [A large write stopped Open vSwitch's forwarding (S3)](large-bundles.md)
 - [A switch behind a slow control path was never refilled (S4)](slow-control-path.md)
+- [A rebooted switch is not always back in 5 s (U7, open)](slow-reboots.md)
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](saved-flows.md)
 - [A switch's epoch went back in the API (U6)](epoch-went-back.md)
 - [The lab's relays stopped passing connections, for good](relays-wedge.md)

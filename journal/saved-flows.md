@@ -22,3 +22,10 @@ when its switch is reconciled, and it must forward without one. Open vSwitch has
 **A second reader** found two ways to ports that stayed shut. Another bridge at the same address was shut, though no controller might ever admit it: now only the remembered
 datapath is. And an agent that had been demoted couldn't open the ports for a successor of the release before, since a slave may change nothing: it now takes a new connection.
 Both have a test in `OpenVswitchTest`, and the review's script still exits 0. Ports that a dead or failed agent leaves to one of the release before must still be [opened by hand](../docs/agent.md#restarting-open-vswitch).
+
+**A second attempt at what is left** failed. While no agent runs, only the saved flows themselves can refuse to forward, so they must depend on something that a restart loses.
+Version 3.1's `ovs-save` restores flows, groups and the TLV map, and no meters. So an entry that no packet meets was given a meter, on a dummy bridge. The restore then failed as a whole, and
+left the tables empty, as a plain restart does. But that also lost the flow in table 9, which is not the agent's, and it would make every restore fail, right or stale. It was not kept.
+
+A new agent could shut the ports or empty the tables when it finds saved flows. That was not built: it comes after packets have met them, and it can't tell stale flows from right ones without a controller.
+Flows are stale only if an agent wrote after they were saved, so one that was down from before the save leaves right ones.
