@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -124,12 +125,21 @@ final class CookieCensus {
   }
 
   private boolean search() {
-    Set<Integer> tenants = tenants();
+    Set<Integer> tenants = tenantsIn(FlowFilter.ALL.table(Layout.VERSIONS));
     return addsUpWith(pages(tenants, 0, 1))
         || addsUpWith(pages(tenants, 1, 2))
         || addsUpWith(
             pages(tenants.stream().filter(each -> sizeOf(each, 1) > 0).toList(), 2, Pages.COUNT))
-        || addsUpWith(pages(largestOfTheOthers(tenants), 2, Pages.COUNT));
+        || addsUpWith(pages(largestOfTheOthers(tenants), 2, Pages.COUNT))
+        || addsUpWith(pages(pagedWithoutRows(tenants), 0, Pages.COUNT));
+  }
+
+  /** A large write that was broken off may have left rules and no row. This takes one walk. */
+  private Set<Integer> pagedWithoutRows(Set<Integer> withRows) {
+    Set<Integer> tenants =
+        tenantsIn(Pages.piece(FlowFilter.ALL.table(Layout.RULES), 1, Pages.COUNT));
+    tenants.removeAll(withRows);
+    return tenants.stream().limit(MAX_SEARCHED_TENANTS).collect(Collectors.toSet());
   }
 
   private synchronized List<Integer> largestOfTheOthers(Set<Integer> tenants) {
@@ -146,11 +156,11 @@ final class CookieCensus {
         .toList();
   }
 
-  private Set<Integer> tenants() {
-    var rows = new FlowDump();
-    GentleDumps.withPause(() -> client.dump(FlowFilter.ALL.table(Layout.VERSIONS), rows));
+  private Set<Integer> tenantsIn(FlowFilter filter) {
+    var entries = new FlowDump();
+    GentleDumps.withPause(() -> client.dump(filter, entries));
     var tenants = new HashSet<Integer>();
-    rows.skim((_, cookie, _) -> tenants.add(Layout.tenantOf(cookie)));
+    entries.skim((_, cookie, _) -> tenants.add(Layout.tenantOf(cookie)));
     return tenants;
   }
 

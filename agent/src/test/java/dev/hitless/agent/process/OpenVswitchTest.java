@@ -253,6 +253,24 @@ class OpenVswitchTest {
     assertThat(nextVersion(link)).isEqualTo(2);
   }
 
+  @Test
+  void rulesThatABrokenOffWriteLeftWithoutARowAreReadInSmallDumps() throws Exception {
+    int rules = 24_000;
+    var breaking = site.own(new DumpTap(ovs.openflow(), folder.resolve("breaking")));
+    Host first = site.startAgent(breaking.endpoint());
+    Peer peer = site.surveyed(1, rules);
+    breaking.endAfterBundles(22);
+    var _ = peer.ask(write(1, 7, settled(1, forwarding(0, rules))));
+    peer.ended.join();
+    first.stop(Site.ID);
+    assertThat(ofctl("dump-aggregate", "table=5")).contains("flow_count=22000");
+
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    site.startAgent(tap.endpoint());
+    site.nextHello();
+    assertThat(tap.walksOfTheRules()).as("requests that walk the rule table").isEqualTo(1);
+  }
+
   /** The second refusal comes before the agent may read all its tables again. */
   @Test
   void aLargeWriteThatTheSwitchRefusesHalfWayLeavesNothingBehind() throws Exception {
