@@ -26,9 +26,12 @@ before does too: it forwards as before or as after, and the controllers send it 
 **Cost.** A large write holds up that switch's other commits two or three times as long, so give it a longer `timeoutMs`. One that is broken off is logged as a repair.
 A restore that comes before that repair can keep none of the slice's old rows.
 
+**What failed.** The agent was then killed a quarter into such commits. Its successor knew tenants only by their rows, so it read 22,000 rules without one by cookie masks, which took 10 s and lost 16 packets. It now looks
+for such tenants on one page. And its repair gave the generations other bits, which took one large bundle and lost 7,430. A large slice now keeps the bits of its rows. After both, all three commits ended with the right
+number of rules. The filling lost nothing, but the two replacements lost 948 and 1,777 packets, in stalls of up to 136 ms whose cause was not found.
+
 **What is left.** These still take one bundle:
 
 - Rules that somebody else has deleted or altered, while rows name them. Packets would see every step, and an allow must not come back before its deny.
 - A write whose old and new rules don't fit the table together, and a slice's attachments, whose ingress entries name no generation.
-- The rest of a write that was broken off, if its repair gives the generations other bits.
 - The tables that an agent puts back from memory after a restart. The bridge's ports are shut then, so that stalls only other bridges.

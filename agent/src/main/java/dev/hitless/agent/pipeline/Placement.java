@@ -1,5 +1,6 @@
 package dev.hitless.agent.pipeline;
 
+import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
@@ -33,12 +34,33 @@ public record Placement(LiveSlice live, List<Generation> generations) {
    * that goes is not used again at once in a large slice, for the sake of {@link Staging}.
    */
   public Placement next(LiveSlice desired, DigestKey key) {
+    boolean large = isLarge() || desired.generations().stream().anyMatch(Placement::isLarge);
+    return next(desired, key, large ? bits() : 0);
+  }
+
+  /** Places a slice over entries that make up none. A generation keeps the bit that its row has. */
+  public static Placement over(List<Flow> flows, LiveSlice desired, DigestKey key) {
+    List<Flow> rows = flows.stream().filter(flow -> flow.table() == Layout.VERSIONS).toList();
+    var kept = new ArrayList<Generation>();
+    for (Slice slice : desired.generations()) {
+      int label = Generation.labelOf(slice, key);
+      int bit =
+          SliceReader.generationsNamedBy(
+              rows.stream().filter(row -> Layout.labelIn(row.cookie()) == label).toList());
+      if (Integer.bitCount(bit) == 1 && kept.stream().noneMatch(other -> other.bit() == bit)) {
+        kept.add(new Generation(slice, bit, label));
+      }
+    }
+    return new Placement(LiveSlice.ABSENT, kept)
+        .next(desired, key, SliceReader.generationsNamedBy(rows));
+  }
+
+  private Placement next(LiveSlice desired, DigestKey key, int spared) {
     List<Slice> slices = desired.generations();
     int taken = 0;
     for (Slice slice : slices) {
       taken |= find(slice).map(Generation::bit).orElse(0);
     }
-    int spared = isLarge() || slices.stream().anyMatch(Placement::isLarge) ? bits() : 0;
     var placed = new ArrayList<Generation>(slices.size());
     for (Slice slice : slices) {
       int free = Integer.lowestOneBit((taken | spared) == -1 ? ~taken : ~(taken | spared));

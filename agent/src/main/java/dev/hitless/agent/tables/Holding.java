@@ -7,6 +7,7 @@ import dev.hitless.agent.pipeline.Placement;
 import dev.hitless.agent.pipeline.Placement.Generation;
 import dev.hitless.agent.pipeline.SliceFlows;
 import dev.hitless.agent.pipeline.SliceReader;
+import dev.hitless.agent.pipeline.Staging;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
@@ -181,7 +182,9 @@ public sealed interface Holding {
 
     @Override
     public Placement place(LiveSlice desired, DigestKey key) {
-      return Placement.ABSENT.next(desired, key);
+      return flows.size() < Staging.MIN_CHANGES
+          ? Placement.ABSENT.next(desired, key)
+          : Placement.over(flows, desired, key);
     }
 
     @Override

@@ -65,6 +65,16 @@ class StagingTest {
   }
 
   @Test
+  void aWriteThatWasBrokenOffIsFinishedInSmallBundlesWhateverItsBits() {
+    Slice second = forwarding(3_000, 3_000);
+    LiveSlice prepared = live(0, second, forwarding(6_000, 3_000));
+    write(settled(1, forwarding(0, 3_000)), CAPACITY, Integer.MAX_VALUE);
+    write(settled(1, second), CAPACITY, Integer.MAX_VALUE);
+    write(prepared, CAPACITY, 2);
+    assertThat(write(prepared, CAPACITY, Integer.MAX_VALUE)).allMatch(size -> size < 1_100);
+  }
+
+  @Test
   void oldAndNewRulesThatDoNotFitTogetherChangeInOneBundle() {
     write(settled(1, forwarding(0, 3_000)), CAPACITY, Integer.MAX_VALUE);
     assertThat(write(settled(2, forwarding(3_000, 3_000)), 5_999, Integer.MAX_VALUE)).hasSize(1);
