@@ -29,3 +29,6 @@ left the tables empty, as a plain restart does. But that also lost the flow in t
 
 A new agent could shut the ports or empty the tables when it finds saved flows. That was not built: it comes after packets have met them, and it can't tell stale flows from right ones without a controller.
 Flows are stale only if an agent wrote after they were saved, so one that was down from before the save leaves right ones.
+
+**A tester** found that a running agent opens the ports on saved flows too, after an aborted upgrade or the loss of its data folder. `Takeover.claim` then voids its memory, though it has been confirmed
+as master since. That is open, and has no test yet.
