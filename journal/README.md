@@ -186,3 +186,5 @@ a commit of this repository. Read the first two entries first.
 - [`IN_FORCE` was said while a switch was in doubt (K9)](switches-in-doubt.md)
 - [The plan of a restore showed no loss, though a switch's removal was lost](plan-hid-a-lost-removal.md)
 - [A restore elected nobody if every controller still had `--join`](restore-of-joiners.md)
+- [At level 5 an agent of the release before ousts the serving one (T1)](older-agent-ousts.md)
+- [Two releases had one version](one-version-for-two-releases.md)

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.hitless</groupId>
     <artifactId>hitless</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>hitless-simulation</artifactId>
   <description>The real cores on a simulated clock, network and disk.</description>

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.hitless.lab.process.Supervisor;
+import dev.hitless.protocol.Release;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,6 +42,9 @@ class RollingUpgradeIT {
     String earlier = inRepository("scripts/build-commit", EARLIER).succeeded().strip();
     Files.createSymbolicLink(scratch.resolve("earlier"), Path.of(earlier, "cli/target/lib"));
     Files.createSymbolicLink(scratch.resolve("current"), TestLab.JARS);
+    assertThat(scratch.resolve("earlier/hitless-protocol-" + Release.NAME + ".jar"))
+        .as("the two releases have one version")
+        .doesNotExist();
 
     try (var lab = new TestLab(scratch, "lab")) {
       lab.lab("generate steady --scale 0.001 --seed 1 --seconds 50 --rate 20 --out w").succeeded();

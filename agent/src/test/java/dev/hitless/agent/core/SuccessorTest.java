@@ -5,8 +5,11 @@ import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.agent.Examples;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -114,6 +117,23 @@ class SuccessorTest {
 
     assertThat(comeBack().reports).anyMatch(Report::hasHello);
     assertThat(rig.flows()).isEqualTo(right);
+  }
+
+  /** An agent of the release before stores a generation, and holds no lock. */
+  @Test
+  void itDoesNotYieldToAnAgentThatTheControllersWillTurnAway() {
+    Order.Builder survey = Examples.survey(1, Rig.CAPACITY);
+    survey.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE);
+    old.ask(survey);
+    Rig.Running tooOld = rig.starting();
+    tooOld.runUntil(Effect.StoreGeneration.class::isInstance);
+    tooOld.step();
+    tooOld.die();
+
+    old.tell(new Event.Demoted());
+
+    KnownBug.shows(
+        "T1", "Replaced", () -> assertThat(old.seen.getLast()).isNotEqualTo(new Effect.Replaced()));
   }
 
   private Rig.Running succeed() {
