@@ -45,6 +45,13 @@ final class TokenIssuer {
 
   private TokenInfo tryToCreate(AdminCall call, CreateTokenRequest request, String secret) {
     check(request);
+    if (!call.caller().equals(Principal.FIRST_ADMIN)
+        && desk.read(ledger -> ledger.quarantines().isHeld())) {
+      throw new ProblemException(
+          Problem.Reason.FORBIDDEN,
+          "while the cluster is held only the first admin token may make tokens, since a restore"
+              + " might miss them");
+    }
     Map<String, TokenInfo> tokens = tokens();
     if (request.getName().equals(Principal.FIRST_ADMIN.name())
         || tokens.values().stream().anyMatch(token -> token.getName().equals(request.getName()))) {

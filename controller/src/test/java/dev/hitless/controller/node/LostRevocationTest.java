@@ -88,6 +88,17 @@ class LostRevocationTest {
     }
   }
 
+  /** A confirmation revokes only the tokens that were there when it began. */
+  @Test
+  void duringAHoldOnlyTheFirstAdminTokenMakesTokens() throws Exception {
+    try (var _ = start()) {
+      admin.send("POST", "/v1/cluster/hold", "{}").ok();
+
+      leaver.send("POST", "/v1/tokens", NEW_ADMIN).problem(403, "FORBIDDEN");
+      admin.send("POST", "/v1/tokens", NEW_ADMIN).ok();
+    }
+  }
+
   /** The disk looks well until the switches say what they have seen. */
   @Test
   void onOldDisksATokenWaitsForTheAgentsAndIsThenRefused() throws Exception {

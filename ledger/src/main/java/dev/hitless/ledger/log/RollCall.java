@@ -82,7 +82,7 @@ final class RollCall {
         .setFitToLead(standing.isFitToLead())
         .setMissesLeader(!raft.leads() && standing.missesLeader())
         .setServing(standing.isServing())
-        .addAllTerms(raft.lastTerms(answer.phase() == Phase.OPEN ? 0 : MAX_TERMS_NAMED))
+        .addAllTerms(raft.lastTerms(MAX_TERMS_NAMED))
         .build();
   }
 

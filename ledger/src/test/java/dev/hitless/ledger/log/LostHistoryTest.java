@@ -106,8 +106,9 @@ class LostHistoryTest {
     }
   }
 
-  @Test
-  void oneDiskOfAWrongStartDoesNotEraseTheNewerDisksOfAMajority() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneDiskOfAWrongStartDoesNotEraseTheNewerDisksOfAMajority(boolean cold) throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       commit(cluster, "early");
       ALL.forEach(cluster::crash);
@@ -126,16 +127,17 @@ class LostHistoryTest {
       for (int entry = 0; entry < 30; entry++) {
         commit(cluster, "wrong");
       }
-      ALL.forEach(cluster::crash);
+      List<String> away = cold ? ALL : List.of("a", "b");
+      away.forEach(cluster::crash);
       for (String name : List.of("a", "b")) {
         cluster.emptyDisk(name);
         Cluster.copyTree(root.resolve("newer-" + name), cluster.disk(name));
       }
 
-      for (String name : ALL) {
+      for (String name : away) {
         cluster.start(name);
       }
-      for (Node node : cluster.nodes()) {
+      for (Node node : away.stream().map(cluster::node).toList()) {
         Standing standing = node.log.parts.standing;
         eventually(
             node.name + " has heard all",
