@@ -12,3 +12,7 @@ the tokens, and revoked none. An admin token that had been revoked since made a 
 **The test.** `LostRevocationTest.aRestoreAfterAnOperatorsHoldRevokesTokensToo`, which failed without it.
 
 **What it cost.** Another admin's token can no longer confirm a restore after `cluster hold`. Tokens still work during such a hold, since nothing shows the loss: see K11 in the README.
+
+**A second reader** reran the tester's case, and the revoked token got a 401. But the tokens are listed once, and a holder who went on making admin tokens kept two that were made during the confirmation.
+Now only the first admin token makes tokens during a hold (`LostRevocationTest.duringAHoldOnlyTheFirstAdminTokenMakesTokens`, which failed before), and that holder kept none of 31.
+Any admin token can still end an operator's hold, and make tokens then, so check `token list` afterwards.

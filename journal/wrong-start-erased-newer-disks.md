@@ -7,7 +7,7 @@ The third won, and five acknowledged commits were overwritten with no message.
 
 **The cause.** A cold start skips terms, so any disk of the wrong start has the best log.
 
-**The fix.** At the gate a member names the last terms of its log. If a majority end in entries that the best log lacks, from before a skip, nobody passes, and all say which
+**The fix.** In a roll call a member names the last terms of its log. If a majority end in entries that the best log lacks, from before a skip, nobody passes, and all say which
 folders to choose between (`Forks`). Force still takes the best log. The runbook now says to empty a folder that has no newer disk.
 
 **The test.** `LostHistoryTest.oneDiskOfAWrongStartDoesNotEraseTheNewerDisksOfAMajority`, which failed without it.
@@ -16,3 +16,7 @@ folders to choose between (`Forks`). Force still takes the best log. The runbook
 entries that were never committed. That start then waits for an operator too.
 
 **Limits.** One newer disk of three looks like a deposed leader's, whose last entries Raft must drop. And nothing is noticed once the best log has been purged past that point. There only the runbook's step protects.
+
+**A second reader** reran the tester's case: all three waited, and had the acknowledged version once the third was emptied. But a third that was left running still erased the other two,
+since a member named its terms only until its gate was open. It now always does, and the test's second case failed before that. Five pairs of crashes of all controllers, the second during
+the election and two pairs beside `9aeba45`, left nobody at the gate.
