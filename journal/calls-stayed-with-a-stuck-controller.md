@@ -13,3 +13,5 @@ the 5 s were over, and only a new call earns more. The test's own next call coul
 **The tests.** `HitlessClientTest.callsLeaveAStuckControllerThoughNoNewCallIsMade`, which timed out without the fix, and a case in `HedgeBudgetTest`. The test that failed is unchanged.
 
 **What it cost.** A slow cluster gets up to one more call a second from each client.
+
+**A second reader** read the change and its tests, and ran nothing. The free hedge is only for small calls, so large ones that are alone at a stuck controller still depend on the budget.

@@ -20,3 +20,5 @@ lists those too. Under an operator's hold an owner records cancellations, and no
 still stops its commits.
 
 **Turned down.** Showing these commits in `hitless queue`. A controller that lags would list one that is decided.
+
+**A second reader** read the change, and reran the 24 rounds on real processes, which missed none. Cancelling during a hold or past a flood was only read, and nothing was run beside `9aeba45`.

@@ -11,3 +11,5 @@
 **The test.** `HealthMonitorTest.aDiskIsNotComparedWithWhatTheOthersSaidBeforeAllSlowedDown`, which failed without it. Seed 837 passes on the code on which it had failed, with only this fix added. So do 300 fresh seeds of that trial.
 
 **What it cost.** On starved hosts a slow disk is found some heartbeats later.
+
+**A second reader** read the change, and ran nothing. One dead controller of three, or two of five, don't move the median, so disks are still judged then.

@@ -14,3 +14,6 @@ commits neither is ever so. When it does give up, it also stops feeding each lis
 got no more entries. The wait itself did not show in that run, probably because the starved machine left a gap between two commits.
 
 **The cost.** An `add` whose newcomer takes no Raft traffic for 30 s now fails on a busy cluster, as it did on an idle one. One more use of reflection.
+
+**A second reader** killed a newcomer among commits on real processes, beside a listener. The listener was still fed 100 s later, and a second `add` succeeded. The first had not
+answered by then, probably because its newcomer was listed already, and `add` gives such a one five minutes. So that run did not show Ratis giving one up.

@@ -13,3 +13,5 @@ and `SilentSwitchTest.aChangeThatFollowedAFailedOneIsWorkedOutAgain` aims at it.
 **The test.** `PatchTest.failsLoudlyIfAReplacementNamesNoFile`.
 
 **What failed.** The first guess was that the simulation lacked a check of a step's version. With one added, nothing more was caught, so it was taken out.
+
+**A second reader** read the change, and ran no seeds. `Patch` now refuses any line of `-` or `+` that no replacement has taken.

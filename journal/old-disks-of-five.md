@@ -18,3 +18,5 @@ voters since, and the three founders then started without the last commit. No di
 and a start with a corrected list goes on. It rests on that list: a newer voter that it lacks is not waited for (L10, which
 `oldDisksWithOldListsLoseNoCommit` shows). If the disks lack it too, nothing that the founders have or hear differs from a cluster that never grew, so no fix is possible.
 If they have it as a listener we could wait, but didn't: a cold start beside two dead listeners could then only be forced.
+
+**A third reader** grew a cluster of real processes to five, and started the founders from their earlier disks. They waited and said why, and had the last commit once the other two were back.

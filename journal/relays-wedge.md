@@ -12,3 +12,5 @@ caller waits, the caller dialled again, the table grew to 12,000 rows, and every
 **The test.** `SharedReadingTest`. It shows the sharing. The collapse itself has not been brought on again on purpose, before or after.
 
 **The cost.** A connection may wait for the end of a reading, and then for its own.
+
+**A second reader** read the change and its test. No connection gets a reading that began before it asked, and one whose caller is not found is still subject to every cut. The collapse was not tried.

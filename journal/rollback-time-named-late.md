@@ -12,3 +12,5 @@ A `confirm` 12 s before T was refused. After the rollback, a repeat still named 
 **The test.** `OperatorIT.repeatedCommitPromisesNoRollbackOnceItsWindowHasEnded`. It failed without the fix. In the tester's three cases the time is now right within a second, or none is named.
 
 **What it cost.** One more read, of at most 3 s, after a commit with a window.
+
+**A second reader** reran the tester's cases on real processes. The times that were named were right within a second, and repeats after the rollback said that another version had followed.
