@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.pipeline.Staging;
 import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Lets orders through to the switch, one bundle at a time.
@@ -30,6 +32,12 @@ final class Fence {
 
   /** After a refused bundle, that many orders go alone, to find the one to blame. */
   private int suspects;
+
+  /**
+   * After a refused write in stages, the next large one goes in one bundle. That deletes before it
+   * adds, so it may get through where a table is over its limit.
+   */
+  private boolean stagesWereRefused;
 
   private int turns;
 
@@ -131,12 +139,14 @@ final class Fence {
     if (bundle.isEmpty()) {
       outbox.confirmMaster(() -> answer(batch));
     } else {
-      var apply = new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle), batch.staging());
+      Optional<Staging> staging = batch.staging().filter(_ -> !stagesWereRefused);
+      var apply = new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle), staging);
       outbox.apply(apply, () -> answer(batch), error -> takeBack(batch, error));
     }
   }
 
   private void answer(Batch batch) {
+    stagesWereRefused &= batch.staging().isEmpty();
     batch.facts().forEach(outbox::emit);
     var reports = new LinkedHashMap<Inbox, List<Report>>();
     for (Batch.Taken taken : batch.taken()) {
@@ -155,8 +165,11 @@ final class Fence {
     batch.undo();
     batch.taken().reversed().forEach(taken -> taken.inbox().putBack(taken.order()));
     upkeep.sweep();
-    batch.staging().ifPresent(_ -> batch.parts().forEach(upkeep::doubt));
-    if (batch.taken().size() == 1) {
+    if (batch.staging().isPresent() && !stagesWereRefused) {
+      stagesWereRefused = true;
+      batch.parts().forEach(upkeep::doubt);
+    } else if (batch.taken().size() == 1) {
+      stagesWereRefused &= batch.staging().isEmpty();
       decline(batch.taken().getFirst().inbox(), error);
     } else {
       suspects = batch.taken().size();

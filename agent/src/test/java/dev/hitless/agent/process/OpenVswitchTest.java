@@ -276,24 +276,40 @@ class OpenVswitchTest {
   void aLargeWriteThatTheSwitchRefusesHalfWayLeavesNothingBehind() throws Exception {
     site.startAgent(ovs.openflow());
     Peer peer = site.surveyed(1, CAPACITY);
-    ovs.vsctl(
-        "--",
-        "--id=@t",
-        "create",
-        "Flow_Table",
-        "flow_limit=2500",
-        "overflow_policy=refuse",
-        "--",
-        "set",
-        "bridge",
-        "br0",
-        "flow_tables:5=@t");
+    limitRulesTo(2_500);
 
     for (int attempt = 0; attempt < 2; attempt++) {
       Report answer = peer.ask(write(1, 7, settled(1, forwarding(0, 4_000)))).join();
       assertThat(answer.getDeclined().getCause()).isEqualTo(Declined.Cause.FULL);
       assertThat(ofctl("dump-aggregate", "table=5")).contains("flow_count=0");
     }
+  }
+
+  @Test
+  void aLargeWriteBringsATableBackUnderALimitThatWasLowered() throws Exception {
+    site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    Slice old = forwarding(0, 3_000);
+    peer.ask(write(1, 7, live(0, old, forwarding(3_000, 3_000)))).join();
+    limitRulesTo(4_000);
+
+    assertThat(peer.ask(write(1, 7, settled(1, old))).join().hasWritten()).isTrue();
+    assertThat(ofctl("dump-aggregate", "table=5")).contains("flow_count=3000");
+  }
+
+  private void limitRulesTo(int limit) throws Exception {
+    ovs.vsctl(
+        "--",
+        "--id=@t",
+        "create",
+        "Flow_Table",
+        "flow_limit=" + limit,
+        "overflow_policy=refuse",
+        "--",
+        "set",
+        "bridge",
+        "br0",
+        "flow_tables:5=@t");
   }
 
   @Test
