@@ -164,6 +164,7 @@ a commit of this repository. Read the first two entries first.
 - [The documented set-up wiped another program's tables (K16)](set-up-wiped-a-bridge.md)
 - [Reading a large slice stopped Open vSwitch's forwarding (S3)](large-dumps.md)
 - [A large write stopped Open vSwitch's forwarding (S3)](large-bundles.md)
+- [A large write could no longer free an overfull table](overfull-table.md)
 - [A switch behind a slow control path was never refilled (S4)](slow-control-path.md)
 - [A rebooted switch is not always back in 5 s (U7, open)](slow-reboots.md)
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](saved-flows.md)

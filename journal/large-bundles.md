@@ -34,4 +34,8 @@ number of rules. The filling lost nothing, but the two replacements lost 948 and
 
 - Rules that somebody else has deleted or altered, while rows name them. Packets would see every step, and an allow must not come back before its deny.
 - A write whose old and new rules don't fit the table together, and a slice's attachments, whose ingress entries name no generation.
+- The second try of a write that the switch has [refused in stages](overfull-table.md).
 - The tables that an agent puts back from memory after a restart. The bridge's ports are shut then, so that stalls only other bridges.
+
+**A second reader** replaced 3,000 to 4,500 rules at a time on two bridges under traffic, while agents were killed, paused and replaced, and controllers and switches killed, also with nearly full tables and with agents of `9aeba45` in between.
+No packet met a mix or passed a deny, none was lost but while its switch restarted, and the tables came right each time. But [a write that frees an overfull table](overfull-table.md) no longer got through, which is mended.

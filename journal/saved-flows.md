@@ -31,4 +31,4 @@ A new agent could shut the ports or empty the tables when it finds saved flows. 
 Flows are stale only if an agent wrote after they were saved, so one that was down from before the save leaves right ones.
 
 **A tester** found that a running agent opens the ports on saved flows too, after an aborted upgrade or the loss of its data folder. `Takeover.claim` then voids its memory, though it has been confirmed
-as master since. That is open, and has no test yet.
+as master since. That is open. Two tests in `SuccessorTest` show it, marked as expected to fail.

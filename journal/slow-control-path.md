@@ -18,3 +18,6 @@ The review's script refilled the switch with 1.5 MB on three connections, and so
 
 **Limits, read and not run.** A piece must get through every second. Reports are not split, so a list of slices must reach the controller within 3 s, which at 2 Mbit/s is some 30,000 tenants on one switch.
 No slice of over 64 MiB was sent to a real agent.
+
+**A second reader** refilled a switch with four slices of 30,000 rules over one connection of 2 Mbit/s, which also carried the other two controllers' relayed streams, while six small tenants kept committing.
+It took 17 to 19 s, with each slice sent about once, also when a controller was killed or the agent replaced between pieces. Many of the small commits timed out meanwhile, as the documents say.

@@ -6,6 +6,7 @@ import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
+import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
@@ -134,6 +135,53 @@ class SuccessorTest {
 
     KnownBug.shows(
         "T1", "Replaced", () -> assertThat(old.seen.getLast()).isNotEqualTo(new Effect.Replaced()));
+  }
+
+  @Test
+  void itPutsSavedFlowsRight() {
+    Set<Flow> right = comeBackToStaleFlows();
+
+    assertThat(rig.flows()).isEqualTo(right);
+  }
+
+  @Test
+  void itPutsSavedFlowsRightLongAfterAnUpgradeWasAborted() {
+    Rig.Running fresh = rig.starting();
+    fresh.runUntil(Effect.StoreGeneration.class::isInstance);
+    fresh.step();
+    fresh.die();
+
+    showsStaleFlows(comeBackToStaleFlows());
+  }
+
+  @Test
+  void itPutsSavedFlowsRightLongAfterItsDiskWasLost() {
+    rig.emptyDisk();
+
+    showsStaleFlows(comeBackToStaleFlows());
+  }
+
+  /** Returns the flows that the agent wrote after the others were saved. */
+  private Set<Flow> comeBackToStaleFlows() {
+    old.rereadAll();
+    Set<Flow> saved = rig.flows();
+    assertThat(old.ask(version(2)).hasWritten()).isTrue();
+    Set<Flow> right = rig.flows();
+    rig.reboot();
+    rig.writeAsAStranger(saved.stream().map(FlowMod::add).toList());
+    assertThat(comeBack().reports).anyMatch(Report::hasHello);
+    return right;
+  }
+
+  private void showsStaleFlows(Set<Flow> right) {
+    KnownBug.shows(
+        "K7",
+        "the rules when it serves again",
+        () ->
+            assertThat(rig.flowsIn(Layout.RULES))
+                .as("the rules when it serves again")
+                .containsExactlyInAnyOrderElementsOf(
+                    right.stream().filter(flow -> flow.table() == Layout.RULES).toList()));
   }
 
   private Rig.Running succeed() {
