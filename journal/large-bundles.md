@@ -28,7 +28,11 @@ A restore that comes before that repair can keep none of the slice's old rows.
 
 **What failed.** The agent was then killed a quarter into such commits. Its successor knew tenants only by their rows, so it read 22,000 rules without one by cookie masks, which took 10 s and lost 16 packets. It now looks
 for such tenants on one page. And its repair gave the generations other bits, which took one large bundle and lost 7,430. A large slice now keeps the bits of its rows. After both, all three commits ended with the right
-number of rules. The filling lost nothing, but the two replacements lost 948 and 1,777 packets, in stalls of up to 136 ms whose cause was not found.
+number of rules. The filling lost nothing, but the two replacements lost 948 and 1,777 packets, in stalls of up to 136 ms.
+
+**Those stalls were the script's own.** To aim its kill, it ran `ovs-ofctl dump-aggregate` every 50 ms, which walks the whole rule table on the thread that forwards. With the bundles logged, none had over 1,200 changes,
+the successor's included. Packets were late before the kill, while the script counted, and a higher priority for the switch didn't help. When it counted with `dump-tables` instead, a filling and a replacement with
+the agent killed in each lost none, and the longest delay was 49 ms, in one run.
 
 **What is left.** These still take one bundle:
 

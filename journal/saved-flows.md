@@ -30,5 +30,11 @@ left the tables empty, as a plain restart does. But that also lost the flow in t
 A new agent could shut the ports or empty the tables when it finds saved flows. That was not built: it comes after packets have met them, and it can't tell stale flows from right ones without a controller.
 Flows are stale only if an agent wrote after they were saved, so one that was down from before the save leaves right ones.
 
-**A tester** found that a running agent opens the ports on saved flows too, after an aborted upgrade or the loss of its data folder. `Takeover.claim` then voids its memory, though it has been confirmed
-as master since. That is open. Two tests in `SuccessorTest` show it, marked as expected to fail.
+**A tester** found that a running agent opens the ports on saved flows too, after an aborted upgrade or the loss of its data folder. `Takeover.claim` voided its memory whenever the disk
+couldn't rule out a successor. But what matters here is only whether the memory is older than the saved flows. It is now kept if the switch has had no master since it started, the tables name the agent's own instance
+and no newer mark, and the disk holds no other epoch than the agent's own. A successor that still runs is yielded to first, and blank tables are still left to the controllers.
+The tests are `SuccessorTest.itMendsSavedFlows...`, of which the two with those events fail without the fix, and the three after them. The tester's script now counts no packet, in three restarts after each event.
+
+An agent that was cut off while a successor served and died may thus put its own tables over saved flows of the same epoch. They are then as stale as they were, or less, until the controllers repair them. The exception is
+a successor whose writes all left the mark as it was, which an agent could never tell from no successor once the disk was lost. Two other ways were not built: ports that stay shut until a controller has repaired the switch would
+forward nothing without one, and a serving agent that claimed a new generation could outbid a successor.

@@ -18,6 +18,8 @@ shows only that a successor began. An equal one shows nothing once the disk's co
 | no other line, but an agent has been master of the switch, with a generation, a mark or an instance that this one never knew (`Tenure`) | exits |
 | its own line gone, or a newer mark, and no more | serves, and puts nothing back |
 
+Saved flows that are no newer than its memory [are mended from it](saved-flows.md) all the same.
+
 It looks at the disk again after it has stored its generation. Before, it outbid a successor that came just after its first look.
 
 A second line for "I am master" was considered and not built: the successor can die after that one too.

@@ -58,7 +58,9 @@ public final class Agent {
    */
   public Agent afterReconnect() {
     Optional<Memory> memory =
-        fence == null ? takeover.memory() : upkeep.memory(takeover.tenure().stored());
+        fence == null
+            ? takeover.memory()
+            : upkeep.memory(takeover.tenure().stored(), fence.epoch());
     return new Agent(id, takeover.tenure(), memory.orElse(null), identification.served());
   }
 

@@ -57,6 +57,10 @@ final class Fence {
     releasing = new Releasing(outbox, tables, streams, upkeep, identification);
   }
 
+  Epoch epoch() {
+    return epoch;
+  }
+
   /** Starts one request on behalf of these inboxes, each of which needs a hello or has orders. */
   void serve(List<Inbox> inboxes) {
     if (!inboxes.stream().allMatch(Inbox::isGreeted)) {

@@ -2,6 +2,7 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.Epoch;
 import java.util.List;
 
 /**
@@ -10,10 +11,13 @@ import java.util.List;
  * That leaves it as if it had only been cut off, which the controllers allow for anyway.
  *
  * @param generation the last that the agent has claimed. If any other agent has claimed a later
- *     one, that may have written, and this memory is void
+ *     one, that may have written, and this memory is void, except over saved flows that are no
+ *     newer
+ * @param epoch the last that the agent has accepted
  */
-record Memory(long generation, Tables tables, List<Flow> fixtures, int capacity, int level) {
+record Memory(
+    long generation, Epoch epoch, Tables tables, List<Flow> fixtures, int capacity, int level) {
   Memory under(long later) {
-    return new Memory(later, tables, fixtures, capacity, level);
+    return new Memory(later, epoch, tables, fixtures, capacity, level);
   }
 }

@@ -10,7 +10,9 @@ import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.wire.FlowDump;
+import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchIdentity;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -169,14 +171,28 @@ final class Takeover {
                       + " itself and wipes none: delete the entries, or give the agent another bridge")
                   .formatted(Layout.TABLE_COUNT - 1, strays)));
     } else if (identification.permits(disk.cluster(), this::chooseGeneration)) {
-      if (disk.successor() != Successor.NONE || hasNewerMark()) {
+      long highest = Math.max(disk.generation(), role.state().generation());
+      if (memory != null && hasSavedFlowsBehind(memory, disk, role)) {
+        memory = memory.under(highest);
+      } else if (disk.successor() != Successor.NONE || hasNewerMark()) {
         memory = null;
         identification.keepFoundInstance();
       }
       memory = identification.isFamiliar() ? memory : null;
       identification.announce();
-      store(Math.max(disk.generation(), role.state().generation()) + 1);
+      store(highest + 1);
     }
+  }
+
+  /**
+   * Whether the switch has restarted with a copy of this agent's own tables, and nobody has been
+   * its master since. Whoever else has stored a generation, the memory is no older than that copy.
+   */
+  private boolean hasSavedFlowsBehind(Memory own, Event.DiskRead disk, Event.RoleKnown role) {
+    return role.state().generation() == RoleState.NO_GENERATION
+        && foundInstance() == identification.claim().getInstance()
+        && !Tables.isNewer(tables.mark(), own.tables().mark())
+        && (disk.epoch().equals(own.epoch()) || disk.epoch().equals(Epoch.NONE));
   }
 
   /** A successor with another disk shows only on the switch, and must be taken to be running. */

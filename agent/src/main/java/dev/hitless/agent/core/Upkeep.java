@@ -12,6 +12,7 @@ import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
+import dev.hitless.policy.Epoch;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.FormatLevel;
 import java.util.ArrayList;
@@ -113,10 +114,10 @@ final class Upkeep {
   }
 
   /** Empty until a controller has been heard: what was only found is not worth putting back. */
-  Optional<Memory> memory(long generation) {
+  Optional<Memory> memory(long generation, Epoch epoch) {
     return capacity == 0
         ? Optional.empty()
-        : Optional.of(new Memory(generation, tables, fixtures(), capacity, level));
+        : Optional.of(new Memory(generation, epoch, tables, fixtures(), capacity, level));
   }
 
   /** Whatever the takeover found to be otherwise is drift. */

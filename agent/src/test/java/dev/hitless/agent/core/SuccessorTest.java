@@ -30,10 +30,7 @@ class SuccessorTest {
 
   @Test
   void itServesOnIfItsSuccessorDiedBeforeItWasMaster() {
-    Rig.Running fresh = rig.starting();
-    fresh.runUntil(Effect.StoreGeneration.class::isInstance);
-    fresh.step();
-    fresh.die();
+    abortAnUpgrade();
     rig.reboot();
 
     assertThat(comeBack().reports).anyMatch(Report::hasHello);
@@ -138,50 +135,78 @@ class SuccessorTest {
   }
 
   @Test
-  void itPutsSavedFlowsRight() {
-    Set<Flow> right = comeBackToStaleFlows();
-
-    assertThat(rig.flows()).isEqualTo(right);
+  void itMendsSavedFlowsBeforeItOpensThePorts() {
+    assertItMendsSavedFlows();
   }
 
   @Test
-  void itPutsSavedFlowsRightLongAfterAnUpgradeWasAborted() {
+  void itMendsSavedFlowsBeforeItOpensThePortsThoughAnUpgradeWasAborted() {
+    abortAnUpgrade();
+
+    assertItMendsSavedFlows();
+  }
+
+  @Test
+  void itMendsSavedFlowsBeforeItOpensThePortsThoughItsDiskWasLost() {
+    rig.emptyDisk();
+
+    assertItMendsSavedFlows();
+  }
+
+  @Test
+  void itPutsNothingBackOverFlowsThatWereSavedUnderASuccessorThatHasDied() {
+    succeed().die();
+    restartWithSavedFlows();
+    Set<Flow> newer = rig.flows();
+    comeBack();
+
+    assertThat(rig.flows()).isEqualTo(newer);
+  }
+
+  @Test
+  void itPutsNothingBackOverOlderSavedFlowsIfASuccessorHasAcceptedANewerEpoch() {
+    Set<Flow> saved = rig.flows();
+    old.ask(version(2));
+    Rig.Running fresh = rig.serving();
+    fresh.ask(Examples.survey(2, Rig.CAPACITY));
+    fresh.die();
+    restartWith(saved);
+    comeBack();
+
+    assertThat(rig.flows()).isEqualTo(saved);
+  }
+
+  @Test
+  void itPutsNothingIntoBlankTablesAfterASuccessorHasDied() {
+    succeed().die();
+    rig.reboot();
+    comeBack();
+
+    assertThat(rig.flowsIn(Layout.RULES)).isEmpty();
+  }
+
+  private void abortAnUpgrade() {
     Rig.Running fresh = rig.starting();
     fresh.runUntil(Effect.StoreGeneration.class::isInstance);
     fresh.step();
     fresh.die();
-
-    showsStaleFlows(comeBackToStaleFlows());
   }
 
-  @Test
-  void itPutsSavedFlowsRightLongAfterItsDiskWasLost() {
-    rig.emptyDisk();
-
-    showsStaleFlows(comeBackToStaleFlows());
-  }
-
-  /** Returns the flows that the agent wrote after the others were saved. */
-  private Set<Flow> comeBackToStaleFlows() {
+  private void assertItMendsSavedFlows() {
     old.rereadAll();
     Set<Flow> saved = rig.flows();
-    assertThat(old.ask(version(2)).hasWritten()).isTrue();
+    old.ask(version(2));
     Set<Flow> right = rig.flows();
-    rig.reboot();
-    rig.writeAsAStranger(saved.stream().map(FlowMod::add).toList());
-    assertThat(comeBack().reports).anyMatch(Report::hasHello);
-    return right;
-  }
+    restartWith(saved);
+    Rig.Running again = old.reconnected();
+    again.tell(new Event.PortsShut());
+    again.runUntil(Effect.OpenPorts.class::isInstance);
 
-  private void showsStaleFlows(Set<Flow> right) {
-    KnownBug.shows(
-        "K7",
-        "the rules when it serves again",
-        () ->
-            assertThat(rig.flowsIn(Layout.RULES))
-                .as("the rules when it serves again")
-                .containsExactlyInAnyOrderElementsOf(
-                    right.stream().filter(flow -> flow.table() == Layout.RULES).toList()));
+    assertThat(again.pending).isEqualTo(new Effect.OpenPorts());
+    assertThat(rig.flows()).isEqualTo(right).isNotEqualTo(saved);
+    again.settle();
+    assertThat(again.reports).anyMatch(Report::hasHello);
+    assertThat(rig.flows()).isEqualTo(right);
   }
 
   private Rig.Running succeed() {
@@ -205,7 +230,10 @@ class SuccessorTest {
   }
 
   private void restartWithSavedFlows() {
-    Set<Flow> saved = rig.flows();
+    restartWith(rig.flows());
+  }
+
+  private void restartWith(Set<Flow> saved) {
     rig.reboot();
     rig.writeAsAStranger(saved.stream().map(FlowMod::add).toList());
   }
