@@ -11,7 +11,7 @@ name, and at least two. It looks four times a second, and once more before a res
 
 **Tests.** `AgentsHearOfRevocationsTest.aRestoredLedgerRevokesAgainWhatMostAgentsRemember` fails without the fix. `StolenControllerTest` has the agent's part.
 
-**Cost.** A certificate that is reinstated during a hold is revoked again.
+**Cost.** A certificate that was reinstated during a hold was revoked again, [until later](reinstated-and-revoked-again.md).
 
 **Left.** The holder is heard until those agents are, though nothing is written during a hold. It stays valid if they never are, or if the revocation was made at level 4. Refusing every agent meanwhile would leave nobody to ask.
 A revocation that no disk and no switch has seen leaves no trace to go by, and `LostRevocationTest` shows that.

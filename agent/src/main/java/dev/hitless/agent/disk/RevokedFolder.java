@@ -30,7 +30,7 @@ public final class RevokedFolder {
 
   private final Path folder;
 
-  /** Each with the revision at which it was first named. */
+  /** Each with the lowest revision at which it was named, since a restore takes revisions back. */
   private final Map<SerialNumber, Long> revoked = new ConcurrentHashMap<>();
 
   /** Those whose files may not be as {@link #revoked} has them. */
@@ -42,7 +42,7 @@ public final class RevokedFolder {
   public RevokedFolder(Path folder) {
     this.folder = folder.toAbsolutePath();
     try {
-      files().forEach(name -> revoked.merge(serialIn(name), revisionIn(name), Math::max));
+      files().forEach(name -> revoked.merge(serialIn(name), revisionIn(name), Math::min));
     } catch (IOException e) {
       log.warn("Can't read {} ({}), so the controllers' lists must do", folder, e.toString());
     }
@@ -64,7 +64,8 @@ public final class RevokedFolder {
       long revision, Set<SerialNumber> named, boolean whole, Executor disk) {
     long known = Math.clamp(revision, 0, MAX_REVISION);
     for (SerialNumber serial : named) {
-      if (revoked.putIfAbsent(serial, known) == null) {
+      if (known < revoked.getOrDefault(serial, Long.MAX_VALUE)) {
+        revoked.put(serial, known);
         unsaved.add(serial);
       }
     }

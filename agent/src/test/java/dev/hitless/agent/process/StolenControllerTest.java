@@ -125,6 +125,15 @@ class StolenControllerTest {
   }
 
   @Test
+  void aRestoredLedgerThatHasRevokedItAgainCanReinstateItAtALowerRevision() {
+    disk().learn(50, Set.of(stolen), true, Runnable::run);
+    disk().learn(7, Set.of(stolen), false, Runnable::run);
+    disk().learn(8, Set.of(), true, Runnable::run);
+
+    assertThat(disk().contains(stolen)).isFalse();
+  }
+
+  @Test
   void aHeldLedgerIsToldOfTheRevocationsThatItLacks() throws Exception {
     SerialNumber kept = SerialNumber.parse("f1");
     SerialNumber longest = SerialNumber.parse("f".repeat(40));

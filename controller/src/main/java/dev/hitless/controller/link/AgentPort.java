@@ -9,6 +9,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.Revocations;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.TurnAway;
 import io.grpc.Status;
@@ -58,6 +59,7 @@ public final class AgentPort implements AutoCloseable {
   private final Map<StreamId, AgentLink> streams = new ConcurrentHashMap<>();
   private final Map<SwitchId, AgentLink> bySwitch = new ConcurrentHashMap<>();
   private final Map<AgentLink, TurnAway> turnedAway = new ConcurrentHashMap<>();
+  private final Set<SerialNumber> everShared = ConcurrentHashMap.newKeySet();
   private volatile List<String> controllers = List.of();
   private volatile @Nullable MembersPort port;
   private volatile Orders signOfLife = Orders.getDefaultInstance();
@@ -119,7 +121,13 @@ public final class AgentPort implements AutoCloseable {
    *     them
    */
   public void shareRevocations(boolean whole) {
+    everShared.addAll(revocations.list().serials());
     revoked = revoked.next(revocations.list(), whole);
+  }
+
+  /** A running ledger loses nothing. So if it lacks one of these, that has been reinstated. */
+  public boolean hasSharedRevocationOf(SerialNumber serial) {
+    return everShared.contains(serial);
   }
 
   public boolean asksForLostRevocations() {

@@ -82,7 +82,7 @@ public record LostRevocations(Parts parts) implements Runnable {
                 .forEach(serial -> witnesses.merge(serial, count, Long::sum)));
     int needed = Math.max(MIN_WITNESSES, fabric.switches().size() / 2 + 1);
     witnesses.values().removeIf(count -> count < needed);
-    witnesses.keySet().removeAll(parts.credentials().revocations().list().serials());
+    witnesses.keySet().removeIf(parts.agents()::hasSharedRevocationOf);
     return List.copyOf(witnesses.keySet());
   }
 }

@@ -100,6 +100,28 @@ class AgentsHearOfRevocationsTest {
     }
   }
 
+  /** Agents name it all the same, since a held ledger sends them no whole list. */
+  @Test
+  void whatIsReinstatedDuringAHoldStaysSo() throws Exception {
+    Rest admin = restoreABackupThatRevokes("f1");
+    var reinstated = SerialNumber.parse("f1");
+    var lost = SerialNumber.parse("f2");
+    try (var _ = start()) {
+      admin.send("DELETE", REVOKED + "/f1", "").ok();
+      new Listener("leaf-1").remember(reinstated, lost);
+      new Listener("leaf-2").remember(reinstated, lost);
+      await().atMost(TestCluster.PATIENCE).until(() -> revokedAt(admin).contains(lost.toString()));
+      // A plan waits until all that the agents have named is in the ledger.
+      admin.send("POST", "/v1/restore", "{}").ok();
+
+      assertThat(revokedAt(admin)).containsExactly(lost.toString());
+    }
+  }
+
+  private static List<String> revokedAt(Rest admin) {
+    return admin.get(REVOKED).ok().findValuesAsText("serial");
+  }
+
   private Rest restoreABackupThatRevokes(String serial) throws Exception {
     Rest admin;
     Path backup;

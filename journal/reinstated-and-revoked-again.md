@@ -1,0 +1,17 @@
+# A reinstated certificate was revoked again
+
+**Found by** a tester, in [the fix of K11](agents-remember-revocations.md).
+
+**How it showed.** `certificate reinstate` during an operator's hold got 200. Under four seconds later "the agents" had revoked it again, since "the ledger had lost this revocation". With no hold it stayed reinstated.
+Step 5 of a restore has the operator repeat such calls during a hold.
+
+**Cause.** A held ledger sends no whole list, so agents go on naming what it has just reinstated. And an agent kept a revocation under the revision of a lost history, so a restored ledger,
+whose revisions are lower, couldn't reinstate it even after the hold.
+
+**Fix.** A controller believes no agent about a certificate that it has itself seen on the list since it caught up. An agent keeps the lowest revision at which a certificate was named.
+
+**Tests.** `AgentsHearOfRevocationsTest.whatIsReinstatedDuringAHoldStaysSo` and `StolenControllerTest.aRestoredLedgerThatHasRevokedItAgainCanReinstateItAtALowerRevision` each fail without the fix.
+
+**Cost.** If a certificate is revoked, reinstated and revoked again, two controllers that lag at the first and the second step make an agent forget it until it is next told of it.
+
+**Left.** A controller that starts later in the same hold has not seen the certificate on the list, and revokes it again. Agents refuse a reinstated controller until the hold ends. Both err on the side of refusing.
