@@ -12,3 +12,5 @@ nothing else fails with them. If the switch declines the undo as well, no commit
 **Test.** `DecliningSwitchTest`.
 
 **Cost.** The other commits still wait up to a second for each declined commit that has its turn. A commit whose switch stops declining may begin a second later than it would have.
+
+**A second reader** read the change, and ran the drill `declined-commit` once on Open vSwitch, which passed. A declined commit beside a handover or an automatic rollback was not tried.

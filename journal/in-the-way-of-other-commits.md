@@ -25,3 +25,9 @@ down, against the fourth promise. A wider stamp would move both bounds, but chan
 **Tests.** `FailedCommitTest`, of which two cases are still marked as known bugs, `SliceFlowsTest` and `FirstLevelTest`. The simulation's `FAILED_COMMITS` now evicts what is in the way, and must then commit.
 
 **Cost.** Such an eviction drops all tenants' packets over that switch's links, until it is back and reconciled. The empty row takes one row while its wave is open, and one more write, which touches every rule of the new slice. After an abort a commit may wait for up to three echoes.
+
+**A second reader** left a refused commit on an Open vSwitch whose agent was dead, and sent probes at it past the empty row and past an eviction: through restarts of its agent and of all controllers, a neighbour's agent
+with an empty disk, and a cluster mixed with `9aeba45`. No probe met the refused rule, and none was lost on another path. But a commit that only begins to send to the switch of a failed first commit is still refused,
+since that switch got no empty row (a third known-bug case), the second failure's window lasts until the undo and not the prepare, and `switch evict` didn't say that it had closed links, as it now does (`EvictSwitchCommandTest`).
+
+The design names three reasons to distrust a link, and an eviction is a fourth. Silence alone still closes none. But an eviction that is meant only to give up pins closes them too, unasked, if the switch is in any tenant's way.

@@ -29,3 +29,5 @@ Edges that fall silent between different commits each go on stamping another ver
 a generation for each. With all of them taken, one more commit must remove a version that packets carry, which drops them (promise 4), or show them another version's rules (promise 1), or wait. Tables are finite, so
 some number of silent edges does this in any design. Here it is 16 to 31, since a generation is one of 32 bits. Counting rows by switch and not by tenant would spare tenants whose versions differ on different switches,
 and was not tried. So the commit waits, the refusal and an alarm name the edges, and the operator may choose the dropped packets by evicting them. `KnownPinnedVersionsBugTest` shows it.
+
+**A second reader** of the later fix, for handovers, only read it and ran its tests, and found no fault. An agent of `9aeba45` lists its stamps too. It was not tried on real processes.

@@ -18,3 +18,6 @@ that was recorded before the quarantine.
 **Cost.** A switch with one link that the lost history had closed at the far end has all its links closed until it is reconciled.
 
 **Limit.** Another controller may have surveyed a neighbour in the moment before it learned of the hold. The restore then opens that link again.
+
+**A second reader** evicted an Open vSwitch that held a refused commit, went back to disks from before the eviction, brought its agent back and confirmed the restore, once. No probe met the refused rule, and none was lost
+on another path. By the code, the level that counts is the restored ledger's, so a backup from level 4 opens such a link at once. That was not tried.

@@ -23,7 +23,13 @@ final class EvictSwitchCommand extends AdminCommand implements Runnable {
   public void run() {
     var request = EvictSwitchRequest.newBuilder().setId(id);
     SwitchStatus status = change(OperatorGrpc.getEvictSwitchMethod(), request.build());
+    print(status, () -> describe(status));
+  }
+
+  static String describe(SwitchStatus status) {
     String when = status.hasQuarantine() ? "once it is released" : "if it returns";
-    print(status, () -> id + " is evicted. It catches up by itself " + when + ".");
+    String links =
+        status.getDistrusted() ? " Until then its links are closed to all tenants' packets." : "";
+    return status.getId() + " is evicted. It catches up by itself " + when + "." + links;
   }
 }

@@ -179,6 +179,23 @@ class FailedCommitTest extends ThreeSwitches {
     KnownBug.shows("K14", "SWITCH_UNREACHABLE", () -> assertCommitted(answer));
   }
 
+  @Test
+  void aFailedFirstCommitOnASwitchStopsNoneThatOnlyBeginsToSendThere() {
+    failOn(SPARE);
+    assertCommitted(changeWest());
+
+    Answer answer = commit(sendingToSpare(), Stage.COMMITTED);
+
+    KnownBug.shows("K14", "SWITCH_UNREACHABLE", () -> assertCommitted(answer));
+  }
+
+  @Test
+  void aCommitCanBeginToSendToASilentSwitchOnWhichNoneHasFailed() {
+    bench.disconnect(SPARE);
+
+    assertCommitted(commit(sendingToSpare(), Stage.COMMITTED));
+  }
+
   private void approachTheEndOfASeries() {
     while (acme().version().value() < SERIES_LIMIT - 2) {
       IntStream.range(0, Math.min(200, SERIES_LIMIT - 2 - acme().version().value()))
