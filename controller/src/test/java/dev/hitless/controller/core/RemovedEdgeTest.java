@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
@@ -28,7 +29,7 @@ class RemovedEdgeTest extends ThreeSwitches {
   @Test
   void aRevocationIsNotInForceWhileTheLinkToItsRemovedSwitchIsOpen() {
     bench.disconnect(CORE);
-    Call.Builder revocation = revokeAndRemoveWest();
+    Call.Builder revocation = revokeAndRemoveWest(rest());
     assertCoreIsPending(revocation);
 
     bench.kill(owner());
@@ -47,33 +48,47 @@ class RemovedEdgeTest extends ThreeSwitches {
     bench.disconnect(CORE);
     assertThat(administer(putting(unlinked().build())).hasDone()).isTrue();
 
-    assertCoreIsPending(revokeAndRemoveWest());
+    assertCoreIsPending(revokeAndRemoveWest(rest()));
+  }
+
+  @Test
+  void norIfTheSameEditGivesTheLinksPortToANewSwitch() {
+    bench.disconnect(CORE);
+    var spare = new SwitchId("spare");
+    Fabric.Builder replaced =
+        rest().add(spare, 100, false).link(new Port(spare, LINK), new Port(CORE, LINK), false);
+    Call.Builder revocation = revokeAndRemoveWest(replaced);
+    assertCoreIsPending(revocation);
+
+    bench.connect(CORE);
+    Answer last = bench.await(submit(revocation.setWait(Stage.COLLECTED)));
+    assertThat(last.getCommitted().getStage()).isEqualTo(Stage.COLLECTED);
+    assertThat(bench.agent(CORE).openLinks).isEmpty();
   }
 
   @Test
   void aSilentNeighbourIsNotWaitedForIfTheEdgeHadCaughtUp() {
     bench.disconnect(CORE);
     commit(new Change.Builder().delete(WEST, HOST), Stage.IN_FORCE);
-    removeWest();
+    removeWest(rest());
 
     Answer next = commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
     assertThat(next.getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
   }
 
-  private Call.Builder revokeAndRemoveWest() {
+  private Call.Builder revokeAndRemoveWest(Fabric.Builder next) {
     bench.disconnect(WEST);
     Call.Builder revocation = call(new Change.Builder().delete(WEST, HOST), Stage.COMMITTED);
     assertThat(bench.await(submit(revocation)).hasCommitted()).isTrue();
     assertThat(administer(AdminRecord.newBuilder().setEvict(WEST.value())).hasDone()).isTrue();
-    removeWest();
+    removeWest(next);
     return revocation;
   }
 
-  private void removeWest() {
+  private void removeWest(Fabric.Builder next) {
     // The old version is kept for the silent core at first, and west can't leave until it goes.
     bench.run(62_000);
-    var rest = new Fabric.Builder().add(CORE, 100, false).add(EAST, 100, false).build();
-    assertThat(administer(putting(rest)).hasDone()).isTrue();
+    assertThat(administer(putting(next.build())).hasDone()).isTrue();
     bench.run(6_000);
   }
 
@@ -84,6 +99,10 @@ class RemovedEdgeTest extends ThreeSwitches {
     assertThat(bench.agent(CORE).openLinks).contains(LINK);
     assertThat(again.getCommitted().getStage()).isEqualTo(Stage.COMMITTED);
     assertThat(again.getCommitted().getPendingSwitchesList()).containsExactly(CORE.value());
+  }
+
+  private static Fabric.Builder rest() {
+    return new Fabric.Builder().add(CORE, 100, false).add(EAST, 100, false);
   }
 
   private static Fabric.Builder unlinked() {

@@ -49,17 +49,18 @@ record FabricChange(
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** The switches that stay, and have a port that is no longer a link. */
+  /** The switches that stay, and have lost a link, even if another has taken its port. */
   List<SwitchId> unlinked() {
     return after.switches().stream()
-        .filter(
-            next ->
-                before
-                    .find(next.id())
-                    .filter(old -> !next.links().keySet().containsAll(old.links().keySet()))
-                    .isPresent())
+        .filter(next -> before.find(next.id()).filter(old -> losesALink(old, next)).isPresent())
         .map(Fabric.Switch::id)
         .toList();
+  }
+
+  private static boolean losesALink(Fabric.Switch old, Fabric.Switch next) {
+    return !old.equals(next)
+        && old.links().keySet().stream()
+            .anyMatch(port -> !peerOf(old, port).equals(peerOf(next, port)));
   }
 
   List<SwitchId> entered() {
