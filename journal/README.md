@@ -186,6 +186,7 @@ a commit of this repository. Read the first two entries first.
 - [`cluster hold` and a restore revoked no token](hold-and-restore-kept-tokens.md)
 - [Confirm windows that ended early, or in no rollback](windows-that-failed.md)
 - [`IN_FORCE` was said while a switch was in doubt (K9)](switches-in-doubt.md)
+- [A revocation was collected beside an edge that had been replaced](replaced-edge.md)
 - [The plan of a restore showed no loss, though a switch's removal was lost](plan-hid-a-lost-removal.md)
 - [A restore elected nobody if every controller still had `--join`](restore-of-joiners.md)
 - [At level 5 an agent of the release before ousts the serving one (T1)](older-agent-ousts.md)

@@ -22,3 +22,6 @@ a load average of about 90, took 62 ms at the median and 149 at p99, against 51 
 Without a majority, or during a hold, no new version is said to be in force. Without a majority a repeated commit that is not yet collected gets a 503.
 
 **What remains.** At level 4 no record can hold the figure, so the old doubt stays until the level is raised.
+
+**A second reader** read the change for takeovers and a rising level, and ran the drill `in-force` and 54 faults on 18 leaves ([runs](../docs/runs.md#while-in_force-was-mended)).
+No answer was taken back or false. The cores were starved, so the run with faults made only 223 versions.
