@@ -22,3 +22,6 @@ one controller goes on dialling those that left. A thief can make agents refuse 
 
 **Left.** An agent that was never told, and hears only the thief, obeys it until a true controller speaks. It sees just what an agent sees that is cut off from all but one true controller, and
 [that one must be served](../docs/cuts.md). Telling them apart would take a fresh proof signed by a majority on every stream, which was not built. Clients don't know the list either.
+
+**A second reader** looked for honest controllers that agents would shut out. Under load, a certificate was renewed and the old one revoked, another was revoked and reinstated, and a member
+was replaced: every switch stayed reachable or came back, and no probe was lost. Reading found that [a restored ledger couldn't reinstate](reinstated-and-revoked-again.md). A new authority was not tried.
