@@ -74,6 +74,16 @@ public final class Validation {
             (id, edit) -> checkSlice(fabric, fabric.require(id), edit, result.sliceOn(id), budget));
   }
 
+  /**
+   * The second half, for a change back to a policy that was valid. Only the fabric can have
+   * changed, so the rules are not compared with each other again, which could take too long.
+   */
+  public static void examineReturn(Fabric fabric, Change difference, Policy result) {
+    difference
+        .edits()
+        .forEach((id, edit) -> checkPlaces(fabric, fabric.require(id), edit, result.sliceOn(id)));
+  }
+
   /** Whether two fabrics agree in all that checking those exact edits reads of them. */
   public static boolean isAlike(Fabric one, Fabric other, Change difference) {
     return difference.edits().keySet().stream()
@@ -90,8 +100,26 @@ public final class Validation {
 
   private static void checkSlice(
       Fabric fabric, Fabric.Switch on, Edit edit, Slice result, Budget budget) {
-    Slice delivering = edit.delete().attachmentCount() > 0 ? result : edit.put();
-    budget.spend((long) STEPS_TO_UNPACK * (edit.put().size() + delivering.size()));
+    budget.spend((long) STEPS_TO_UNPACK * (edit.put().size() + delivering(edit, result).size()));
+    checkPlaces(fabric, on, edit, result);
+    Ambiguity.find(edit.put(), result, budget)
+        .ifPresent(
+            clash -> {
+              throw invalid(
+                  on,
+                  clash.added(),
+                  "is ambiguous with "
+                      + clash.other()
+                      + ": a packet can match both. Give one of them another priority");
+            });
+  }
+
+  /** The rules whose attachments may be missing. */
+  private static Slice delivering(Edit edit, Slice result) {
+    return edit.delete().attachmentCount() > 0 ? result : edit.put();
+  }
+
+  private static void checkPlaces(Fabric fabric, Fabric.Switch on, Edit edit, Slice result) {
     for (Attachment attachment : edit.put().attachments()) {
       Fabric.LinkEnd link = on.links().get(attachment.port());
       if (link != null) {
@@ -107,7 +135,7 @@ public final class Validation {
     for (Rule rule : edit.put().rules()) {
       checkLink(fabric, on, rule);
     }
-    for (Rule rule : delivering.rules()) {
+    for (Rule rule : delivering(edit, result).rules()) {
       if (rule.action() instanceof Action.Output to
           && to.delivers()
           && !result.hasAttachment(to.port(), to.vlan())) {
@@ -117,16 +145,6 @@ public final class Validation {
             "delivers to an attachment that this tenant would not have. Put the attachment, or delete the rule");
       }
     }
-    Ambiguity.find(edit.put(), result, budget)
-        .ifPresent(
-            clash -> {
-              throw invalid(
-                  on,
-                  clash.added(),
-                  "is ambiguous with "
-                      + clash.other()
-                      + ": a packet can match both. Give one of them another priority");
-            });
   }
 
   private static void checkLink(Fabric fabric, Fabric.Switch on, Rule rule) {

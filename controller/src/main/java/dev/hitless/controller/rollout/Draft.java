@@ -152,7 +152,7 @@ sealed interface Draft {
       // An automatic rollback brings back only what draining would have let stay.
       boolean examined = Rollback.isReserved(call.getRequestId());
       if (examined) {
-        Validation.examine(basis.fabric().undrained(), difference, result, Validation.MAX_STEPS);
+        Validation.examineReturn(basis.fabric().undrained(), difference, result);
       }
       return new Edits(
           basis, asked, source, difference, PackedChanges.pack(difference), result, examined);

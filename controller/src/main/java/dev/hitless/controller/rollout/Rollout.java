@@ -47,6 +47,9 @@ final class Rollout {
    */
   private static final long YIELD_MS = 1_000;
 
+  /** How long an automatic rollback that is past its deadline waits for a silent switch. */
+  private static final long MAX_ROLLBACK_SILENCE_MS = 300_000;
+
   /** With more live versions than this, waves are spaced so that collection keeps up. */
   private static final int UNPACED_VERSIONS = 8;
 
@@ -68,6 +71,7 @@ final class Rollout {
   private long phaseBeganMs;
   private long lastBeginMs;
   private OptionalLong flipBeganMs = OptionalLong.empty();
+  private OptionalLong silentSinceMs = OptionalLong.empty();
   private long ownAttempt = -1;
   private boolean alarmedOfPins;
   private boolean alarmedOfLeftovers;
@@ -352,12 +356,18 @@ final class Rollout {
 
   /**
    * Nobody has said how long an automatic rollback may take, and to undo a large one and begin it
-   * again would never end. But it makes way for a commit, which may be the one that confirms.
+   * again would never end. But it makes way for a commit, which may be the one that confirms. An
+   * agent can fall silent for as long as a large write takes.
    */
   private boolean mayOverrun(Wave wave) {
-    return ConfirmTimer.isRollingBack(tenant)
-        && !backlog.hasMoreThan(wave)
-        && unprepared(wave).stream().allMatch(around.switches()::isUp);
+    if (!ConfirmTimer.isRollingBack(tenant) || backlog.hasMoreThan(wave)) {
+      return false;
+    } else if (unprepared(wave).stream().allMatch(around.switches()::isUp)) {
+      silentSinceMs = OptionalLong.empty();
+      return true;
+    }
+    silentSinceMs = OptionalLong.of(silentSinceMs.orElse(around.nowMs()));
+    return !timer.reached(silentSinceMs.getAsLong() + MAX_ROLLBACK_SILENCE_MS);
   }
 
   /**
@@ -387,6 +397,7 @@ final class Rollout {
     TenantRecord.StepCase step = record.getStepCase();
     if (step == TenantRecord.StepCase.BEGIN) {
       lastBeginMs = around.nowMs();
+      silentSinceMs = OptionalLong.empty();
       phaseBeganMs = around.nowMs();
       around.out().count(Counters.Name.COMMITS_BEGUN, record.getBegin().getStepsCount());
       around.out().count(Counters.Name.WAVES_SHARED, record.getBegin().getStepsCount() > 1 ? 1 : 0);

@@ -3,9 +3,16 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.Counters;
+import dev.hitless.controller.event.Event;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
@@ -99,6 +106,71 @@ class RollbackTest extends Unconfirmed {
     assertSettles();
     assertThat(acme().committed().sliceOn(CORE).ruleCount()).isEqualTo(11);
     assertThat(bench.total(Counters.Name.WAVES_ABORTED)).isZero();
+  }
+
+  @Test
+  void aRollbackOutlastsAnAgentThatIsSilentWhileItWrites() {
+    loseCoreDuringARollback();
+    bench.run(40_000);
+    bench.connect(CORE);
+
+    assertSettles();
+    assertThat(acme().committed().sliceOn(CORE).ruleCount()).isEqualTo(11);
+    assertThat(bench.total(Counters.Name.WAVES_ABORTED)).isZero();
+  }
+
+  @Test
+  void anAttemptThatWaitsForADeadSwitchIsUndoneInTheEndAndMadeAgain() {
+    loseCoreDuringARollback();
+    bench.run(320_000);
+    assertThat(acme().open()).isEmpty();
+    bench.connect(CORE);
+
+    assertSettles();
+    assertThat(acme().committed().sliceOn(CORE).ruleCount()).isEqualTo(11);
+  }
+
+  private void loseCoreDuringARollback() {
+    dropRulesUnconfirmed();
+    bench.pause(CORE, 8_000);
+    bench.runUntil(() -> acme().open().isPresent());
+    bench.disconnect(CORE);
+  }
+
+  /**
+   * A million rules can take longer to compare than an attempt has, or than the budget allows. Two
+   * that are put past the check stand for them: they would fail it if it were made.
+   */
+  @Test
+  void aRollbackDoesNotCompareTheOldRulesAgain() {
+    var udp = new Match(Match.ANY, Prefix.ANY, Prefix.ANY, Match.UDP, -1, -1, -1);
+    var deliver = new Rule(1, udp, new Action.Output(1, 10, Action.Output.KEEP_DSCP));
+    beginUnchecked(new Change.Builder().put(WEST, rule(1)).put(WEST, deliver).build(false));
+    assertSettles();
+    var wipe = new Change.Builder().delete(WEST, rule(1)).delete(WEST, deliver);
+    bench.await(submit(call(wipe, Stage.COLLECTED).setConfirmWithinMs(3_000)));
+
+    assertSettles();
+    assertThat(bench.alarms).isEmpty();
+    assertThat(acme().committed().sliceOn(WEST)).containsExactlyInAnyOrder(HOST, rule(1), deliver);
+  }
+
+  private void beginUnchecked(Change change) {
+    LedgerRecord.Builder record =
+        bench.records.stream()
+            .filter(each -> each.getTenant().hasBegin())
+            .findFirst()
+            .orElseThrow()
+            .toBuilder();
+    record
+        .getTenantBuilder()
+        .setReadRevision(acme().revision())
+        .getBeginBuilder()
+        .getStepsBuilder(0)
+        .setRequestId("unchecked")
+        .setDifference(PackedChanges.pack(change));
+    bench.tellAll(new Event.Recorded(record.build().toByteString()));
+    bench.runUntil(() -> acme().version().equals(new Version(2)));
   }
 
   @Test
