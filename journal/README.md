@@ -191,3 +191,4 @@ a commit of this repository. Read the first two entries first.
 - [A restore elected nobody if every controller still had `--join`](restore-of-joiners.md)
 - [At level 5 an agent of the release before ousts the serving one (T1)](older-agent-ousts.md)
 - [Two releases had one version](one-version-for-two-releases.md)
+- [A large rollback was undone because its agent was busy with it](rollback-and-a-busy-agent.md)

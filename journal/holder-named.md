@@ -13,3 +13,6 @@ Wording it for the token that sent the commit would have left an administrator's
 **The test.** `HostileTenantTest`. No test covers the alarm.
 
 **What it cost.** Nothing that was measured. A controller of the release before still gives the name.
+
+**A second reader** read the paths by which a refusal reaches a caller, and found none that keeps the holder's name; this was not run. Two older alarms, of too many pinned versions and of
+a failed commit's leftovers, name their tenant and are not marked as that tenant's, so by reading every token sees them.

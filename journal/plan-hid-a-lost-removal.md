@@ -12,3 +12,6 @@ that nothing had been lost. Confirming opened the removed switch's link again.
 **The test.** `LostRevocationTest.thePlanOfARestoreNamesTheSwitchesThatSawLostRecords`, which failed without it.
 
 **What is left.** It doesn't list the links that would open. A restore takes the fabric back by design, and the lost record can't be read, so the operator has to repeat it. No cost.
+
+**A second reader** ran the case again. The plan warned "Records were lost that had reached leaf-1 and 2 more", and with nothing lost it gave no such warning. The removed switch now stayed
+unreachable, so a plain `restore --confirm` was refused and the link was not looked at afterwards.

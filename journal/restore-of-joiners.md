@@ -9,3 +9,6 @@
 **The fix.** `--restore-from` refuses the flag, and says so. Ignoring it was turned down: a newcomer that was sent a restored cluster's first snapshot must not take itself for a voter.
 
 **The test.** `ControllerCommandTest.aControllerThatWaitsToBeAddedIsNotFilledFromABackup`, which failed without it. It cost one more step in the runbook.
+
+**A second reader** ran the case again: `--restore-from` failed with "every controller of a restored cluster is a founder. Take join out of its settings first".
+By reading, a controller that is filled without the flag and then started with it is not caught.

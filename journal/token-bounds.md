@@ -19,3 +19,6 @@ Each record of a charged tenant takes two more reads of the store and a recount,
 Counting only committed rules would let one token hold a whole table, half of it for a rollback.
 
 **Limits.** Two tokens can fill a table. A creation that loses a race for the last place leaves an empty tenant, which nobody is charged for.
+
+**A second reader** had an operator and the administrator race some 300 commits, with windows and short time-outs, while one controller was restarted and another refilled. Dry runs under twelve names
+then gave one sum for the token, the same after a restart of all, and 0 once its tenants were empty. Reading found no lasting way past a bound; the bound on bytes was not run, and at that bound an operator's confirmation is refused too.

@@ -20,3 +20,6 @@ a version in the middle of a wave never had room to keep.
 table for every rollback would have taken the spare one, and stopped the other tenants' deletes.
 
 **Limits.** A restore that renews the tenant ends its reservations. Edits of the fabric [keep to them](windows-that-failed.md) only from level 5.
+
+**A second reader** opened windows under `9aeba45` and in a mixed cluster, finished the upgrade, raised the level, and then restarted one controller, emptied another and restarted all.
+The attachments were kept after the raise, dry runs under twelve tenants' names all gave the same free room, and all of it came back once the tenants were emptied. No way to leak a reservation was found, but one stays while its rollback waits for a dead switch.
