@@ -192,3 +192,4 @@ a commit of this repository. Read the first two entries first.
 - [At level 5 an agent of the release before ousts the serving one (T1)](older-agent-ousts.md)
 - [Two releases had one version](one-version-for-two-releases.md)
 - [A large rollback was undone because its agent was busy with it](rollback-and-a-busy-agent.md)
+- [Two new alarms named their tenant to every token](alarms-named-a-tenant.md)

@@ -288,7 +288,7 @@ final class Rollout {
     boolean full = isPinnedFull();
     if (full && !alarmedOfPins) {
       String why = Admission.obstacleOfPins(tenant).orElseThrow().refusal().getMessage();
-      around.out().emit(new Effect.Alarm(why));
+      around.out().emit(new Effect.Alarm(why, Optional.of(tenant.id())));
     }
     alarmedOfPins = full;
   }
@@ -305,7 +305,8 @@ final class Rollout {
             .filter(id -> !around.switches().isUp(id) || delivery.isDeclining(id))
             .toList();
     if (!stuck.isEmpty() && !alarmedOfLeftovers) {
-      around.out().emit(new Effect.Alarm(WayOut.of(stuck, tenant, around.ledger())));
+      String why = WayOut.of(stuck, tenant, around.ledger());
+      around.out().emit(new Effect.Alarm(why, Optional.of(tenant.id())));
     }
     alarmedOfLeftovers = !stuck.isEmpty();
   }

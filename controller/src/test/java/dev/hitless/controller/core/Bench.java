@@ -59,6 +59,7 @@ final class Bench {
   final SortedMap<ControllerId, Controller> controllers = new TreeMap<>();
   final Map<SwitchId, FakeAgent> agents = new LinkedHashMap<>();
   final List<String> alarms = new ArrayList<>();
+  final List<String> alarmsForEveryToken = new ArrayList<>();
   final List<Effect.RolledBack> rollbacks = new ArrayList<>();
   final Map<ControllerId, Long> clockErrorsMs = new HashMap<>();
   final Deque<Runnable> heldJobs = new ArrayDeque<>();
@@ -355,7 +356,12 @@ final class Bench {
       }
       case Effect.Reply(CallId id, Answer answer) -> assertThat(answers.put(id, answer)).isNull();
       case Effect.Compute job -> compute(from, job);
-      case Effect.Alarm(String message, _) -> alarms.add(message);
+      case Effect.Alarm alarm -> {
+        alarms.add(alarm.message());
+        if (alarm.tenant().isEmpty()) {
+          alarmsForEveryToken.add(alarm.message());
+        }
+      }
       case Effect.RolledBack rollback -> rollbacks.add(rollback);
       default -> {}
     }

@@ -88,6 +88,7 @@ class FailedCommitTest extends ThreeSwitches {
     assertRefusedWithTheWayOut(SPARE);
     assertRefusedWithTheWayOut(SPARE);
     assertThat(bench.alarms).singleElement().asString().contains("acme", "evict spare");
+    assertThat(bench.alarmsForEveryToken).isEmpty();
     evict(SPARE);
 
     assertCommitted(changeWest());

@@ -101,6 +101,7 @@ class PinnedVersionsTest {
     assertThat(refusal.getReason()).isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
     assertThat(refusal.getMessage()).contains("leaf-11, leaf-12", "hitless switch evict");
     assertThat(bench.alarms).singleElement().asString().contains("acme", "leaf-11");
+    assertThat(bench.alarmsForEveryToken).isEmpty();
 
     evict(EDGES.get(1));
     assertThat(commit().hasCommitted()).isTrue();
