@@ -193,3 +193,4 @@ a commit of this repository. Read the first two entries first.
 - [Two releases had one version](one-version-for-two-releases.md)
 - [A large rollback was undone because its agent was busy with it](rollback-and-a-busy-agent.md)
 - [Two new alarms named their tenant to every token](alarms-named-a-tenant.md)
+- [A hello from before a forced start was believed after it](hello-outlived-a-forced-start.md)

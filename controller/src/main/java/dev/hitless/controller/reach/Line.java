@@ -26,6 +26,11 @@ final class Line {
   /** Echoes and reads of the ledger that must come back before it opens. */
   int checksAwaited;
 
+  long helloMs;
+
+  /** The ledger fell silent after the hello, and may have lost what the switch has seen since. */
+  boolean helloIsOld;
+
   boolean open;
   Epoch surveyedEpoch = Epoch.NONE;
   long surveyedRevision;

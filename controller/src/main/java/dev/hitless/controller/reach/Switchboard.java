@@ -255,11 +255,24 @@ public final class Switchboard {
    * again what a hello would tell.
    */
   public void onLedgerNews() {
-    if (out.nowMs() - lastLedgerNewsMs > MAX_LEDGER_SILENCE_MS + replica.lagMs() && openLines > 0) {
-      doubt = doubtsLedger() ? doubt : new HelloBarrier(openLines + quarantines.count());
+    if (isLongAgo(lastLedgerNewsMs)) {
+      // A hello that has waited for its read all that time is as old as the rest.
+      List<Line> waiting =
+          lines.values().stream()
+              .filter(line -> line.checksAwaited > 0 && isLongAgo(line.helloMs))
+              .toList();
+      waiting.forEach(line -> line.helloIsOld = true);
+      int doubted = openLines + waiting.size();
+      if (doubted > 0 && !doubtsLedger()) {
+        doubt = new HelloBarrier(doubted + quarantines.count());
+      }
       lines.values().stream().filter(line -> line.open).forEach(this::askAgain);
     }
     lastLedgerNewsMs = out.nowMs();
+  }
+
+  private boolean isLongAgo(long timeMs) {
+    return out.nowMs() - timeMs > MAX_LEDGER_SILENCE_MS + replica.lagMs();
   }
 
   private void askAgain(Line line) {
@@ -293,6 +306,8 @@ public final class Switchboard {
   private void readBeforeWriting(Line line, Hello hello) {
     setOpen(line, false);
     line.hello = hello;
+    line.helloMs = out.nowMs();
+    line.helloIsOld = false;
     line.checksAwaited++;
     replica.afterRead(
         () -> {
@@ -300,7 +315,11 @@ public final class Switchboard {
           if (line.checksAwaited == 0 && byStream.get(line.stream) == line) {
             line.finding = HelloCheck.examine(line.hello, replica.ledger());
             admit(line);
-            surveyIfStale(line);
+            if (line.open && line.helloIsOld) {
+              askAgain(line);
+            } else {
+              surveyIfStale(line);
+            }
           }
         });
   }

@@ -171,6 +171,23 @@ class QuarantineTest extends ThreeSwitches {
   }
 
   @Test
+  void commitsLostByAForcedStartAreNoticedThoughAHelloWaitedForTheLedgerAllThatTime() {
+    List.of(WEST, EAST).forEach(bench::disconnect);
+    List.of(WEST, EAST).forEach(bench::connect);
+    bench.run(1);
+    for (SwitchId id : List.of(WEST, EAST)) {
+      Mark newest = bench.ledger().marks().newest();
+      bench.agent(id).mark = newest.toBuilder().setPosition(newest.getPosition() + 2).build();
+    }
+    bench.standStill(3_000);
+
+    bench.run(1_000);
+
+    assertThat(quarantines().isHeld()).isTrue();
+    bench.agents.values().forEach(agent -> assertThat(agent.writes).isEmpty());
+  }
+
+  @Test
   void aControllerThatRestartsAloneWaitsForNoDeadAgentBeforeItRepairs() {
     bench.disconnect(EAST);
     ControllerId restarted = owner();
