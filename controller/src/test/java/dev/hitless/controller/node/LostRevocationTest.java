@@ -99,6 +99,20 @@ class LostRevocationTest {
     }
   }
 
+  /** If that falls into a confirmation, which lists the tokens once, the new one outlives it. */
+  @Test
+  void aTokenCannotEndAHoldToMakeAnother() throws Exception {
+    try (var _ = start()) {
+      admin.send("POST", "/v1/cluster/hold", "{}").ok();
+
+      leaver.send("POST", "/v1/cluster/resume", "{}");
+      int status = leaver.send("POST", "/v1/tokens", NEW_ADMIN).status();
+
+      KnownBug.shows(
+          "T2", "a new token", () -> assertThat(status).as("making a new token").isNotEqualTo(200));
+    }
+  }
+
   /** The disk looks well until the switches say what they have seen. */
   @Test
   void onOldDisksATokenWaitsForTheAgentsAndIsThenRefused() throws Exception {
