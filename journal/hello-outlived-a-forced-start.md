@@ -9,6 +9,8 @@ of the ledger, and showed a mark from before the lost commit.
 
 **The fix.** A hello that has waited through such a silence is asked for again too, once its read is back.
 
-**The test.** `QuarantineTest.commitsLostByAForcedStartAreNoticedThoughAHelloWaitedForTheLedgerAllThatTime`, which failed without it. It was not shown on real processes, and no second reader has tried it.
+**The test.** `QuarantineTest.commitsLostByAForcedStartAreNoticedThoughAHelloWaitedForTheLedgerAllThatTime`, which failed without it. It was not shown on real processes.
 
 **What it cost.** One echo and one more read for each agent that dialled during an outage.
+
+**A second reader** ran six kinds of outage of the majority on real processes, twice, and no agent stayed unreachable. No forced start was tried.

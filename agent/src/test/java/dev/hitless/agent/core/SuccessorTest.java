@@ -177,6 +177,20 @@ class SuccessorTest {
   }
 
   @Test
+  void itPutsNothingBackOverOlderSavedFlowsIfASuccessorHasServedSince() {
+    Set<Flow> saved = rig.flows();
+    old.ask(version(2));
+    Rig.Running fresh = rig.serving();
+    fresh.ask(version(3));
+    fresh.die();
+    restartWith(saved);
+    comeBack();
+
+    KnownBug.shows(
+        "T3", "the tables", () -> assertThat(rig.flows()).as("the tables").isEqualTo(saved));
+  }
+
+  @Test
   void itPutsNothingIntoBlankTablesAfterASuccessorHasDied() {
     succeed().die();
     rig.reboot();
