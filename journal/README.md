@@ -169,6 +169,7 @@ a commit of this repository. Read the first two entries first.
 - [A switch behind a slow control path was never refilled (S4)](slow-control-path.md)
 - [A rebooted switch is not always back in 5 s (U7, open)](slow-reboots.md)
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](saved-flows.md)
+- [A replaced agent put older rules over saved flows (T3)](older-rules-over-saved-flows.md)
 - [A switch's epoch went back in the API (U6)](epoch-went-back.md)
 - [The lab's relays stopped passing connections, for good](relays-wedge.md)
 - [A planted bug was only half planted](half-planted-bug.md)

@@ -35,10 +35,5 @@ couldn't rule out a successor. But what matters here is only whether the memory 
 and no newer mark, and the disk holds no other epoch than the agent's own. A successor that still runs is yielded to first, and blank tables are still left to the controllers.
 The tests are `SuccessorTest.itMendsSavedFlows...`, of which the two with those events fail without the fix, and the three after them. The tester's script now counts no packet, in three restarts after each event.
 
-An agent that was cut off while a successor served and died may thus put its own tables over saved flows of the same epoch. They are then newer than they were, but still stale, until the controllers repair them. The exception is
-a successor whose writes all left the mark as it was, which an agent could never tell from no successor once the disk was lost. Two other ways were not built: ports that stay shut until a controller has repaired the switch would
-forward nothing without one, and a serving agent that claimed a new generation could outbid a successor.
-
-**A tester of that mend** showed the harm, three times of three, and never without the mend: the agent's version allowed what both the saved one and the successor's denied. That is open, as T3, and
-`SuccessorTest.itPutsNothingBackOverOlderSavedFlowsIfASuccessorHasServedSince` is expected to fail. The mend stays, since T3 takes three faults together and the hole that it closed took one earlier event.
-A successor could note on the disk that it is about to write, which has not been tried. The scripts of S5, S6 and K7 still pass.
+Two other ways were not built: ports that stay shut until a controller has repaired the switch would forward nothing without one, and a serving agent that claimed a new generation could outbid a successor.
+That mend let [a replaced agent put older rules over saved flows](older-rules-over-saved-flows.md), until a successor left word for it.

@@ -65,6 +65,12 @@ public sealed interface Effect {
   record ReadDisk() implements Request {}
 
   /**
+   * A new master's {@link ReadDisk}. It first leaves word for the agents that still run, which may
+   * never hear of their demotion: see {@link Event.DiskRead#ousted}.
+   */
+  record TakeOverDisk() implements Request {}
+
+  /**
    * Answered by {@link Event.Stored} or {@link Event.Taken}. The disk keeps the highest, whoever
    * writes last.
    */

@@ -58,15 +58,20 @@ public sealed interface Event {
     }
   }
 
-  /** What the agents of this switch have stored; each is 0 on an empty disk. */
-  record DiskRead(Epoch epoch, long generation, ClusterId cluster, Successor successor)
+  /**
+   * What the agents of this switch have stored; each is 0 on an empty disk.
+   *
+   * @param ousted whether another may have been master since the reader first stored a generation
+   */
+  record DiskRead(
+      Epoch epoch, long generation, ClusterId cluster, Successor successor, boolean ousted)
       implements Reply {
     public DiskRead(Epoch epoch, long generation, ClusterId cluster) {
-      this(epoch, generation, cluster, Successor.NONE);
+      this(epoch, generation, cluster, Successor.NONE, false);
     }
 
-    public DiskRead with(Successor other) {
-      return new DiskRead(epoch, generation, cluster, other);
+    public DiskRead with(Successor other, boolean isOusted) {
+      return new DiskRead(epoch, generation, cluster, other, isOusted);
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.List;
  *
  * @param generation the last that the agent has claimed. If any other agent has claimed a later
  *     one, that may have written, and this memory is void, except over saved flows that are no
- *     newer
+ *     newer, if the other never got as far as being master
  * @param epoch the last that the agent has accepted
  */
 record Memory(

@@ -186,10 +186,12 @@ final class Takeover {
 
   /**
    * Whether the switch has restarted with a copy of this agent's own tables, and nobody has been
-   * its master since. Whoever else has stored a generation, the memory is no older than that copy.
+   * its master since. Whoever else has stored a generation has then written nothing, unless it
+   * ousted this agent.
    */
   private boolean hasSavedFlowsBehind(Memory own, Event.DiskRead disk, Event.RoleKnown role) {
     return role.state().generation() == RoleState.NO_GENERATION
+        && !disk.ousted()
         && foundInstance() == identification.claim().getInstance()
         && !Tables.isNewer(tables.mark(), own.tables().mark())
         && (disk.epoch().equals(own.epoch()) || disk.epoch().equals(Epoch.NONE));
@@ -265,7 +267,7 @@ final class Takeover {
 
   private void readAsMaster() {
     outbox.ask(
-        new Effect.ReadDisk(),
+        new Effect.TakeOverDisk(),
         Event.DiskRead.class,
         disk ->
             readSuspected(

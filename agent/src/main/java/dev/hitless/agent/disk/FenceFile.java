@@ -111,8 +111,28 @@ public final class FenceFile {
     Event.DiskRead values = readValues(claimants);
     Set<Long> running = runningAmong(claimants);
     return expectsOwnLine
-        ? values.with(Successor.of(presence.name(), claimants, running::contains))
+        ? values.with(
+            Successor.of(presence.name(), claimants, running::contains),
+            presence.isOusted() || mayHaveLeftNoWord(claimants))
         : values;
+  }
+
+  /** Like {@link #read}, for an agent that has just become master. */
+  public Event.DiskRead takeOver() throws IOException {
+    var claimants = new ArrayList<Long>();
+    Event.DiskRead values = readValues(claimants);
+    for (long other : runningAmong(claimants)) {
+      if (other > 0) {
+        presence.oust(other);
+      }
+    }
+    return values;
+  }
+
+  /** The release before leaves none, and nor does an agent that found no trace of this one. */
+  private boolean mayHaveLeftNoWord(List<Long> claimants) {
+    int own = claimants.lastIndexOf(presence.name());
+    return claimants.stream().skip(own + 1L).anyMatch(other -> own < 0 || other < 0);
   }
 
   /** A number for each other agent that has stored a generation, and may still run. */

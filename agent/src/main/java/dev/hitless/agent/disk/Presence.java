@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -29,6 +30,7 @@ final class Presence {
   private final long name = RANDOM.nextLong(1, Long.MAX_VALUE);
   private final AtomicReference<@Nullable FileChannel> held = new AtomicReference<>();
   private volatile boolean ended;
+  private boolean ousted;
 
   Presence(Path folder) {
     this.folder = folder;
@@ -42,6 +44,7 @@ final class Presence {
   /** To be called before anybody can learn the name. It mends a file that was deleted. */
   synchronized void show() throws IOException {
     if (held.get() == null || Files.notExists(fileOf(name))) {
+      ousted = isOusted();
       release();
       FileChannel channel = FileChannel.open(fileOf(name), CREATE, WRITE);
       held.set(channel);
@@ -50,6 +53,22 @@ final class Presence {
     if (ended) {
       release();
     }
+  }
+
+  /**
+   * Makes that agent's file longer, which takes no room on a full disk. It has the file open, so it
+   * sees that even if the folder is emptied. No sync is needed, since a loss of power ends it too.
+   */
+  void oust(long other) throws IOException {
+    try (var file = new RandomAccessFile(fileOf(other).toFile(), "rw")) {
+      file.setLength(1);
+    }
+  }
+
+  /** Whether any agent has ever called {@link #oust} for this one. */
+  synchronized boolean isOusted() throws IOException {
+    FileChannel channel = held.get();
+    return ousted || (channel != null && channel.size() > 0);
   }
 
   /** Deletes the file of an agent that has died. */

@@ -114,7 +114,8 @@ final class Rehearsal {
       case Effect.Monitor _ -> new Event.Monitoring();
       case Effect.ReadFlows _ -> new Event.FlowsRead(new FlowDump());
       case Effect.RequestRole _ -> new Event.RoleKnown(new RoleState(Role.MASTER, 0));
-      case Effect.ReadDisk _ -> new Event.DiskRead(Epoch.NONE, 0, ClusterId.NONE);
+      case Effect.ReadDisk _, Effect.TakeOverDisk _ ->
+          new Event.DiskRead(Epoch.NONE, 0, ClusterId.NONE);
       case Effect.StoreCluster _,
           Effect.StoreEpoch _,
           Effect.ReplaceEpoch _,

@@ -213,6 +213,7 @@ final class Session {
       case Effect.OpenPorts _ -> device.openPorts();
       case Effect.SetLimits(int capacity) -> device.setLimits(capacity);
       case Effect.ReadDisk _ -> onDisk(fence::read);
+      case Effect.TakeOverDisk _ -> onDisk(fence::takeOver);
       case Effect.StoreGeneration(long generation) ->
           onDisk(() -> fence.storeGeneration(generation));
       case Effect.ReplaceEpoch(Epoch stray, Epoch next) ->

@@ -119,6 +119,7 @@ final class Rig {
   /** One agent, across its connections. */
   private static final class Life {
     boolean hasClaimed;
+    boolean ousted;
     boolean ended;
   }
 
@@ -269,7 +270,12 @@ final class Rig {
                 storedCluster,
                 life.hasClaimed
                     ? Successor.of(life, claimants, each -> !each.ended)
-                    : Successor.NONE);
+                    : Successor.NONE,
+                life.ousted);
+        case Effect.TakeOverDisk _ -> {
+          claimants.forEach(each -> each.ousted |= each != life);
+          yield carryOut(new Effect.ReadDisk());
+        }
         case Effect.StoreCluster(ClusterId cluster) -> {
           storedCluster = cluster;
           yield new Event.Stored();

@@ -186,8 +186,21 @@ class SuccessorTest {
     restartWith(saved);
     comeBack();
 
-    KnownBug.shows(
-        "T3", "the tables", () -> assertThat(rig.flows()).as("the tables").isEqualTo(saved));
+    assertThat(rig.flows()).as("the tables").isEqualTo(saved);
+  }
+
+  @Test
+  void itPutsNothingBackOverOlderSavedFlowsIfTheDiskWasLostAfterASuccessorHadServed() {
+    Set<Flow> saved = rig.flows();
+    old.ask(version(2));
+    Rig.Running fresh = rig.serving();
+    fresh.ask(version(3));
+    fresh.die();
+    rig.emptyDisk();
+    restartWith(saved);
+    comeBack();
+
+    assertThat(rig.flows()).isEqualTo(saved);
   }
 
   @Test

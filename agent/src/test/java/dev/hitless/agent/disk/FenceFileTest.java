@@ -61,15 +61,34 @@ class FenceFileTest {
   }
 
   @Test
+  void anAgentLearnsThatAnotherWasMasterEvenIfTheFolderIsEmptiedAfterwards(@TempDir Path away)
+      throws IOException {
+    var old = new FenceFile(folder.resolve("leaf-1"));
+    var fresh = old.forAnotherAgent();
+    old.storeGeneration(1);
+    old.takeOver();
+    fresh.storeGeneration(2);
+    assertThat(old.read().ousted()).as("by an upgrade that may yet be aborted").isFalse();
+
+    fresh.takeOver();
+    assertThat(fresh.read().ousted()).isFalse();
+    fresh.leave();
+    Files.move(folder.resolve("leaf-1"), away.resolve("lost"));
+    assertThat(old.read().ousted()).isTrue();
+  }
+
+  @Test
   void anAgentKnowsItsOwnGenerationFromTheSameNumberOnAnEmptiedDisk() throws IOException {
     var old = new FenceFile(folder);
     old.storeGeneration(1);
     Files.delete(folder.resolve("fence"));
     assertThat(old.read().successor()).isEqualTo(Successor.UNKNOWN);
+    assertThat(old.read().ousted()).isFalse();
     var fresh = new FenceFile(folder);
     fresh.storeGeneration(1);
 
     assertThat(old.read().successor()).isEqualTo(Successor.RUNNING);
+    assertThat(old.read().ousted()).as("by one that couldn't have said so").isTrue();
     fresh.leave();
   }
 
@@ -84,6 +103,7 @@ class FenceFileTest {
     Files.writeString(
         file, "\ngeneration 2 %x".formatted(crc.getValue()), StandardOpenOption.APPEND);
     assertThat(fence.read().successor()).isEqualTo(Successor.RUNNING);
+    assertThat(fence.read().ousted()).isTrue();
 
     fence.storeGeneration(3);
     assertThat(fence.read().successor()).isEqualTo(Successor.NONE);

@@ -188,6 +188,7 @@ final class SwitchConnection {
         case Effect.OpenPorts() -> new Event.Applied();
         case Effect.SetLimits(int capacity) -> setLimits(capacity);
         case Effect.ReadDisk() -> site.readDisk(agent);
+        case Effect.TakeOverDisk() -> site.takeOverDisk(agent);
         case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> site.replaceEpoch(stray, next);
         case Effect.StoreGeneration(long generation) -> site.storeGeneration(agent, generation);
         case Effect.StoreCluster(var served) -> site.store(served);

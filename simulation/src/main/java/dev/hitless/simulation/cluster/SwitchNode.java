@@ -50,6 +50,7 @@ public final class SwitchNode {
   private final Set<SwitchConnection> monitors = new LinkedHashSet<>();
   private final Set<Long> generations = new HashSet<>();
   private final List<AgentProcess> claimants = new ArrayList<>();
+  private final Set<AgentProcess> ousted = new HashSet<>();
 
   /** The master, once its agent knows the tables and so answers for mending them. */
   private @Nullable SwitchConnection keeper;
@@ -281,8 +282,13 @@ public final class SwitchNode {
 
   Event.DiskRead readDisk(AgentProcess reader) {
     return reader.hasClaimed()
-        ? disk.with(Successor.of(reader, claimants, AgentProcess::isAlive))
+        ? disk.with(Successor.of(reader, claimants, AgentProcess::isAlive), ousted.contains(reader))
         : disk;
+  }
+
+  Event.DiskRead takeOverDisk(AgentProcess master) {
+    claimants.stream().filter(other -> other != master).forEach(ousted::add);
+    return disk;
   }
 
   Event.Stored replaceEpoch(Epoch stray, Epoch next) {
