@@ -15,7 +15,8 @@ In the case that first showed it, the file with a shared port is refused, and no
 
 **The cost.** A gateway takes one more rule for each endpoint inside it. Some files that compiled are refused. A tenant gets the fix when its file is next applied.
 
-**What is left.** A reply still reaches every port of the client that no `deny` names. For TCP that needs a match on the flags, which has not been
-tried yet (`FilterHolesTest.repliesOpenNoServiceOfTheClient` is expected to fail). For UDP it needs state.
+**What is left.** A reply over UDP still reaches every port of the client that no `deny` names (`FilterHolesTest.repliesOverUdpReachNoServiceOfTheClient`
+is expected to fail). A datagram that was asked for and one that wasn't have the same headers, so only state could tell them apart, and a packet's fate would
+then depend on more than one version's rules. [TCP has its own fix](replies-opened-connections.md).
 
 **A second reader** read the compiler for nested prefixes, shared ports and fragments, and found no new hole. With the first or the last part of the fix taken out, `CompilerTest` fails.

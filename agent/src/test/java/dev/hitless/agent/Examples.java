@@ -150,6 +150,7 @@ public final class Examples {
               -1, Prefix.ANY, Prefix.parse("192.0.2.1"), Match.UDP, -1, -1, -1, laterFragment);
       entries.add(new Rule(1, match, Action.DROP));
     }
+    entries.add(dropOpenings(1, Prefix.parse("192.0.2.1")));
     for (int host = 1; host < 8; host++) {
       switch (random.nextInt(5)) {
         case 0 -> entries.add(rule(host, Action.DROP));
@@ -165,6 +166,11 @@ public final class Examples {
       }
     }
     return Slice.of(entries);
+  }
+
+  public static Rule dropOpenings(int priority, Prefix to) {
+    var match = new Match(-1, Prefix.ANY, to, Match.TCP, 443, -1, -1, -1, true);
+    return new Rule(priority, match, Action.DROP);
   }
 
   private static Rule everyField() {

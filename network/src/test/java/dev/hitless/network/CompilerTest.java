@@ -9,6 +9,7 @@ import dev.hitless.network.trace.Packet;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
@@ -43,16 +44,19 @@ class CompilerTest {
     Policy policy = Clos.compile(network.yaml(), fabric);
     for (Host source : network.hosts()) {
       for (int i = 0; i < 100; i++) {
-        Packet packet = network.packet(random, source);
-        Journey journey =
-            Journey.of(fabric, policy, Clos.port(source.leaf(), source.port()), 7, packet);
-        Optional<Host> receiver = network.receiver(source, packet);
-        assertThat(journey.ending())
-            .as("%s from %s in%n%s", packet, source, network.yaml())
-            .isEqualTo(receiver.isPresent() ? Ending.DELIVERED : Ending.DROPPED_BY_RULE);
-        receiver.ifPresentOrElse(
-            target -> assertRoute(network, journey, target),
-            () -> assertThat(journey.stops()).hasSize(1));
+        Packet drawn = network.packet(random, source);
+        for (Packet packet :
+            drawn.ipProto() == Match.TCP ? List.of(drawn, drawn.withSyn()) : List.of(drawn)) {
+          Journey journey =
+              Journey.of(fabric, policy, Clos.port(source.leaf(), source.port()), 7, packet);
+          Optional<Host> receiver = network.receiver(source, packet);
+          assertThat(journey.ending())
+              .as("%s from %s in%n%s", packet, source, network.yaml())
+              .isEqualTo(receiver.isPresent() ? Ending.DELIVERED : Ending.DROPPED_BY_RULE);
+          receiver.ifPresentOrElse(
+              target -> assertRoute(network, journey, target),
+              () -> assertThat(journey.stops()).hasSize(1));
+        }
       }
     }
   }

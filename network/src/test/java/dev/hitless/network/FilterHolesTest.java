@@ -45,12 +45,23 @@ class FilterHolesTest {
     Policy policy = Clos.compile(NETWORK, Clos.WHOLE);
     assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 1024, WEB, 25))).isFalse();
 
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 25).withSyn()))
+        .as("the internet's port 443 opens a connection to web's port 25")
+        .isFalse();
+    assertThat(arrives(policy, "leaf-1", 10, tcp(WEB, 40_000, OUTSIDER, 443).withSyn())).isTrue();
+  }
+
+  @Test
+  void repliesOverUdpReachNoServiceOfTheClient() {
+    Policy policy = Clos.compile(NETWORK.replace("tcp, ports: 443", "udp, ports: 443"), Clos.WHOLE);
+    var unasked = new Packet(OUTSIDER, WEB, Match.UDP, 443, 161, 0, Packet.Part.WHOLE);
+
     KnownBug.shows(
         "K8",
-        "reaches web's port 25",
+        "reaches web's port 161",
         () ->
-            assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 25)))
-                .as("the internet's port 443 reaches web's port 25")
+            assertThat(arrives(policy, "leaf-3", 10, unasked))
+                .as("the internet's port 443 reaches web's port 161")
                 .isFalse());
   }
 

@@ -142,7 +142,7 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
     for (Line line : lines) {
       if (line.covers(source, target, packet.ipProto(), packet.dstPort())
           || (line.replies()
-              && !(line.allow() && portDenied)
+              && !(line.allow() && (portDenied || packet.syn()))
               && line.covers(target, source, packet.ipProto(), packet.srcPort()))) {
         return line.allow();
       }

@@ -7,6 +7,8 @@ import java.util.StringJoiner;
  *
  * @param laterFragment {@link #LATER} for IP fragments other than the first, {@link #NOT_LATER} for
  *     all other packets. Later fragments have no ports, so naming a port implies {@link #NOT_LATER}
+ * @param opensConnection whether it applies only to TCP segments with SYN and without ACK. That
+ *     implies {@link #NOT_LATER} too
  */
 public record Match(
     int inPort,
@@ -16,7 +18,8 @@ public record Match(
     int srcPort,
     int dstPort,
     int dscp,
-    int laterFragment) {
+    int laterFragment,
+    boolean opensConnection) {
   public static final int ANY = -1;
   public static final int NOT_LATER = 0;
   public static final int LATER = 1;
@@ -41,6 +44,26 @@ public record Match(
       }
       laterFragment = NOT_LATER;
     }
+    if (opensConnection) {
+      if (ipProto != TCP || laterFragment == LATER) {
+        throw new InvalidPolicyException(
+            "opensConnection needs ipProto 6 (TCP), and no later fragment opens one");
+      }
+      laterFragment = NOT_LATER;
+    }
+  }
+
+  /** A match that says nothing of TCP's flags. */
+  public Match(
+      int inPort,
+      Prefix ipSrc,
+      Prefix ipDst,
+      int ipProto,
+      int srcPort,
+      int dstPort,
+      int dscp,
+      int laterFragment) {
+    this(inPort, ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, laterFragment, false);
   }
 
   /** A match that says nothing of fragments. */
@@ -53,9 +76,9 @@ public record Match(
     return srcPort != ANY || dstPort != ANY;
   }
 
-  /** Whether {@link #laterFragment} says more than the ports imply, and so has to be written. */
+  /** Whether {@link #laterFragment} says more than the rest implies, and so has to be written. */
   public boolean namesLaterFragment() {
-    return laterFragment != ANY && !namesPort();
+    return laterFragment != ANY && !namesPort() && !opensConnection;
   }
 
   private static void check(String field, int value, int least, int most) {
@@ -77,6 +100,7 @@ public record Match(
     if (namesLaterFragment()) {
       text.add("laterFragment=" + (laterFragment == LATER));
     }
+    describe(text, "opensConnection", opensConnection, false);
     return text.toString();
   }
 

@@ -11,7 +11,8 @@ package dev.hitless.policy;
  *        output:16 vlan:12 setDscp:7
  * </pre>
  *
- * A rule that names no port has laterFragment + 1 in the place of the ports.
+ * A rule that names no port has laterFragment + 1 in the place of the ports. One that matches only
+ * what opens a connection has a number beyond the protocols in the place of TCP's.
  *
  * <p>Ordered by identity, attachments come first, then rules by rising priority.
  */
@@ -19,6 +20,7 @@ final class Packing {
   static final int WORDS = 3;
   private static final int ACTION_BITS = 35;
   private static final int LENGTHS = 33;
+  private static final int TCP_OPENING = 256;
   private static final long HIGH_HALF = -1L << 32;
 
   private Packing() {}
@@ -57,10 +59,18 @@ final class Packing {
 
   private static long shapeOf(Match match) {
     return (match.ipSrc().length() * LENGTHS + match.ipDst().length()) << 18
-        | (match.ipProto() + 1) << 9
+        | ((match.opensConnection() ? TCP_OPENING : match.ipProto()) + 1) << 9
         | (match.dscp() + 1) << 2
         | (match.srcPort() == Match.ANY ? 0 : 2)
         | (match.dstPort() == Match.ANY ? 0 : 1);
+  }
+
+  private static boolean opensConnection(int shape) {
+    return (shape >>> 9 & 0x1ff) - 1 == TCP_OPENING;
+  }
+
+  private static int ipProtoOf(int shape) {
+    return opensConnection(shape) ? Match.TCP : (shape >>> 9 & 0x1ff) - 1;
   }
 
   private static long actionOf(Action action) {
@@ -83,11 +93,12 @@ final class Packing {
             port == 0 ? Match.ANY : port,
             new Prefix((int) (second >>> 32), (shape >>> 18) / LENGTHS),
             new Prefix((int) first, (shape >>> 18) % LENGTHS),
-            (shape >>> 9 & 0x1ff) - 1,
+            ipProtoOf(shape),
             (shape & 2) == 0 ? Match.ANY : (int) (second >>> 16) & 0xffff,
             (shape & 1) == 0 ? Match.ANY : (int) second & 0xffff,
             (shape >>> 2 & 0x7f) - 1,
-            laterFragmentOf(second, shape));
+            laterFragmentOf(second, shape),
+            opensConnection(shape));
     int output = outputOf(third);
     Action action =
         output == 0
@@ -96,14 +107,17 @@ final class Packing {
     return new Rule(priorityOf(first), match, action);
   }
 
-  /** The addresses are in the high word; all other fields are in the low. */
+  /**
+   * The addresses are in the high word; all other fields are in the low. TCP's flags are left out:
+   * a rule can only ask for one value of them, so they keep no two rules apart.
+   */
   static Ternary ternary(long[] words, int index) {
     long first = words[index * WORDS];
     long second = words[index * WORDS + 1];
     long third = words[index * WORDS + 2];
     int shape = (int) (third >>> ACTION_BITS);
     long inPort = first >>> 32 & 0xffff;
-    int ipProto = (shape >>> 9 & 0x1ff) - 1;
+    int ipProto = ipProtoOf(shape);
     int dscp = (shape >>> 2 & 0x7f) - 1;
     int laterFragment = laterFragmentOf(second, shape);
     return new Ternary(

@@ -13,7 +13,8 @@ final class Samples {
     boolean ports = proto == Match.TCP || proto == Match.UDP;
     int srcPort = ports ? pick(random, Match.ANY, 0, 65_535) : Match.ANY;
     int dstPort = ports ? pick(random, Match.ANY, 0, 1, 2, 443) : Match.ANY;
-    boolean portless = srcPort == Match.ANY && dstPort == Match.ANY;
+    boolean opening = proto == Match.TCP && random.nextInt(3) == 0;
+    boolean portless = srcPort == Match.ANY && dstPort == Match.ANY && !opening;
     var match =
         new Match(
             pick(random, Match.ANY, 1, Port.HIGHEST),
@@ -23,7 +24,8 @@ final class Samples {
             srcPort,
             dstPort,
             pick(random, Match.ANY, 0, 63),
-            pick(random, Match.ANY, Match.NOT_LATER, portless ? Match.LATER : Match.ANY));
+            pick(random, Match.ANY, Match.NOT_LATER, portless ? Match.LATER : Match.ANY),
+            opening);
     Action action =
         random.nextInt(4) == 0
             ? Action.DROP

@@ -96,6 +96,10 @@ public final class PolicyReader {
   }
 
   private static Match match(MatchSpec spec) {
+    if (spec.hasOpensConnection() && !spec.getOpensConnection()) {
+      throw new InvalidPolicyException(
+          "opensConnection can only be true. Leave it out to match every packet");
+    }
     return new Match(
         spec.hasInPort() ? number("inPort", spec.getInPort()) : Match.ANY,
         spec.hasIpSrc() ? Prefix.parse(spec.getIpSrc()) : Prefix.ANY,
@@ -104,7 +108,8 @@ public final class PolicyReader {
         spec.hasSrcPort() ? number("srcPort", spec.getSrcPort()) : Match.ANY,
         spec.hasDstPort() ? number("dstPort", spec.getDstPort()) : Match.ANY,
         spec.hasDscp() ? number("dscp", spec.getDscp()) : Match.ANY,
-        spec.hasLaterFragment() ? laterFragment(spec.getLaterFragment()) : Match.ANY);
+        spec.hasLaterFragment() ? laterFragment(spec.getLaterFragment()) : Match.ANY,
+        spec.getOpensConnection());
   }
 
   private static int laterFragment(boolean later) {

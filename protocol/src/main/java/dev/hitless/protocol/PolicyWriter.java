@@ -75,6 +75,9 @@ public final class PolicyWriter {
     if (match.namesLaterFragment()) {
       spec.setLaterFragment(match.laterFragment() == Match.LATER);
     }
+    if (match.opensConnection()) {
+      spec.setOpensConnection(true);
+    }
     return spec.build();
   }
 

@@ -39,6 +39,7 @@ public final class RuleFlows {
     match = narrow(match, Field.DST_PORT, packets.dstPort());
     match = narrow(match, Field.IP_DSCP, packets.dscp());
     match = narrowFragments(match, packets.laterFragment());
+    match = narrow(match, Field.TCP_OPENING, packets.opensConnection() ? 1 : ANY);
     List<Action> actions = rule.action() instanceof Output output ? actionsOf(output) : List.of();
     return new Flow(Layout.RULES, rule.priority(), Layout.cookie(tenant), match, actions);
   }
@@ -97,7 +98,8 @@ public final class RuleFlows {
             number(match, Field.SRC_PORT),
             number(match, Field.DST_PORT),
             number(match, Field.IP_DSCP),
-            laterFragment(match));
+            laterFragment(match),
+            match.has(Field.TCP_OPENING));
     if (flow.actions().isEmpty()) {
       return new Rule(flow.priority(), packets, dev.hitless.policy.Action.DROP);
     }

@@ -26,6 +26,7 @@ import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
 import dev.hitless.policy.Version;
@@ -689,6 +690,30 @@ class OpenVswitchTest {
     assertThat(Headers.of(in.readNBytes(in.readUnsignedShort())).get(Field.IP_PROTO))
         .as("the protocol of the first packet to pass")
         .isEqualTo(1);
+  }
+
+  @Test
+  void aRuleCanDropOnlyWhatOpensAConnection() throws Exception {
+    ovs.addPorts(List.of(1, LINK), Map.of());
+    site.startAgent(ovs.openflow());
+    Slice slice =
+        forwarding(0, 1)
+            .with(Slice.of(attachment(1, 20), Examples.dropOpenings(60_000, Prefix.ANY)));
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, slice))).join();
+    SocketChannel link = connect(LINK);
+    SocketChannel edge = connect(1);
+    ovs.appctl("version"); // Its main loop has accepted both connections by the time it answers.
+    for (boolean syn : List.of(true, false)) {
+      send(
+          edge,
+          new Probe(0, 0, 20, 1, Examples.address(0), Field.IP_PROTO_TCP, 443, 25, syn).toFrame());
+    }
+
+    var in = new DataInputStream(Channels.newInputStream(link));
+    assertThat(Headers.of(in.readNBytes(in.readUnsignedShort())).get(Field.TCP_OPENING))
+        .as("whether the first packet to pass is the SYN")
+        .isZero();
+    assertThat(ofctl("dump-flows", "tcp,tp_src=443")).contains("tcp_flags=+syn-ack");
   }
 
   /** The whole datagram is sent last, and shows that the others are done. */

@@ -27,7 +27,7 @@ public final class ApplyCommand extends OperatorCommand implements Runnable {
 
   @Override
   public void run() {
-    CommitRequest.Builder request = file.read(this::session);
+    CommitRequest.Builder request = file.read(this::session, err());
     if (request.getValidateOnly()) {
       throw CommandFailure.notSent("the file says validateOnly. Use hitless plan for that");
     }

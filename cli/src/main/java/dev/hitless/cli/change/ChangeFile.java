@@ -7,8 +7,13 @@ import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.PingRequest;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
@@ -30,7 +35,7 @@ final class ChangeFile {
   }
 
   /** Mistakes that show without the fabric are reported without a cluster. */
-  CommitRequest.Builder read(Supplier<Session> session) {
+  CommitRequest.Builder read(Supplier<Session> session, PrintWriter warnings) {
     String text = TextFiles.read(file);
     boolean json = !file.toString().matches(".*\\.ya?ml") && text.stripLeading().startsWith("{");
     if (json) {
@@ -42,7 +47,19 @@ final class ChangeFile {
     }
     compiled = true;
     Network network = NetworkReader.read(file.toString(), text);
-    Change policy = Compiler.compile(network, session.get().fabric());
+    Fabric fabric = session.get().fabric();
+    boolean seesOpenings =
+        session
+                .get()
+                .call(OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance())
+                .getFormatLevel()
+            >= FormatLevel.SECOND_RELEASE;
+    Change policy = Compiler.compile(network, fabric, seesOpenings);
+    if (!seesOpenings
+        && network.clauses().stream().anyMatch(each -> each.allow() && each.reply())) {
+      warnings.println(
+          "warning: below format level 5, whoever may reply can also open a TCP connection. Apply this file again once the level is raised");
+    }
     return CommitRequest.newBuilder()
         .setTenant(network.tenant().value())
         .setPut(PolicyWriter.difference(policy).getPut())

@@ -38,7 +38,7 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
 
   @Override
   public void run() {
-    CommitRequest.Builder request = file.read(this::session);
+    CommitRequest.Builder request = file.read(this::session, err());
     CommitStatus checked =
         session().call(OperatorGrpc.getCommitMethod(), request.setValidateOnly(true).build());
     print(checked, () -> describe(checked));

@@ -70,6 +70,11 @@ final class PacketOptions {
           "A fragment of the datagram: first, later, or short (a first without its ports).")
   private @Nullable String fragment;
 
+  @Option(
+      names = "--syn",
+      description = "The TCP segment that opens a connection (default: any other).")
+  private boolean syn;
+
   String tenant() {
     return tenant;
   }
@@ -102,6 +107,9 @@ final class PacketOptions {
     int number =
         Service.protocolNamed(name)
             .orElseThrow(() -> CommandFailure.notSent(name + " is not tcp, udp, icmp or 0 to 255"));
+    if (syn && number != Match.TCP) {
+      throw CommandFailure.notSent("--syn goes only with tcp");
+    }
     boolean hasPorts = number == Match.TCP || number == Match.UDP;
     return new Packet(
         source == null ? defaultSource : Prefix.parse(source).address(),
@@ -110,7 +118,8 @@ final class PacketOptions {
         hasPorts ? srcPort : 0,
         hasPorts ? dstPort : 0,
         0,
-        part());
+        part(),
+        syn);
   }
 
   private Packet.Part part() {

@@ -66,7 +66,8 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
         packet.ipDst(),
         packet.ipProto(),
         packet.srcPort(),
-        packet.dstPort());
+        packet.dstPort(),
+        packet.syn());
   }
 
   private static Probe.Part part(Sending sending) {

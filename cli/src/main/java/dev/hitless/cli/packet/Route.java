@@ -60,11 +60,12 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
   }
 
   static String describe(Packet packet) {
-    return "ipProto=%d %s to %s%s"
+    return "ipProto=%d %s to %s%s%s"
         .formatted(
             packet.ipProto(),
             host(packet.ipSrc(), packet.srcPort()),
             host(packet.ipDst(), packet.dstPort()),
+            packet.syn() ? ", SYN" : "",
             switch (packet.part()) {
               case WHOLE -> "";
               case FIRST_FRAGMENT -> ", first fragment";

@@ -8,6 +8,7 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.Fingerprints;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.CommitRequest;
@@ -17,6 +18,7 @@ import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Puts an operator's commit in the form that the core takes. */
 final class CommitCalls {
@@ -33,7 +35,7 @@ final class CommitCalls {
    * A change that makes no sense still goes to the ledger, to be refused there: an earlier attempt
    * under its request id may have committed, and a later one must not.
    */
-  static Call of(Principal caller, CommitRequest request) {
+  static Call of(Principal caller, CommitRequest request, int level) {
     String requestId =
         request.getRequestId().isEmpty() ? UUID.randomUUID().toString() : request.getRequestId();
     if (Rollback.isReserved(requestId)) {
@@ -59,6 +61,9 @@ final class CommitCalls {
       Change change =
           PolicyReader.read(request.getPut(), request.getDelete(), request.getReplace());
       call.setFingerprint(Fingerprints.of(request, change));
+      require(
+          level >= FormatLevel.SECOND_RELEASE || !namesOpenings(request),
+          "opensConnection needs format level 5. Raise the level first");
       describe(call, request, change);
     } catch (InvalidPolicyException e) {
       call.setMalformed(e.reason());
@@ -67,6 +72,12 @@ final class CommitCalls {
       }
     }
     return call.setLarge(request.getSerializedSize() >= Fingerprints.LARGE_BYTES).build();
+  }
+
+  private static boolean namesOpenings(CommitRequest request) {
+    return Stream.of(request.getPut(), request.getDelete())
+        .flatMap(items -> items.getRulesList().stream())
+        .anyMatch(rule -> rule.getMatch().getOpensConnection());
   }
 
   /** Whatever is wrong with it speaks for this request only, as it holds no change to refuse. */

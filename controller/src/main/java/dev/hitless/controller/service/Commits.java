@@ -37,16 +37,18 @@ final class Commits {
 
   private final Desk desk;
   private final CommitTimes times;
+  private final Health health;
 
-  Commits(Desk desk, CommitTimes times) {
+  Commits(Desk desk, CommitTimes times, Health health) {
     this.desk = desk;
     this.times = times;
+    this.health = health;
   }
 
   /** What it returns waits for the outcome, and holds the change only in its packed form. */
   Supplier<CommitStatus> start(Principal caller, CommitRequest request) {
     long began = System.nanoTime();
-    Call call = CommitCalls.of(caller, request);
+    Call call = CommitCalls.of(caller, request, health.level());
     return () -> commit(caller, call, began);
   }
 

@@ -43,7 +43,7 @@ public final class OperatorApi {
   }
 
   private void addTenants() {
-    var commits = new Commits(parts.desk(), parts.times());
+    var commits = new Commits(parts.desk(), parts.times(), parts.health());
     var policies = new Policies(parts.desk());
     var watches = new Watches(parts.desk(), parts.health()::isReady);
     endpoints.add(
@@ -129,6 +129,7 @@ public final class OperatorApi {
     return Pong.newBuilder()
         .setName(parts.self().value())
         .setKeepsRequestIds(parts.health().level() >= FormatLevel.SECOND_RELEASE)
+        .setFormatLevel(parts.health().level())
         .setReady(parts.health().isReady())
         .build();
   }

@@ -1,5 +1,7 @@
 package dev.hitless.controller.service;
 
+import static dev.hitless.protocol.FormatLevel.FIRST_RELEASE;
+import static dev.hitless.protocol.FormatLevel.SUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -21,7 +23,8 @@ class CommitCallsTest {
   void aTimeoutIsTenSecondsByDefaultAndAnHourAtMost(int askedMs, int givenMs) {
     var request = CommitRequest.newBuilder().setTenant("acme").setTimeoutMs(askedMs).build();
 
-    assertThat(CommitCalls.of(Principal.FIRST_ADMIN, request).getTimeoutMs()).isEqualTo(givenMs);
+    assertThat(CommitCalls.of(Principal.FIRST_ADMIN, request, SUPPORTED).getTimeoutMs())
+        .isEqualTo(givenMs);
   }
 
   /** Its refusal may count against the token, and must not against a pool that all share. */
@@ -29,10 +32,24 @@ class CommitCallsTest {
   void aMalformedChangeNamesItsAuthorToo() {
     var request = CommitRequest.newBuilder().setTenant("acme").setRollbackTo(1).setReplace(true);
 
-    Call call = CommitCalls.of(Principal.FIRST_ADMIN, request.build());
+    Call call = CommitCalls.of(Principal.FIRST_ADMIN, request.build(), SUPPORTED);
 
     assertThat(call.getMalformed()).isNotEmpty();
     assertThat(call.getProvenance().getAuthor()).isEqualTo("admin");
+  }
+
+  /** The first release can't read such a rule. */
+  @Test
+  void opensConnectionIsRefusedUntilTheLevelIsRaised() {
+    var request = CommitRequest.newBuilder().setTenant("acme");
+    var rule = request.getPutBuilder().addRulesBuilder().setSwitch("a").setPriority(1);
+    rule.getMatchBuilder().setIpProto(6).setOpensConnection(true);
+    rule.getActionBuilder().setDrop(true);
+
+    assertThat(CommitCalls.of(Principal.FIRST_ADMIN, request.build(), FIRST_RELEASE).getMalformed())
+        .contains("needs format level 5");
+    assertThat(CommitCalls.of(Principal.FIRST_ADMIN, request.build(), SUPPORTED).getMalformed())
+        .isEmpty();
   }
 
   private static final String WEB =
@@ -94,7 +111,7 @@ class CommitCallsTest {
       var request = CommitRequest.newBuilder().setTenant("acme");
       assertThatNoException()
           .isThrownBy(() -> JsonFormat.parser().merge("{" + body + "}", request));
-      found.add(CommitCalls.of(Principal.FIRST_ADMIN, request.build()).getFingerprint());
+      found.add(CommitCalls.of(Principal.FIRST_ADMIN, request.build(), SUPPORTED).getFingerprint());
     }
     return found;
   }

@@ -38,9 +38,11 @@ public final class Compiler {
   private final Network network;
   private final Routes routes;
   private final Optional<SwitchId> waypoint;
+  private final boolean seesOpenings;
   private final Change.Builder policy = new Change.Builder();
 
-  private Compiler(Network network, Placement placement) {
+  private Compiler(Network network, Placement placement, boolean seesOpenings) {
+    this.seesOpenings = seesOpenings;
     this.network = network;
     this.routes = placement.routes();
     this.waypoint = placement.waypoint();
@@ -49,10 +51,12 @@ public final class Compiler {
   /**
    * The tenant's whole policy, as a change that replaces it. The same input gives the same rules.
    *
+   * @param seesOpenings whether the cluster can match what opens a TCP connection. If not, whoever
+   *     may reply can open one
    * @throws NetworkException if the network doesn't fit this fabric
    */
-  public static Change compile(Network network, Fabric fabric) {
-    var compiler = new Compiler(network, Placement.of(network, fabric));
+  public static Change compile(Network network, Fabric fabric, boolean seesOpenings) {
+    var compiler = new Compiler(network, Placement.of(network, fabric), seesOpenings);
     network.endpoints().forEach(compiler::admit);
     return compiler.policy.build(true);
   }
@@ -79,7 +83,7 @@ public final class Compiler {
           }
           // What is allowed to a gateway's wide prefix must not reach the endpoints inside it.
           if (!filter.decidesEverything() && liesInside(target.address(), open)) {
-            judge(source, target, new Verdict(Service.ALL, false), Action.DROP);
+            judge(source, target, new Verdict(Service.ALL, false, false), Action.DROP);
           }
         });
     if (!open.isEmpty()) {
@@ -97,7 +101,8 @@ public final class Compiler {
           Filter.of(
               clauses.stream()
                   .filter(each -> !target.equals(source) && each.to().contains(target.name()))
-                  .toList()));
+                  .toList(),
+              seesOpenings));
     }
     return filters;
   }
@@ -154,7 +159,9 @@ public final class Compiler {
                 service.protocol(),
                 service.srcPort(),
                 service.dstPort(),
-                ANY),
+                ANY,
+                ANY,
+                verdict.opening()),
             verdict.allow() ? onward : Action.DROP));
   }
 

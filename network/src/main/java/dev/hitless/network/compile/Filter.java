@@ -4,6 +4,7 @@ import static dev.hitless.policy.Match.ANY;
 
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Service;
+import dev.hitless.policy.Match;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -18,35 +19,47 @@ import java.util.Set;
  * @param verdicts least specific first, each an exception to those before it or to denying all
  */
 record Filter(List<Verdict> verdicts) {
-  static final int SPECIFICITIES = 5;
+  static final int SPECIFICITIES = 10;
 
-  record Verdict(Service service, boolean allow) {
+  /**
+   * @param opening whether it is only about the segments that open a TCP connection
+   */
+  record Verdict(Service service, boolean opening, boolean allow) {
     int specificity() {
-      return specificityOf(service);
+      return 2 * specificityOf(service) + (opening ? 1 : 0);
     }
   }
 
-  static Filter of(List<Clause> clauses) {
+  /**
+   * @param seesOpenings whether rules may tell what opens a TCP connection, which is never a reply
+   */
+  static Filter of(List<Clause> clauses, boolean seesOpenings) {
     var verdicts = new ArrayList<Verdict>();
     for (Service kind : kindsOfTraffic(clauses)) {
-      boolean wanted =
-          decide(clauses.stream().filter(each -> each.service().covers(kind)).toList());
-      if (wanted != allows(verdicts, kind)) {
-        verdicts.add(new Verdict(kind, wanted));
+      List<Clause> covering = clauses.stream().filter(each -> each.service().covers(kind)).toList();
+      boolean portDenied =
+          covering.stream().anyMatch(each -> !each.allow() && each.service().dstPort() != ANY);
+      addIfNeeded(verdicts, new Verdict(kind, false, decide(covering, portDenied)));
+      if (seesOpenings && kind.protocol() == Match.TCP) {
+        addIfNeeded(verdicts, new Verdict(kind, true, decide(covering, true)));
       }
     }
     return new Filter(verdicts);
   }
 
+  private static void addIfNeeded(List<Verdict> verdicts, Verdict wanted) {
+    if (wanted.allow() != allows(verdicts, wanted.service(), wanted.opening())) {
+      verdicts.add(wanted);
+    }
+  }
+
   /**
    * The first clause decides. But a sender chooses its source port, so no reply opens a port that
-   * is denied by number.
+   * is denied by number, or a connection.
    */
-  private static boolean decide(List<Clause> covering) {
-    boolean portDenied =
-        covering.stream().anyMatch(each -> !each.allow() && each.service().dstPort() != ANY);
+  private static boolean decide(List<Clause> covering, boolean isNoReply) {
     return covering.stream()
-        .filter(each -> !(portDenied && each.allow() && each.reply()))
+        .filter(each -> !(isNoReply && each.allow() && each.reply()))
         .findFirst()
         .map(Clause::allow)
         .orElse(false);
@@ -73,13 +86,13 @@ record Filter(List<Verdict> verdicts) {
         .filter(Verdict::allow)
         .map(verdict -> verdict.service().protocol())
         .distinct()
-        .filter(protocol -> !allows(verdicts, new Service(protocol, ANY, ANY)))
+        .filter(protocol -> !allows(verdicts, new Service(protocol, ANY, ANY), false))
         .toList();
   }
 
-  private static boolean allows(List<Verdict> verdicts, Service kind) {
+  private static boolean allows(List<Verdict> verdicts, Service kind, boolean opening) {
     return verdicts.reversed().stream()
-        .filter(verdict -> verdict.service().covers(kind))
+        .filter(verdict -> verdict.service().covers(kind) && (opening || !verdict.opening()))
         .findFirst()
         .map(Verdict::allow)
         .orElse(false);
@@ -89,6 +102,7 @@ record Filter(List<Verdict> verdicts) {
   private static List<Service> kindsOfTraffic(List<Clause> clauses) {
     Set<Service> named = new LinkedHashSet<>(clauses.stream().map(Clause::service).toList());
     var kinds = new LinkedHashSet<>(named);
+    kinds.add(new Service(Match.TCP, ANY, ANY));
     for (Service from : named) {
       for (Service to : named) {
         if (from.protocol() == to.protocol() && from.srcPort() != ANY && to.dstPort() != ANY) {

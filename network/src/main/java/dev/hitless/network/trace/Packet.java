@@ -2,9 +2,13 @@ package dev.hitless.network.trace;
 
 import dev.hitless.policy.Match;
 
-/** The header fields that rules can match. The ports are the datagram's, whatever the part. */
+/**
+ * The header fields that rules can match. The ports are the datagram's, whatever the part.
+ *
+ * @param syn whether it is a TCP segment with SYN and without ACK
+ */
 public record Packet(
-    int ipSrc, int ipDst, int ipProto, int srcPort, int dstPort, int dscp, Part part) {
+    int ipSrc, int ipDst, int ipProto, int srcPort, int dstPort, int dscp, Part part, boolean syn) {
   /** How much of its datagram a packet carries. */
   public enum Part {
     WHOLE,
@@ -14,8 +18,17 @@ public record Packet(
     LATER_FRAGMENT
   }
 
+  public Packet(int ipSrc, int ipDst, int ipProto, int srcPort, int dstPort, int dscp, Part part) {
+    this(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, part, false);
+  }
+
+  /** The segment that would open a connection between the same ports. */
+  public Packet withSyn() {
+    return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, part, true);
+  }
+
   public Packet as(Part newPart) {
-    return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, newPart);
+    return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, newPart, syn);
   }
 
   boolean matches(Match match, int inPort) {
@@ -26,6 +39,7 @@ public record Packet(
         && fits(match.srcPort(), srcPort)
         && fits(match.dstPort(), dstPort)
         && fits(match.dscp(), dscp)
+        && (syn || !match.opensConnection())
         && fits(match.laterFragment(), part == Part.LATER_FRAGMENT ? Match.LATER : Match.NOT_LATER);
   }
 
@@ -37,7 +51,7 @@ public record Packet(
   }
 
   Packet withDscp(int newDscp) {
-    return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, newDscp, part);
+    return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, newDscp, part, syn);
   }
 
   private static boolean fits(int wanted, int actual) {

@@ -19,12 +19,16 @@ public enum Field {
   IP_FRAG(4, 46, 2),
   /** TCP's or UDP's, as {@link #IP_PROTO} says. */
   SRC_PORT(4, 16, 16),
-  DST_PORT(4, 0, 16);
+  DST_PORT(4, 0, 16),
+  /** 1 for a TCP segment with SYN and without ACK. No entry can ask for 0. */
+  TCP_OPENING(4, 61, 1);
 
   public static final int VLAN_PRESENT = 0x1000;
   public static final int ETH_TYPE_IPV4 = 0x0800;
   public static final int IP_PROTO_TCP = 6;
   public static final int IP_PROTO_UDP = 17;
+  public static final int TCP_SYN = 0x02;
+  public static final int TCP_ACK = 0x10;
   public static final int FRAGMENT = 1;
   public static final int LATER = 2;
 

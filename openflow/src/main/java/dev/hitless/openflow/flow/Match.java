@@ -49,6 +49,7 @@ public record Match(Bits values, Bits masks) {
           (value(Field.IP_PROTO) == Field.IP_PROTO_TCP
                   || value(Field.IP_PROTO) == Field.IP_PROTO_UDP)
               && (value(Field.IP_FRAG) & Field.LATER) == 0;
+      case TCP_OPENING -> value(Field.IP_PROTO) == Field.IP_PROTO_TCP && guarantees(Field.SRC_PORT);
     };
   }
 

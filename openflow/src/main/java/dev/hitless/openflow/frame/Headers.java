@@ -22,6 +22,7 @@ public final class Headers {
   private static final int ETH_TYPE_SERVICE_VLAN = 0x88a8;
   private static final int LOWEST_ETH_TYPE = 0x600;
   private static final int NO_ETH_TYPE = 0x5ff;
+  private static final int TCP_FLAGS_AT = 13;
   private static final int OFFSET_BITS = 0x1fff;
 
   private Headers() {}
@@ -105,7 +106,11 @@ public final class Headers {
     if ((fragment & Field.LATER) != 0 || !hasPorts) {
       return headers;
     }
+    boolean opening =
+        protocol == Field.IP_PROTO_TCP
+            && (frame[transport + TCP_FLAGS_AT] & (Field.TCP_SYN | Field.TCP_ACK)) == Field.TCP_SYN;
     return headers
+        .with(Field.TCP_OPENING, opening ? 1 : 0)
         .with(Field.SRC_PORT, read(frame, transport, 2))
         .with(Field.DST_PORT, read(frame, transport + 2, 2));
   }

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
  *
  * @param tracedTables bit <i>t</i> stands for table <i>t</i>
  * @param vlan 0 for an untagged frame
+ * @param syn whether a TCP segment has that flag. It has no other
  */
 public record Probe(
     long id,
@@ -19,7 +20,8 @@ public record Probe(
     int ipDst,
     int ipProto,
     int srcPort,
-    int dstPort) {
+    int dstPort,
+    boolean syn) {
   public static final int TTL = 64;
 
   /** "hitless?" in ASCII. */
@@ -47,6 +49,18 @@ public record Probe(
     }
   }
 
+  public Probe(
+      long id,
+      long tracedTables,
+      int vlan,
+      int ipSrc,
+      int ipDst,
+      int ipProto,
+      int srcPort,
+      int dstPort) {
+    this(id, tracedTables, vlan, ipSrc, ipDst, ipProto, srcPort, dstPort, false);
+  }
+
   public byte[] toFrame() {
     return toFrame(Part.WHOLE);
   }
@@ -66,7 +80,10 @@ public record Probe(
     if (ipProto == Field.IP_PROTO_UDP) {
       frame.putShort((short) IP_PAYLOAD_BYTES);
     } else if (ipProto == Field.IP_PROTO_TCP) {
-      frame.putLong(0).put((byte) (Headers.TCP_BYTES / 4 << 4));
+      frame
+          .putLong(0)
+          .put((byte) (Headers.TCP_BYTES / 4 << 4))
+          .put((byte) (syn ? Field.TCP_SYN : 0));
     }
     frame.position(frame.limit() - MARKER_BYTES).putLong(MAGIC).putLong(id).putLong(tracedTables);
     Checksum.fill(frame.array(), ip);

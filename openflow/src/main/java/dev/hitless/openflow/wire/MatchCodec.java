@@ -5,6 +5,8 @@ import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Match;
 import dev.hitless.openflow.flow.OpenFlowError;
 import io.netty.buffer.ByteBuf;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A match as a list of OXM fields: each a 4-byte header, a value, and perhaps a mask. */
@@ -15,10 +17,19 @@ final class MatchCodec {
   private static final int HAS_MASK = 0x100;
   private static final int UDP_OFFSET = 2;
   private static final Field[] FIELDS = Field.values();
+
+  // TCP's flags are an extension of the Open Networking Foundation's in OpenFlow 1.4.
+  private static final int TCP_FLAGS = 0xffff << 16 | 42 << 9 | HAS_MASK | 8;
+  private static final long ONF_OPENING =
+      0x4f4e4600L << 32 | Field.TCP_SYN << 16 | Field.TCP_SYN | Field.TCP_ACK;
+
+  /** Those that have a header of four bytes. */
+  static final Set<Field> PLAIN_FIELDS = EnumSet.complementOf(EnumSet.of(Field.TCP_OPENING));
+
   private static final @Nullable Field[] BY_NUMBER = new Field[128];
 
   static {
-    for (Field field : FIELDS) {
+    for (Field field : PLAIN_FIELDS) {
       BY_NUMBER[number(field, false)] = field;
       BY_NUMBER[number(field, true)] = field;
     }
@@ -31,7 +42,9 @@ final class MatchCodec {
     boolean udp = match.value(Field.IP_PROTO) == Field.IP_PROTO_UDP;
     for (Field field : FIELDS) {
       long mask = match.mask(field);
-      if (mask != 0) {
+      if (mask != 0 && field == Field.TCP_OPENING) {
+        out.writeInt(TCP_FLAGS).writeLong(ONF_OPENING);
+      } else if (mask != 0) {
         boolean masked = mask != field.fullMask();
         out.writeInt(header(field, udp, masked));
         writeValue(out, field, match.value(field));
@@ -60,6 +73,14 @@ final class MatchCodec {
     Bits masks = Bits.ZERO;
     while (oxms.isReadable()) {
       int header = oxms.readInt();
+      if (header == TCP_FLAGS) {
+        OpenFlowError.BAD_FIELD.unless(oxms.readLong() == ONF_OPENING);
+        OpenFlowError.BAD_PREREQUISITE.unless(
+            new Match(values, masks).guarantees(Field.TCP_OPENING));
+        values = values.with(Field.TCP_OPENING, 1);
+        masks = masks.with(Field.TCP_OPENING, 1);
+        continue;
+      }
       Field field = fieldOf(header, OpenFlowError.BAD_FIELD);
       boolean masked = (header & HAS_MASK) != 0;
       OpenFlowError.BAD_MATCH_LENGTH.unless((header & 0xff) == field.bytes() * (masked ? 2 : 1));
@@ -130,6 +151,7 @@ final class MatchCodec {
       case IP_FRAG -> 26;
       case SRC_PORT -> 13 + (udp ? UDP_OFFSET : 0);
       case DST_PORT -> 14 + (udp ? UDP_OFFSET : 0);
+      case TCP_OPENING -> throw new IllegalArgumentException("TCP's flags are an extension");
     };
   }
 }

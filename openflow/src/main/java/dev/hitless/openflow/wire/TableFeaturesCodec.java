@@ -90,7 +90,7 @@ public final class TableFeaturesCodec {
 
   private static void fields(ByteBuf out, int type, Predicate<Field> listed) {
     int start = Structures.begin(out, type);
-    for (Field field : Field.values()) {
+    for (Field field : MatchCodec.PLAIN_FIELDS) {
       if (listed.test(field)) {
         boolean masked = type == MATCH && field.maskable();
         out.writeInt(MatchCodec.header(field, false, masked));
