@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,19 +122,18 @@ final class DriftWatch {
     unmended.clear();
   }
 
-  /** The entries of a link that the survey closes need not come back. */
-  void surveyed(List<Integer> linkPorts) {
+  /** The entries of a link that the survey has closed need not come back. */
+  void surveyed(Predicate<Integer> closed) {
     unmended
         .entrySet()
-        .removeIf(
-            each -> !strays.containsKey(each.getKey()) && isClosed(each.getValue(), linkPorts));
+        .removeIf(each -> !strays.containsKey(each.getKey()) && isClosed(each.getValue(), closed));
   }
 
-  private static boolean isClosed(Wrong wrong, List<Integer> linkPorts) {
+  private static boolean isClosed(Wrong wrong, Predicate<Integer> closed) {
     Flow right = wrong.right();
     return right != null
         && wrong.tenant() == 0
-        && Flows.linkPortOf(right).filter(port -> !linkPorts.contains(port)).isPresent();
+        && Flows.linkPortOf(right).filter(closed).isPresent();
   }
 
   void endExcuses() {

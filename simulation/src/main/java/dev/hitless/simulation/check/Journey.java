@@ -46,7 +46,7 @@ public final class Journey {
       if (action instanceof Action.Output to) {
         Check.NO_COMMITTED_FLOW_REMOVED.require(
             tenant.on(on).isExcused()
-                || !tenant.isNeeded(version)
+                || !tenant.isNeeded(version, on)
                 || tenant.on(on).mayLack(version)
                 || referee.mayBeClosed(on, packet.inPort())
                 || referee.mayBeClosed(on, to.port()),

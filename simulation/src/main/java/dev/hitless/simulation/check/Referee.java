@@ -8,6 +8,7 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
@@ -326,11 +327,12 @@ public final class Referee implements Observer {
     fence.answered(on, order, report, decidedMicros);
     collections.answered(on);
     if (report.hasSurveyed()) {
-      driftOn(on).surveyed(order.getSurvey().getLinkPortsList());
+      List<Integer> linkPorts = order.getSurvey().getLinkPortsList();
+      driftOn(on).surveyed(port -> !linkPorts.contains(port) && !links.isOpen(new Port(on, port)));
     }
     driftOn(on).answered(report, decidedMicros);
     rest.answered(on, order, report);
-    restores.answered(order, report);
+    restores.answered(on, order, report);
     if (report.hasSurveyed() && hasOneHistory()) {
       links.surveyed(on, order.getSurvey().getRevision());
       links.judge(ledger());

@@ -51,6 +51,8 @@ public final class RestoreWatch {
   private final Map<TenantId, TenantWatch> tenants;
   private final Map<TenantNumber, TenantWatch> lostNumbers = new HashMap<>();
   private final Set<Port> closedInLostHistory = new HashSet<>();
+  private final Set<TenantWatch> declined = new HashSet<>();
+  private final Set<SwitchId> declining = new HashSet<>();
   private List<SwitchId> leftOutBefore = List.of();
   private boolean wentBack;
   private boolean held;
@@ -141,6 +143,8 @@ public final class RestoreWatch {
     if (held && !now.quarantines().isHeld()) {
       held = false;
       closedInLostHistory.clear();
+      declined.clear();
+      declining.clear();
       tenants.values().forEach(tenant -> tenant.history().noteRestored());
       tenants.values().forEach(tenant -> tenant.slices().forEach(SliceWatch::noteRestored));
     }
@@ -179,14 +183,19 @@ public final class RestoreWatch {
     return reached;
   }
 
-  /** A tenant for which a switch has no room, or no free attachment, may lose packets. */
-  void answered(Order order, Report report) {
+  /**
+   * A tenant for which a switch has no room, or no free attachment, may lose packets on the
+   * switches that have declined a write, where it may be what is in the way.
+   */
+  void answered(SwitchId on, Order order, Report report) {
     Declined.Cause cause = report.getDeclined().getCause();
     if (held && (cause == Declined.Cause.FULL || cause == Declined.Cause.ATTACHMENT_IN_USE)) {
       ledger
           .ledger()
           .tenant(new TenantNumber(order.getWrite().getTenant()))
-          .ifPresent(tenant -> watch(tenant).giveUpOldVersions());
+          .ifPresent(tenant -> declined.add(watch(tenant)));
+      declining.add(on);
+      declined.forEach(tenant -> declining.forEach(tenant::giveUpOldVersionsOn));
     }
   }
 

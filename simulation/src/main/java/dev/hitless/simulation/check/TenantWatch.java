@@ -22,7 +22,7 @@ final class TenantWatch {
   private final Engine engine;
   private final TenantHistory history;
   private final long graceMicros;
-  private int neededAbove;
+  private final Map<SwitchId, Integer> neededAbove = new TreeMap<>();
   private final Map<SwitchId, SliceWatch> slices = new TreeMap<>();
   private final Set<Long> everStamped = new TreeSet<>();
 
@@ -54,25 +54,30 @@ final class TenantWatch {
     engine.note(id, () -> "now holds " + slice);
     slice.requireStampInOrder();
     for (long source : everStamped) {
-      slice.requireWhole(source, isNeeded((int) source));
+      slice.requireWhole(source, isNeeded((int) source, id));
     }
     int stamp = slice.holding().stamp();
     if (stamp > 0 && (stamp <= history.latest() || history.isLost(stamp))) {
       long source = slice.holding().source();
       everStamped.add(source);
-      slices().forEach(each -> each.requireWhole(source, isNeeded(stamp)));
+      slices.forEach((on, each) -> each.requireWhole(source, isNeeded(stamp, on)));
     }
   }
 
   /** A restore may drop the packets of the versions from before it. */
   void giveUpOldVersions() {
-    neededAbove = Math.max(neededAbove, history.highestBeforeRestore());
+    slices.keySet().forEach(this::giveUpOldVersionsOn);
+  }
+
+  void giveUpOldVersionsOn(SwitchId id) {
+    neededAbove.merge(id, history.highestBeforeRestore(), Math::max);
   }
 
   /** Whether an edge stamps that version, or did within the grace period. */
-  boolean isNeeded(int version) {
+  boolean isNeeded(int version, SwitchId on) {
+    int above = neededAbove.getOrDefault(on, 0);
     for (SliceWatch slice : slices.values()) {
-      if (version > neededAbove && slice.stampedSince(version, engine.nowMicros() - graceMicros)) {
+      if (version > above && slice.stampedSince(version, engine.nowMicros() - graceMicros)) {
         return true;
       }
     }
