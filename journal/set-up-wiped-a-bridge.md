@@ -14,3 +14,6 @@ It no longer advises moving flows to later tables, which no packet reaches.
 `ovs-vsctl` lines, and exits 0 for the warning.
 
 **Cost.** Those tables are empty between two commands, and meters have to be added by hand.
+
+**A hole, found by a tester.** With 1,000 groups the dump has several headings, so no group was put back, and then no flow. A flow of the agent's tables that
+named a later table in an action was put back. Both patterns are mended, and the test has both cases.

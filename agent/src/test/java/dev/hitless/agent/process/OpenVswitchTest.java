@@ -738,7 +738,17 @@ class OpenVswitchTest {
   @Test
   void theDocumentedSetUpKeepsTheFlowsInOtherTables() throws Exception {
     ovs.vsctl("set-controller", PrivateOvs.BRIDGE, "unix:" + folder.resolve("former"));
+    // Their dump has several parts, each with a heading.
+    Path groups = folder.resolve("groups");
+    Files.write(
+        groups,
+        IntStream.rangeClosed(1, 1_000)
+            .mapToObj("group_id=%d,type=all,bucket=output:1,bucket=output:2"::formatted)
+            .toList());
+    ofctl("add-groups", groups.toString());
     ofctl("add-flow", "table=20,in_port=1,actions=output:2");
+    ofctl("add-flow", "table=21,cookie=5,actions=group:1000");
+    ofctl("add-flow", "table=0,ip,actions=ct(table=20,zone=1)");
     String page = Files.readString(Path.of("../docs/agent.md"));
     String commands = page.substring(page.indexOf("2. Set the bridge up")).split("```", 3)[1];
     var shell =
@@ -752,6 +762,8 @@ class OpenVswitchTest {
 
     assertThat(ovs.vsctl("get-controller", PrivateOvs.BRIDGE)).isBlank();
     assertThat(ofctl("dump-flows", "table=20")).contains("output:2");
+    assertThat(ofctl("dump-flows", "table=21")).contains("group:1000");
+    assertThat(ofctl("dump-flows", "table=0")).doesNotContain("ct(");
   }
 
   @Test
