@@ -135,6 +135,7 @@ a commit of this repository. Read the first two entries first.
 - [A reinstated certificate was revoked again](reinstated-and-revoked-again.md)
 - [The first admin token's commits outlived it, and alarms showed another tenant's rules (A11)](first-admin-token-and-alarms.md)
 - [An operator could erase the audit trail, and it had gaps (A10, K28)](audit-trail-erased.md)
+- [Cancelling nothing erased the audit trail, and long entries hid others](idle-cancellations.md)
 - [A crash lost the last commits from the audit trail (K28)](commits-missing-from-the-audit-trail.md)
 - [A renewal dropped a controller's host names (K29)](renewal-dropped-host-names.md)
 - [An agent's certificate ended with no warning (K15)](agent-certificate-ended.md)

@@ -25,7 +25,7 @@ import java.util.Set;
 /** Audit entries on disk, a line of JSON each. A full file is set aside, and a few are kept. */
 final class AuditFile {
   private static final int KEPT_FILES = 8;
-  private static final int TAIL_BYTES_PER_ENTRY = 2_500;
+  private static final int TAIL_BYTES_PER_ENTRY = 300;
   private static final JsonFormat.Printer PRINTER =
       JsonFormat.printer().omittingInsignificantWhitespace();
 
@@ -103,28 +103,34 @@ final class AuditFile {
     var entries = new ArrayList<AuditEntry>();
     for (int age = 0; age < KEPT_FILES && entries.size() < limit; age++) {
       if (Files.exists(aged(age))) {
-        for (String line : lastLines(aged(age), limit - entries.size()).reversed()) {
-          parse(line).ifPresent(entries::add);
-        }
+        entries.addAll(lastEntries(aged(age), limit - entries.size()).reversed());
       }
     }
     return entries;
   }
 
-  private static ArrayDeque<String> lastLines(Path file, int count) throws IOException {
-    var lines = new ArrayDeque<String>();
+  /** Fewer only if the file has no more. */
+  private static ArrayDeque<AuditEntry> lastEntries(Path file, int count) throws IOException {
+    var entries = new ArrayDeque<AuditEntry>();
     try (var channel = FileChannel.open(file)) {
-      channel.position(Math.max(0, channel.size() - (long) count * TAIL_BYTES_PER_ENTRY));
-      var reader =
-          new BufferedReader(new InputStreamReader(Channels.newInputStream(channel), UTF_8));
-      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        lines.add(line);
-        if (lines.size() > count) {
-          lines.remove();
+      long start = channel.size();
+      for (long tail = (long) count * TAIL_BYTES_PER_ENTRY;
+          start > 0 && entries.size() < count;
+          tail *= 2) {
+        start = Math.max(0, channel.size() - tail);
+        entries.clear();
+        var reader =
+            new BufferedReader(
+                new InputStreamReader(Channels.newInputStream(channel.position(start)), UTF_8));
+        for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+          parse(line).ifPresent(entries::add);
+          if (entries.size() > count) {
+            entries.remove();
+          }
         }
       }
     }
-    return lines;
+    return entries;
   }
 
   /** Empty for a line that a crash, or the place where reading began, has cut short. */

@@ -180,7 +180,7 @@ public final class Gateway {
     } else if (request instanceof CommitRequest commit && commit.getValidateOnly()) {
       audit.attempted(
           entry.setDetail(answer instanceof Problem ? "dry run: " + entry.getDetail() : "dry run"));
-    } else if (answer instanceof Problem problem && changedNothing(problem)) {
+    } else if (changedNothing(answer)) {
       audit.attempted(entry);
     } else if (answer instanceof Problem) {
       audit.changed(entry);
@@ -189,8 +189,17 @@ public final class Gateway {
     }
   }
 
-  private static boolean changedNothing(Problem problem) {
-    return problem.getReason() != Reason.UNKNOWN && problem.getReason() != Reason.UNAUTHENTICATED;
+  private static boolean changedNothing(Message answer) {
+    return switch (answer) {
+      case Problem problem ->
+          problem.getReason() != Reason.UNKNOWN && problem.getReason() != Reason.UNAUTHENTICATED;
+      case Cancellation one ->
+          one.getResult() == Cancellation.Result.ALREADY_COMMITTED
+              || one.getResult() == Cancellation.Result.ALREADY_REFUSED;
+      case Cancellations many ->
+          many.getCancellationsList().stream().allMatch(Gateway::changedNothing);
+      default -> false;
+    };
   }
 
   /** How long a call may wait before the core has it. */

@@ -41,6 +41,21 @@ class AuditFileTest {
     assertThat(restarted.latest(9)).map(AuditEntry::getSubject).containsExactly("after", "before");
   }
 
+  @Test
+  void longEntriesHideNoOthers() throws Exception {
+    var file = new AuditFile(folder.resolve("trail"), 1 << 20);
+    file.append(entry("first"));
+    for (int i = 0; i < 8; i++) {
+      file.append(entry("<".repeat(1_000)));
+    }
+
+    assertThat(file.latest(9))
+        .hasSize(9)
+        .last()
+        .extracting(AuditEntry::getSubject)
+        .isEqualTo("first");
+  }
+
   static Stream<byte[]> soundLine() {
     return Stream.of(
         "{\"timeMs\":\"1800000000000\",\"actor\":\"admin\",\"other\":[1e3,{}]}\n"

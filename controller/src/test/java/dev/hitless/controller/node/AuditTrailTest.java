@@ -55,6 +55,18 @@ class AuditTrailTest {
   }
 
   @Test
+  void aCancellationThatCancelsNothingSharesNoFileWithTheCommits() throws IOException {
+    Rest operator = admin.as(cluster.issueToken("bo", "OPERATOR", "idle-*"));
+    operator.commit("idle-1", "{'requestId': 'too-late'}").ok();
+    operator.send("POST", "/v1/queue/cancel", "{'tenant': 'idle-nobody'}").ok();
+    operator.send("POST", "/v1/tenants/idle-1/commits/too-late/cancel", "{}").ok();
+    assertThat(admin.get("/v1/audit").text()).contains("idle-nobody", "ALREADY_COMMITTED");
+
+    assertThat(Files.readString(files.resolve("changes.jsonl")))
+        .doesNotContain("idle-nobody", "ALREADY_COMMITTED");
+  }
+
+  @Test
   void anAdministratorsEntryIsWrittenBeforeItsAnswer() throws IOException {
     for (int i = 0; i < 5; i++) {
       cluster.issueToken("prompt-" + i, "VIEWER");
