@@ -192,6 +192,7 @@ a commit of this repository. Read the first two entries first.
 - [A revocation was collected beside an edge that had been replaced](replaced-edge.md)
 - [The plan of a restore showed no loss, though a switch's removal was lost](plan-hid-a-lost-removal.md)
 - [A restore elected nobody if every controller still had `--join`](restore-of-joiners.md)
+- [The gate took its voters from a lone backup](voters-of-a-lone-backup.md)
 - [At level 5 an agent of the release before ousts the serving one (T1)](older-agent-ousts.md)
 - [Two releases had one version](one-version-for-two-releases.md)
 - [A large rollback was undone because its agent was busy with it](rollback-and-a-busy-agent.md)

@@ -15,4 +15,4 @@ In the tester's case the two running controllers go on at the acknowledged versi
 **What it cost.** A restore waits until every member that answers is restored or empty, as the runbook always asked. No format changes.
 
 **A second reader** tried on real processes to make an honest restore wait. Three restored members passed the gate, and so did one that had run since, one that was empty and one that was restored again.
-By reading, a member that heard the backup at its gate goes by that backup's voters until it starts again, so after emptying the one, restart any that still wait.
+By reading, a member that heard the backup at its gate went by that backup's voters until it started again, which [is fixed](voters-of-a-lone-backup.md).

@@ -11,4 +11,4 @@
 **The test.** `ControllerCommandTest.aControllerThatWaitsToBeAddedIsNotFilledFromABackup`, which failed without it. It cost one more step in the runbook.
 
 **A second reader** ran the case again: `--restore-from` failed with "every controller of a restored cluster is a founder. Take join out of its settings first".
-By reading, a controller that is filled without the flag and then started with it is not caught.
+By reading, a controller that is filled without the flag and then started with it was not caught, which [is fixed](voters-of-a-lone-backup.md).

@@ -110,6 +110,11 @@ public record StartGate(
         : next;
   }
 
+  /** Whether it is of a member that was filled from a backup, and so counts as absent. */
+  public static boolean isLoneBackup(Answer answer, List<Answer> all) {
+    return isFreshBackup(answer) && all.stream().anyMatch(each -> isOverruledByABackup(each, all));
+  }
+
   private static boolean isOverruledByABackup(Answer answer, List<Answer> all) {
     return !isFreshBackup(answer)
         && !answer.log().equals(LogPosition.EMPTY)

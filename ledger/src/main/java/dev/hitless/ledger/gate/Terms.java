@@ -26,7 +26,7 @@ public final class Terms {
   }
 
   /** No election has such a term, so a log that ends in it is a backup that has not yet run. */
-  static boolean isFirstOfAnEra(long term) {
+  public static boolean isFirstOfAnEra(long term) {
     return term > 0 && (term & CLOCK_MASK) == 0;
   }
 

@@ -17,7 +17,8 @@ final class Forks {
   private Forks() {}
 
   /** What a start has to wait for, if electing the best log would erase a majority's entries. */
-  static Optional<String> among(List<RollCallAnswer> answers) {
+  static Optional<String> among(List<RollCallAnswer> heard) {
+    List<RollCallAnswer> answers = RollCall.withoutLoneBackups(heard);
     if (answers.stream().anyMatch(RollCallAnswer::getOverridden)) {
       return Optional.empty();
     }

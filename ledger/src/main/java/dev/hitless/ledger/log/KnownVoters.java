@@ -3,6 +3,7 @@ package dev.hitless.ledger.log;
 import static java.util.Comparator.comparing;
 
 import dev.hitless.ledger.gate.LogPosition;
+import dev.hitless.ledger.gate.Terms;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
 import java.util.HashSet;
@@ -16,7 +17,7 @@ import java.util.Set;
  */
 final class KnownVoters {
   private final List<Member> named;
-  private RollCallAnswer best = RollCallAnswer.newBuilder().setLastIndex(-2).build();
+  private RollCallAnswer remembered = RollCallAnswer.newBuilder().setLastIndex(-2).build();
   private List<MemberAddress> doubted = List.of();
 
   /** Takes the members that this one was started with. */
@@ -26,11 +27,15 @@ final class KnownVoters {
 
   /** The answers to one roll call, this member's among them, each with the voters to go by. */
   List<RollCallAnswer> correct(List<RollCallAnswer> answers) {
-    RollCallAnswer bestNow = answers.stream().max(comparing(KnownVoters::log)).orElseThrow();
-    if (log(bestNow).isAtLeast(log(best))) {
-      best = bestNow;
+    List<RollCallAnswer> counted = RollCall.withoutLoneBackups(answers);
+    RollCallAnswer bestNow = counted.stream().max(comparing(KnownVoters::log)).orElseThrow();
+    RollCallAnswer best = log(bestNow).isAtLeast(log(remembered)) ? bestNow : remembered;
+    // A backup names no voters. Its holder gives those that it was started with, and may be
+    // emptied.
+    if (!Terms.isFirstOfAnEra(best.getLastTerm())) {
+      remembered = best;
     }
-    doubted = silentButMayVote(answers);
+    doubted = silentButMayVote(best, counted);
     return answers.stream()
         .map(
             answer ->
@@ -54,7 +59,7 @@ final class KnownVoters {
    * as removed, or not at all. A lone voter must hear from all of them. Beside more voters it takes
    * two to hide a commit.
    */
-  private List<MemberAddress> silentButMayVote(List<RollCallAnswer> answers) {
+  private List<MemberAddress> silentButMayVote(RollCallAnswer best, List<RollCallAnswer> answers) {
     if (answers.stream().anyMatch(KnownVoters::settlesIt)) {
       return List.of();
     }

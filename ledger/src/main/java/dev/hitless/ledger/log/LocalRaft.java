@@ -1,6 +1,7 @@
 package dev.hitless.ledger.log;
 
 import dev.hitless.ledger.gate.LogPosition;
+import dev.hitless.ledger.gate.Terms;
 import dev.hitless.wire.replication.Parcel;
 import dev.hitless.wire.replication.TermRun;
 import java.io.IOException;
@@ -91,6 +92,14 @@ final class LocalRaft {
   LogPosition lastPosition() {
     LogPosition loaded = lastLoadedPosition();
     return loaded.index() < received.index() ? received : loaded;
+  }
+
+  /**
+   * Whether it was filled from a backup, and has not run. A snapshot that is sent names members.
+   */
+  boolean holdsOnlyABackup() {
+    return Terms.isFirstOfAnEra(lastPosition().term())
+        && division.getRaftConf().getLogEntryIndex() < 0;
   }
 
   /** Newest first, as far back as the log goes. */

@@ -19,14 +19,16 @@ final class NewcomerCheck {
 
   private static final Duration PAUSE = Duration.ofMillis(100);
 
+  private final LocalRaft raft;
   private final String name;
   private final Transport transport;
   private final long token = ThreadLocalRandom.current().nextLong();
   private final OtherPorts ports;
 
-  NewcomerCheck(String name, Transport transport, OtherPorts ports) {
+  NewcomerCheck(LocalRaft raft, Transport transport, OtherPorts ports) {
     this.ports = ports;
-    this.name = name;
+    this.raft = raft;
+    name = raft.name();
     this.transport = transport;
     transport.serve(
         Calls.CHECK_ADDRESSES, check -> CompletableFuture.completedFuture(answer(check)));
@@ -34,7 +36,10 @@ final class NewcomerCheck {
 
   private AddressCheckAnswer answer(AddressCheck check) {
     var answer = AddressCheckAnswer.newBuilder().setName(name).setToken(token);
-    if (check.getName().equals(name) && check.getBegins()) {
+    if (raft.holdsOnlyABackup()) {
+      answer.setRefusal(
+          "it was filled from a backup. Empty its folder, and start it as a joining member");
+    } else if (check.getName().equals(name) && check.getBegins()) {
       ports.open(token).ifPresent(answer::setRefusal);
     } else if (check.getName().equals(name)) {
       ports.close();

@@ -89,7 +89,7 @@ final class Replication {
     doorkeeper = new Doorkeeper(raft, folder, standing, candidacy, receiver, alarm);
     syncTimer = new SyncTimer(raft);
     handover = new Handover(raft, rollCall, standing, settings.tuning());
-    var newcomerCheck = new NewcomerCheck(name, transport, otherPorts);
+    var newcomerCheck = new NewcomerCheck(raft, transport, otherPorts);
     membership = new Membership(raft, rollCall, handover, transport, newcomerCheck);
   }
 
@@ -113,6 +113,7 @@ final class Replication {
       throw abandon(alarm.describeDisk(e), e);
     }
     refuseOutgrownDisk();
+    refuseJoiningBackup();
     var proposer = new Proposer(packer, standing, raft, transport);
     doorkeeper.serveOn(transport);
     try {
@@ -172,6 +173,18 @@ final class Replication {
           the disk in %s says that %s is the only voter, but its members are given as %s. If the \
           cluster has more voters by now, this disk is old: move it aside. If not, give only %2$s and its listeners as members."""
               .formatted(settings.directory(), settings.name(), named),
+          null);
+    }
+  }
+
+  /** It would be no voter, so empty disks beside it would found a cluster without the backup. */
+  private void refuseJoiningBackup() throws LogFailure {
+    if (settings.joining() && raft.holdsOnlyABackup()) {
+      throw abandon(
+          """
+          %s was filled from a backup, which only a founder may be. To restore the cluster, take \
+          join out of the settings. To join a running one, empty that folder."""
+              .formatted(settings.directory()),
           null);
     }
   }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.hitless.ledger.gate.Answer;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Phase;
+import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.Voters;
 import dev.hitless.ledger.log.transport.Transport;
 import dev.hitless.policy.ClusterId;
@@ -95,6 +96,11 @@ final class RollCall {
         new LogPosition(wire.getLastTerm(), wire.getLastIndex()),
         new Voters(names(wire.getVotersList()), names(wire.getOutgoingVotersList())),
         wire.getOverridden());
+  }
+
+  static List<RollCallAnswer> withoutLoneBackups(List<RollCallAnswer> answers) {
+    List<Answer> all = answers.stream().map(RollCall::forGate).toList();
+    return answers.stream().filter(each -> !StartGate.isLoneBackup(forGate(each), all)).toList();
   }
 
   /**

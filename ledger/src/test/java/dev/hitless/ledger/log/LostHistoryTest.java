@@ -1,9 +1,13 @@
 package dev.hitless.ledger.log;
 
 import static dev.hitless.ledger.log.Cluster.eventually;
+import static dev.hitless.ledger.log.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hitless.ledger.gate.Phase;
+import dev.hitless.ledger.gate.Terms;
+import dev.hitless.wire.replication.RollCallAnswer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -103,6 +107,88 @@ class LostHistoryTest {
       cluster.crash("c");
       cluster.emptyDisk("c");
       assertThat(cluster.start("c").awaitCaughtUp().read()).containsExactly("early", "kept");
+    }
+  }
+
+  /** A backup names no voters, so its holder's list stands in. Here that lacks the dead c. */
+  @Test
+  void theListOfALoneBackupIsNotTakenForTheVoters() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Path backup = root.resolve("backup");
+      commit(cluster, "early");
+      cluster.node("a").log.backUp(backup).join();
+      cluster.crash("a");
+      cluster.copyDisk("a");
+      cluster.start("a").awaitCaughtUp();
+      cluster.crash("b");
+      commit(cluster, "kept");
+      List.of("a", "c").forEach(cluster::crash);
+      cluster.rollBackDisk("a");
+
+      ReplicatedLog.seed(backup, cluster.disk("d"), _ -> {});
+      cluster.start("d", List.of("a", "b", "d"), false);
+      cluster.laterMembers = List.of("d");
+      List<Node> behind = List.of(cluster.start("a"), cluster.start("b"));
+      for (Node node : behind) {
+        eventually("d is heard", () -> node.log.status().waitingFor().contains("backup"));
+      }
+      cluster.crash("d");
+      cluster.emptyDisk("d");
+      cluster.start("d");
+
+      staysTrue("they wait", () -> behind.stream().allMatch(node -> node.phase() == Phase.SHUT));
+      assertThat(cluster.start("c").awaitCaughtUp().read()).containsExactly("early", "kept");
+    }
+  }
+
+  @Test
+  void aLoneBackupDoesNotHideThatThereAreTwoHistories() {
+    var newer =
+        RollCallAnswer.newBuilder()
+            .setPhase(RollCallAnswer.GatePhase.SHUT)
+            .setLastTerm(2)
+            .setLastIndex(9);
+    ALL.forEach(name -> newer.addVotersBuilder().setName(name));
+    var wrong = newer.clone().setName("c").setLastTerm(5_000);
+    wrong.addTermsBuilder().setTerm(5_000).setFirstIndex(6);
+    var backup = newer.clone().setName("d").setLastTerm(Terms.firstOfNextEra(2));
+
+    assertThat(
+            Forks.among(
+                List.of(
+                    newer.setName("a").build(),
+                    newer.setName("b").build(),
+                    wrong.build(),
+                    backup.build())))
+        .hasValueSatisfying(why -> assertThat(why).contains("a, b have entries"));
+  }
+
+  /** It would be no voter, so empty disks beside it would found a cluster without the backup. */
+  @Test
+  void aMemberThatIsFilledFromABackupDoesNotStartAsANewcomer() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Path backup = root.resolve("backup");
+      cluster.node("a").log.backUp(backup).join();
+      ReplicatedLog.seed(backup, cluster.disk("d"), _ -> {});
+
+      assertThatThrownBy(() -> cluster.start("d")).hasMessageContaining("filled from a backup");
+    }
+  }
+
+  @Test
+  void aNewcomerThatIsFilledFromABackupIsNotAdded() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Path backup = root.resolve("backup");
+      cluster.node("a").log.backUp(backup).join();
+      ReplicatedLog.seed(backup, cluster.disk("d"), _ -> {});
+      cluster.start("d", ALL, false);
+
+      assertThat(cluster.node("a").log.add(cluster.newcomer("d"), true))
+          .failsWithin(Cluster.PATIENCE)
+          .withThrowableThat()
+          .withMessageContaining("filled from a backup");
+
+      assertThat(cluster.node("a").log.status().listeners()).isEmpty();
     }
   }
 
