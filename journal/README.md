@@ -193,6 +193,7 @@ a commit of this repository. Read the first two entries first.
 - [The plan of a restore showed no loss, though a switch's removal was lost](plan-hid-a-lost-removal.md)
 - [A restore elected nobody if every controller still had `--join`](restore-of-joiners.md)
 - [The gate took its voters from a lone backup](voters-of-a-lone-backup.md)
+- [A restore lowered the format level, and opened closed links](restore-lowered-the-level.md)
 - [At level 5 an agent of the release before ousts the serving one (T1)](older-agent-ousts.md)
 - [Two releases had one version](one-version-for-two-releases.md)
 - [A large rollback was undone because its agent was busy with it](rollback-and-a-busy-agent.md)

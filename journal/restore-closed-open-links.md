@@ -8,7 +8,7 @@
 
 **Fix.** `Acceptance` has the record trust such a switch again if its links are in fact still open: each neighbour's hello says so, and this controller has not surveyed that neighbour since. Trusting it then
 lets no packet get where it couldn't already. If a neighbour has closed its link, the switch stays distrusted until it is reconciled, as before. The same hellos now also keep a link closed that the
-lost history had closed, as [an eviction](in-the-way-of-other-commits.md) does. Both begin with format level 5.
+lost history had closed, as [an eviction](in-the-way-of-other-commits.md) does. The first begins with format level 5.
 
 **What was turned down.** To trust it again if nothing was committed since its quarantine. That would open links that are closed, and a neighbour may have been written meanwhile for a commit or an abort
 that was recorded before the quarantine.
@@ -20,4 +20,4 @@ that was recorded before the quarantine.
 **Limit.** Another controller may have surveyed a neighbour in the moment before it learned of the hold. The restore then opens that link again.
 
 **A second reader** evicted an Open vSwitch that held a refused commit, went back to disks from before the eviction, brought its agent back and confirmed the restore, once. No probe met the refused rule, and none was lost
-on another path. By the code, the level that counts is the restored ledger's, so a backup from level 4 opens such a link at once. That was not tried.
+on another path. By the code, the level that counts is the restored ledger's, so a backup from level 4 opened such a link at once. That [is fixed](restore-lowered-the-level.md).

@@ -279,8 +279,16 @@ public final class Controller {
 
   /** The switches of the fabric that a restore would have to go on without. */
   public List<SwitchId> unheardSwitches() {
-    return new Acceptance(ledger(), switches.hellos(), switches::isUnsurveyed, restoreMargin)
-        .unheard();
+    return acceptance().unheard();
+  }
+
+  /** Whether a switch shows that the format level had been raised, which this ledger lacks. */
+  public boolean hasLostLevel() {
+    return acceptance().hasLostLevel();
+  }
+
+  private Acceptance acceptance() {
+    return new Acceptance(ledger(), switches.hellos(), switches::isUnsurveyed, restoreMargin);
   }
 
   /** The switches that may have seen commits which this controller's ledger started without. */

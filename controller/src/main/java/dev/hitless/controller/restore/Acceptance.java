@@ -45,6 +45,10 @@ public final class Acceptance {
 
   private static final int MAX_NAMED = 20;
 
+  /** Why a ledger that {@link #hasLostLevel} is not accepted. */
+  public static final String LEVEL_IS_LOST =
+      "This ledger is from before the format level was raised, and the switches are not. Raise it again before you confirm: hitless cluster raise-level";
+
   /** What to do with an operator's confirmation. */
   public sealed interface Decision {}
 
@@ -145,11 +149,24 @@ public final class Acceptance {
   }
 
   /**
+   * At the lower level the agents would not be asked for lost revocations, and the release before
+   * would be let onto tables that it takes for damaged.
+   */
+  public boolean hasLostLevel() {
+    return Stream.concat(
+            hellos.values().stream().map(Hello::getMark),
+            ledger.quarantines().current().values().stream().map(Quarantine::getMark))
+        .anyMatch(ledger::isOfALostLevel);
+  }
+
+  /**
    * Takes the names of the switches that the operator agrees to go on without, and a random number.
    */
   public Decision decide(List<String> names, long random) {
     if (!ledger.quarantines().isHeld()) {
       return new Refuse("the cluster is not held, so there is no restore to confirm");
+    } else if (hasLostLevel()) {
+      return new Refuse(LEVEL_IS_LOST);
     }
     Set<SwitchId> without = names.stream().map(SwitchId::new).collect(Collectors.toSet());
     boolean restoring = ledger.quarantines().isRestoring();
@@ -211,7 +228,8 @@ public final class Acceptance {
    */
   private boolean isStillLinked(Quarantine quarantine, List<String> without) {
     var id = new SwitchId(quarantine.getSwitch());
-    return quarantine.getReason() == Quarantine.Reason.UNKNOWN_MARK
+    return ledger.ownership().level() >= FormatLevel.SECOND_RELEASE
+        && quarantine.getReason() == Quarantine.Reason.UNKNOWN_MARK
         && ledger.distrusts(id)
         && !ledger.cutOffs().contains(id)
         && isAsItSaid(id)
@@ -223,9 +241,7 @@ public final class Acceptance {
 
   /** Whether its links are still as its hello says. A restore under way surveys by itself. */
   private boolean isAsItSaid(SwitchId id) {
-    return ledger.ownership().level() >= FormatLevel.SECOND_RELEASE
-        && !ledger.quarantines().isRestoring()
-        && isUnsurveyed.test(id);
+    return !ledger.quarantines().isRestoring() && isUnsurveyed.test(id);
   }
 
   /** Blank tables have no mark, and have closed nothing. */

@@ -1,6 +1,7 @@
 package dev.hitless.controller.service;
 
 import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.link.AgentLink;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Ownership;
@@ -26,9 +27,11 @@ record LevelRaise(Parts parts) {
         .filter(id -> map.supportedBy(id) < level)
         .forEach(id -> older.add(id.value()));
     Set<SwitchId> evicted = parts.desk().read(Ledger::evicted);
+    // An absent agent was found to understand it when it was raised the first time.
+    int ofAbsent = parts.desk().peek(Controller::hasLostLevel) ? FormatLevel.SECOND_RELEASE : 0;
     for (Fabric.Switch each : parts.desk().read(Ledger::fabric).switches()) {
       if (!evicted.contains(each.id())
-          && parts.agents().find(each.id()).map(AgentLink::level).orElse(0) < level) {
+          && parts.agents().find(each.id()).map(AgentLink::level).orElse(ofAbsent) < level) {
         older.add("the agent of " + each.id());
       }
     }

@@ -83,10 +83,9 @@ final class QuarantineCalls {
   }
 
   private static Restriction restriction(Enum<?> cause, String message, long timeMs) {
-    return Restriction.newBuilder()
-        .setCause(cause.name())
-        .setMessage(message)
-        .setSince(Timestamps.fromMillis(timeMs))
+    var restriction = Restriction.newBuilder().setCause(cause.name()).setMessage(message);
+    // All founders of a restored cluster make the same hold, so it has none's time.
+    return (timeMs == 0 ? restriction : restriction.setSince(Timestamps.fromMillis(timeMs)))
         .build();
   }
 }

@@ -6,6 +6,7 @@ import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.AgentLink;
+import dev.hitless.controller.restore.Acceptance;
 import dev.hitless.ledger.log.BackupRefused;
 import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.ledger.state.Ledger;
@@ -252,6 +253,9 @@ public final class Restoration {
         new SliceComparison(Paging.tenantsAfter(parts.desk(), Optional.empty()), shardCount);
     var plan = RestorePlan.newBuilder().addWarnings(REVOCATIONS_RETURN);
     parts.desk().read(Restoration::lostRecords).ifPresent(plan::addWarnings);
+    if (parts.desk().peek(Controller::hasLostLevel)) {
+      plan.addWarnings(Acceptance.LEVEL_IS_LOST);
+    }
     for (Fabric.Switch each : fabric.switches()) {
       Echoed echoed = unheard.contains(each.id()) ? null : echoes.get(each.id());
       Optional<SwitchRewrite> rewrite =

@@ -6,6 +6,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -73,6 +74,21 @@ class RestoredLinksTest extends ThreeSwitches {
     confirm();
 
     assertThat(bench.ledger().distrusts(CORE)).isTrue();
+  }
+
+  @Test
+  void norDoesItAtTheFirstLevel() {
+    var first =
+        new RestoredLinksTest() {
+          @Override
+          int level() {
+            return FormatLevel.FIRST_RELEASE;
+          }
+        };
+    first.createTenant();
+    first.startWithoutAgents();
+
+    first.aRestoreOpensNoLinkThatTheLostHistoryHasClosed();
   }
 
   private void confirm() {

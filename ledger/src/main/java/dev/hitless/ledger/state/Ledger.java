@@ -368,6 +368,14 @@ public final class Ledger {
         && !administration.evicted().contains(shownBy);
   }
 
+  /** Whether its seal shows that a history which this ledger has lost had raised the level. */
+  public boolean isOfALostLevel(Mark mark) {
+    return !sealsMarks()
+        && mark.getSeal() != 0
+        && mark.getSeal() == sealOf(mark)
+        && !quarantines().isGivenUp(mark);
+  }
+
   private boolean sealsMarks() {
     return ownership.level() >= FormatLevel.SECOND_RELEASE;
   }
