@@ -187,6 +187,7 @@ a commit of this repository. Read the first two entries first.
 - [A starved leader compared its disk with stale heartbeats](compared-with-stale-heartbeats.md)
 - [One disk of a wrong start erased the newer disks of two](wrong-start-erased-newer-disks.md)
 - [`cluster hold` and a restore revoked no token](hold-and-restore-kept-tokens.md)
+- [A token ended the hold, and made one that outlived the restore (T2)](token-outlived-a-restore.md)
 - [Confirm windows that ended early, or in no rollback](windows-that-failed.md)
 - [`IN_FORCE` was said while a switch was in doubt (K9)](switches-in-doubt.md)
 - [A revocation was collected beside an edge that had been replaced](replaced-edge.md)

@@ -18,4 +18,4 @@ Now only the first admin token makes tokens during a hold (`LostRevocationTest.d
 Any admin token can still end an operator's hold, and make tokens then, so check `token list` afterwards.
 
 **A third reader** saw the 403 on real processes, and also that limit: a token that ended the hold, made another and held the cluster again during the confirmation kept the new one, [three times of three](../docs/runs.md#after-the-last-fixes).
-That is open, as T2, and `LostRevocationTest.aTokenCannotEndAHoldToMakeAnother` is expected to fail. Two fixes are untried: only the first admin token ends a hold, or the acceptance itself revokes all but the kept tokens.
+That was T2, and [is fixed](token-outlived-a-restore.md).

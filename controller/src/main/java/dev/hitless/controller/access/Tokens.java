@@ -22,7 +22,8 @@ public final class Tokens {
    */
   public static final Duration MAX_AGE = Duration.ofSeconds(1);
 
-  private static final String PREFIX = "token/";
+  /** Of their keys among the ledger's settings. */
+  public static final String PREFIX = "token/";
 
   private final AdminToken firstAdmin;
   private volatile Map<String, TokenInfo> byKey = Map.of();

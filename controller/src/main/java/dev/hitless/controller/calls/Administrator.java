@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -132,6 +133,8 @@ public final class Administrator {
         acceptance()
             .objectionTo(first.change().getRelease())
             .ifPresentOrElse(this::refuseFirst, () -> propose(first));
+      } else if (first != null && !first.change().getSetting().getMakerKey().isEmpty()) {
+        makeToken(first);
       } else if (first != null) {
         propose(first);
       } else if (!heard.isEmpty()) {
@@ -151,10 +154,7 @@ public final class Administrator {
 
   /** The operator names only the switches to go on without. How far to skip is decided here. */
   private void accept(Queued queued) {
-    Optional<String> token =
-        queued.change().getAcceptLedger().getRevokeFirstList().stream()
-            .filter(key -> !around.ledger().lacksToken(key))
-            .findFirst();
+    Optional<String> token = nextToRevoke(queued.change().getAcceptLedger());
     List<String> without = queued.change().getAcceptLedger().getWithoutList();
     switch (acceptance().decide(without, around.replica().incarnation())) {
       case Acceptance.Skip _ when token.isPresent() -> revokeFor(queued, token.get());
@@ -164,6 +164,31 @@ public final class Administrator {
               applied -> onApplied(queued, applied));
       case Acceptance.UnderWay _ -> reply(queue.remove().id(), Answers.DONE);
       case Acceptance.Refuse(String why) -> refuseFirst(why);
+    }
+  }
+
+  /**
+   * The acceptance names the revision at which none was left, so it can't miss a token that is made
+   * meanwhile. A repeated one leaves alone what the first one kept.
+   */
+  private Optional<String> nextToRevoke(AcceptLedger request) {
+    if (!request.hasRevokeUnder() || around.ledger().quarantines().isRestoring()) {
+      return Optional.empty();
+    }
+    Set<String> kept = Set.copyOf(request.getKeptTokensList());
+    return around.ledger().settingKeysUnder(request.getRevokeUnder()).stream()
+        .filter(key -> !kept.contains(key))
+        .findFirst();
+  }
+
+  /** The call may have been let in before a restore that has since revoked its maker. */
+  private void makeToken(Queued queued) {
+    if (around.ledger().lacksToken(queued.change().getSetting().getMakerKey())) {
+      refuseFirst("the token that asked for this one has been revoked");
+    } else {
+      AdminRecord.Builder change = queued.change().toBuilder();
+      change.getSettingBuilder().clearMakerKey();
+      propose(change, applied -> onApplied(queued, applied));
     }
   }
 

@@ -111,6 +111,15 @@ public final class Restoration {
     return names;
   }
 
+  /** By key, so that none is kept which takes a kept one's name meanwhile. */
+  private List<String> keysOfKeptTokens(FinishRestoreRequest request) {
+    Set<String> names = Set.copyOf(request.getKeepTokensList());
+    return Tokens.in(parts.desk().read(Ledger::settings)).entrySet().stream()
+        .filter(token -> names.contains(token.getValue().getName()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Fills an empty folder. Every founder that does this from one backup gets the same state. */
   public static void seed(Path backup, Path ledgerDirectory) throws IOException {
     ReplicatedLog.seed(backup, ledgerDirectory, Restoration::hold);
@@ -203,10 +212,10 @@ public final class Restoration {
         call.once(
             RestorePlan.parser(),
             () -> {
-              Map<String, String> tokens = tokensToRevoke(request);
-              RestorePlan plan = planIfHeld(tokens).build();
+              List<String> kept = keysOfKeptTokens(request);
+              RestorePlan plan = planIfHeld(tokensToRevoke(request)).build();
               own.set(plan);
-              return call.make(acceptance(request, plan, tokens.keySet()), abridged(plan));
+              return call.make(acceptance(request, plan, kept), abridged(plan));
             });
     RestorePlan whole = own.get();
     return whole != null && abridged(whole).equals(first) ? whole : first;
@@ -224,8 +233,11 @@ public final class Restoration {
   }
 
   private static AdminRecord.Builder acceptance(
-      FinishRestoreRequest request, RestorePlan plan, Set<String> tokenKeys) {
-    var accept = AcceptLedger.newBuilder().addAllRevokeFirst(tokenKeys);
+      FinishRestoreRequest request, RestorePlan plan, List<String> keptKeys) {
+    var accept = AcceptLedger.newBuilder().addAllKeptTokens(keptKeys);
+    if (!request.getKeepAllTokens()) {
+      accept.setRevokeUnder(Tokens.PREFIX);
+    }
     request.getWithoutSwitchesList().forEach(name -> accept.addWithout(new SwitchId(name).value()));
     if (request.getWithoutUnreachable()) {
       accept.addAllWithout(plan.getUnreachableSwitchesList());

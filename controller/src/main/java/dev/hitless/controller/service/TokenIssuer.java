@@ -69,7 +69,11 @@ final class TokenIssuer {
             .setCreated(Timestamps.now())
             .build();
     return call.make(
-        storing(Setting.newBuilder().setKey(Tokens.keyOf(secret)).setValue(token.toByteString())),
+        storing(
+            Setting.newBuilder()
+                .setKey(Tokens.keyOf(secret))
+                .setValue(token.toByteString())
+                .setMakerKey(call.caller().tokenKey())),
         token);
   }
 

@@ -7,6 +7,7 @@ import dev.hitless.controller.rehearsal.PrivateCluster;
 import dev.hitless.controller.service.Restoration;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,17 +101,32 @@ class LostRevocationTest {
     }
   }
 
-  /** If that falls into a confirmation, which lists the tokens once, the new one outlives it. */
+  /** The confirmation has listed the tokens by the time that it waits for the agents' echoes. */
   @Test
-  void aTokenCannotEndAHoldToMakeAnother() throws Exception {
-    try (var _ = start()) {
+  void aTokenCannotEndAHoldToMakeOneThatOutlivesTheRestore() throws Exception {
+    String confirm = "'confirm': true, 'withoutUnreachable': true";
+    try (var node = start()) {
       admin.send("POST", "/v1/cluster/hold", "{}").ok();
+      leaver.get("/v1/tokens").ok();
+      var mute = new MuteAgent(settings, "leaf-1", Mark.getDefaultInstance());
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> node.parts.agents().find(new SwitchId("leaf-1")).isPresent());
+      var confirming =
+          CompletableFuture.supplyAsync(() -> restore(confirm), Thread::startVirtualThread);
+      mute.awaitEcho();
 
-      leaver.send("POST", "/v1/cluster/resume", "{}");
-      int status = leaver.send("POST", "/v1/tokens", NEW_ADMIN).status();
+      leaver.sendOnce("POST", "/v1/cluster/resume", "{}");
+      leaver.sendOnce("POST", "/v1/tokens", NEW_ADMIN);
+      leaver.sendOnce("POST", "/v1/cluster/hold", "{}");
+      mute.close();
 
-      KnownBug.shows(
-          "T2", "a new token", () -> assertThat(status).as("making a new token").isNotEqualTo(200));
+      if (confirming.join().status() != 200) {
+        // On a slow machine it came while the cluster was not held.
+        admin.send("POST", "/v1/cluster/hold", "{}").ok();
+        restore(confirm).ok();
+      }
+      assertThat(admin.get("/v1/tokens").text()).doesNotContain("backup-job", "leaver");
     }
   }
 

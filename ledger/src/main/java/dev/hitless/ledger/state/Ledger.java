@@ -27,6 +27,7 @@ import dev.hitless.wire.ledger.TenantRecord;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -531,6 +532,12 @@ public final class Ledger {
 
   public Optional<ByteString> setting(String key) {
     return Optional.ofNullable(administration.settings().get(key));
+  }
+
+  /** A live view. */
+  public Set<String> settingKeysUnder(String prefix) {
+    return Collections.unmodifiableSet(
+        administration.settings().subMap(prefix, prefix + Character.MAX_VALUE).keySet());
   }
 
   /** The token has been revoked, or is newer than this copy of the ledger. */
