@@ -14,4 +14,11 @@ whose revisions are lower, couldn't reinstate it even after the hold.
 
 **Cost.** If a certificate is revoked, reinstated and revoked again, two controllers that lag at the first and the second step make an agent forget it until it is next told of it.
 
-**Left.** A controller that starts later in the same hold has not seen the certificate on the list, and revokes it again. Agents refuse a reinstated controller until the hold ends. Both err on the side of refusing.
+**That left** a controller that starts later in the same hold. It had not seen the certificate on the list, and revoked it again. Agents also refused a reinstated controller until the hold ended.
+
+**The second fix.** From level 5 the ledger notes its last 1,000 reinstatements, each with its revision, and a held one tells the agents. An agent forgets a revocation that it first heard of before that revision, so it no longer names it.
+A note in the ledger alone was turned down: a backup with the note would hide a second, lost revocation. An agent heard of that one at a later revision, and goes on naming it.
+
+**Tests.** `AgentsHearOfRevocationsTest.aControllerThatStartsLaterInTheHoldTellsAgentsWhatWasReinstated` and `StolenControllerTest.aHeldLedgerIsNotToldOfWhatItHasReinstatedUnlessThatWasRevokedAgain` fail without it.
+
+**Cost.** Three new fields, and up to 70 kB in the ledger. An agent that was away from before a reinstatement until after a second revocation is no witness of the second.

@@ -84,6 +84,14 @@ public final class RevokedFolder {
     }
   }
 
+  /** Unless it was first named later, and so revoked again. The next {@link #learn} saves this. */
+  public synchronized void reinstate(SerialNumber serial, long revision) {
+    if (revoked.getOrDefault(serial, Long.MAX_VALUE) < revision) {
+      revoked.remove(serial);
+      unsaved.add(serial);
+    }
+  }
+
   private void save() {
     for (Set<SerialNumber> due = takeUnsaved(); !due.isEmpty(); due = takeUnsaved()) {
       try {

@@ -202,9 +202,12 @@ public final class Links implements AutoCloseable {
     }
     Set<SerialNumber> serials =
         list.getSerialsList().stream()
-            .map(each -> new SerialNumber(new BigInteger(1, each.toByteArray())))
+            .map(Links::serialOf)
             .filter(each -> !each.equals(own))
             .collect(Collectors.toSet());
+    list.getReinstatedList()
+        .forEach(
+            each -> dialer.revoked().reinstate(serialOf(each.getSerial()), each.getRevision()));
     dialer.revoked().learn(list.getRevision(), serials, list.getWhole(), dialer.disk());
     links.values().forEach(Link::endIfRevoked);
     relays.forEach(RelayedLink::endIfRevoked);
@@ -213,6 +216,10 @@ public final class Links implements AutoCloseable {
       Reports answer = Reports.newBuilder().setRemembered(ByteString.copyFrom(others)).build();
       from.inUse().ifPresent(call -> call.send(answer));
     }
+  }
+
+  private static SerialNumber serialOf(ByteString bytes) {
+    return new SerialNumber(new BigInteger(1, bytes.toByteArray()));
   }
 
   void follow(Link from, List<String> named) {

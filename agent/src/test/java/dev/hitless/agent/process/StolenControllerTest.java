@@ -149,6 +149,27 @@ class StolenControllerTest {
   }
 
   @Test
+  void aHeldLedgerIsNotToldOfWhatItHasReinstatedUnlessThatWasRevokedAgain() throws Exception {
+    SerialNumber reinstated = SerialNumber.parse("f1");
+    disk().learn(7, Set.of(reinstated), false, Runnable::run);
+    disk().learn(12, Set.of(stolen), false, Runnable::run);
+    startAgent();
+    Peer restored = next("c1");
+    Orders.Builder question = revoked(9);
+    Revoked.Builder list = question.getRevokedBuilder().setWhole(false).setAsks(true);
+    for (SerialNumber each : List.of(reinstated, stolen)) {
+      list.addReinstatedBuilder()
+          .setSerial(ByteString.copyFrom(each.value().toByteArray()))
+          .setRevision(8);
+    }
+    tell(restored, question);
+
+    assertThat(PackedSerials.unpack(restored.remembered.get().toByteArray()))
+        .containsExactly(stolen);
+    assertThat(disk().contains(reinstated)).isFalse();
+  }
+
+  @Test
   void aControllerThatHasYetToHearOfItsReinstatementDoesNotShutItselfOut() throws Exception {
     startAgent();
     tell(next("c3"), revoked(7, stolen));

@@ -23,9 +23,11 @@ public final class RevokedCertificates {
   }
 
   public static Set<SerialNumber> serialsIn(SortedMap<String, ByteString> settings) {
-    return among(settings).keySet().stream()
-        .map(key -> SerialNumber.parse(key.substring(PREFIX.length())))
-        .collect(toSet());
+    return among(settings).keySet().stream().map(RevokedCertificates::serialOf).collect(toSet());
+  }
+
+  public static SerialNumber serialOf(String key) {
+    return SerialNumber.parse(key.substring(PREFIX.length()));
   }
 
   /** Oldest first. */

@@ -119,10 +119,11 @@ public final class AgentPort implements AutoCloseable {
    *
    * @param whole false if the ledger may have lost revocations. Agents then keep those, and name
    *     them
+   * @param reinstated with the revision of each, so that agents don't name these
    */
-  public void shareRevocations(boolean whole) {
+  public void shareRevocations(boolean whole, Map<SerialNumber, Long> reinstated) {
     everShared.addAll(revocations.list().serials());
-    revoked = revoked.next(revocations.list(), whole);
+    revoked = revoked.next(revocations.list(), whole, whole ? Map.of() : reinstated);
   }
 
   /** A running ledger loses nothing. So if it lacks one of these, that has been reinstated. */

@@ -5,6 +5,7 @@ import dev.hitless.trust.RevocationList;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Revoked;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -14,10 +15,11 @@ import java.util.Set;
  */
 final class RevocationNews {
   static final RevocationNews NONE =
-      new RevocationNews(0, Set.of(), true, Optional.empty(), Optional.empty());
+      new RevocationNews(0, Set.of(), Map.of(), true, Optional.empty(), Optional.empty());
 
   private final long number;
   private final Set<SerialNumber> serials;
+  private final Map<SerialNumber, Long> reinstated;
   private final boolean whole;
   private final Optional<Orders> all;
   private final Optional<Orders> added;
@@ -25,27 +27,35 @@ final class RevocationNews {
   private RevocationNews(
       long number,
       Set<SerialNumber> serials,
+      Map<SerialNumber, Long> reinstated,
       boolean whole,
       Optional<Orders> all,
       Optional<Orders> added) {
     this.number = number;
     this.serials = serials;
+    this.reinstated = reinstated;
     this.whole = whole;
     this.all = all;
     this.added = added;
   }
 
   /** This one, if nothing has changed. */
-  RevocationNews next(RevocationList list, boolean isWhole) {
-    if (number > 0 && isWhole == whole && list.serials().equals(serials)) {
+  RevocationNews next(RevocationList list, boolean isWhole, Map<SerialNumber, Long> takenBack) {
+    boolean alike = number > 0 && isWhole == whole && takenBack.equals(reinstated);
+    if (alike && list.serials().equals(serials)) {
       return this;
     }
-    boolean onlyAdds = number > 0 && isWhole == whole && list.serials().containsAll(serials);
+    boolean onlyAdds = alike && list.serials().containsAll(serials);
+    Revoked.Builder everything = naming(list, Set.of()).setWhole(isWhole).setAsks(!isWhole);
+    takenBack.forEach(
+        (serial, revision) ->
+            everything.addReinstatedBuilder().setSerial(bytesOf(serial)).setRevision(revision));
     return new RevocationNews(
         number + 1,
         list.serials(),
+        takenBack,
         isWhole,
-        Optional.of(orders(naming(list, Set.of()).setWhole(isWhole).setAsks(!isWhole))),
+        Optional.of(orders(everything)),
         onlyAdds ? Optional.of(orders(naming(list, serials))) : Optional.empty());
   }
 
@@ -66,8 +76,12 @@ final class RevocationNews {
     var revoked = Revoked.newBuilder().setRevision(list.revision());
     list.serials().stream()
         .filter(each -> !known.contains(each))
-        .forEach(each -> revoked.addSerials(ByteString.copyFrom(each.value().toByteArray())));
+        .forEach(each -> revoked.addSerials(bytesOf(each)));
     return revoked;
+  }
+
+  private static ByteString bytesOf(SerialNumber serial) {
+    return ByteString.copyFrom(serial.value().toByteArray());
   }
 
   private static Orders orders(Revoked.Builder revoked) {

@@ -1,5 +1,7 @@
 package dev.hitless.controller.node;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.google.protobuf.UnsafeByteOperations;
 import dev.hitless.controller.access.RevokedCertificates;
 import dev.hitless.controller.access.Tokens;
@@ -18,6 +20,7 @@ import dev.hitless.trust.RevocationList;
 import dev.hitless.trust.Revocations;
 import dev.hitless.wire.ledger.ForcedStart;
 import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Reinstatement;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -116,7 +119,12 @@ final class LogFollower implements ReplicatedState {
       revocations.follow(revoked);
       if (level >= FormatLevel.SECOND_RELEASE) {
         agents.shareRevocations(
-            !ledger.quarantines().isHeld() || ledger.quarantines().isRestoring());
+            !ledger.quarantines().isHeld() || ledger.quarantines().isRestoring(),
+            ledger.reinstatements().stream()
+                .collect(
+                    toMap(
+                        each -> RevokedCertificates.serialOf(each.getKey()),
+                        Reinstatement::getRevision)));
       }
       tokens.follow(ledger.settings());
       announce(QuarantineText.alarms(ledger.quarantines()));

@@ -96,7 +96,7 @@ final class CertificateCalls {
         find(serial)
             .orElseThrow(
                 () -> ProblemException.notFound("certificate " + serial + " is not revoked"));
-    return call.make(storing(settingOf(serial)), revoked);
+    return call.make(storing(settingOf(serial).setReinstates(true)), revoked);
   }
 
   private Optional<RevokedCertificate> find(SerialNumber serial) {

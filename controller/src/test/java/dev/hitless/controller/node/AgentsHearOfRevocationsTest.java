@@ -2,11 +2,13 @@ package dev.hitless.controller.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.rehearsal.PrivateCluster;
 import dev.hitless.controller.service.Restoration;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.trust.Credentials;
@@ -29,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,11 +121,76 @@ class AgentsHearOfRevocationsTest {
     }
   }
 
+  @Test
+  void aControllerThatStartsLaterInTheHoldTellsAgentsWhatWasReinstated() throws Exception {
+    Rest admin = restoreABackupThatRevokes("f1");
+    long namedAt;
+    try (var _ = start()) {
+      namedAt = new Listener("leaf-1").next().getRevision();
+      admin.send("DELETE", REVOKED + "/f1", "").ok();
+    }
+    try (var _ = start()) {
+      assertThat(new Listener("leaf-1").next().getReinstatedList())
+          .singleElement()
+          .satisfies(
+              each -> {
+                assertThat(new BigInteger(1, each.getSerial().toByteArray())).isEqualTo(0xf1);
+                assertThat(each.getRevision()).isGreaterThan(namedAt);
+              });
+
+      admin.send("POST", REVOKED, "{'id': 'f1'}").ok();
+      assertThat(new Listener("leaf-2").next().getReinstatedList()).isEmpty();
+    }
+  }
+
+  /** The backup and all that is heard are as they would be if it had never been revoked. */
+  @Test
+  void aCertificateThatWasRevokedSinceTheBackupIsNotHeardBeforeTheOtherAgents() throws Exception {
+    restoreABackupThatRevokes("f1", this::revokeTheFirstLeaf);
+    try (var _ = start()) {
+      Throwable refusal = catchThrowable(() -> new Listener("leaf-1").next());
+
+      KnownBug.shows("K11", "its refusal", () -> assertThat(refusal).as("its refusal").isNotNull());
+    }
+  }
+
+  /** One agent's word is not signed, and could be a thief's. */
+  @Test
+  void aRevocationThatFewAgentsRememberOutlivesTheRestore() throws Exception {
+    Rest admin = restoreABackupThatRevokes("f1", this::revokeTheFirstLeaf);
+    try (var node = start()) {
+      new Listener("leaf-2").remember(firstLeaf());
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () -> node.parts.agents().all().stream().anyMatch(it -> !it.remembered().isEmpty()));
+      admin.send("POST", "/v1/restore", "{'confirm': true, 'withoutUnreachable': true}").ok();
+
+      List<String> revoked = revokedAt(admin);
+      KnownBug.shows(
+          "K11",
+          "the list",
+          () -> assertThat(revoked).as("the list").contains(firstLeaf().toString()));
+    }
+  }
+
+  private void revokeTheFirstLeaf(Rest admin) {
+    admin.send("POST", REVOKED, "{'id': '" + firstLeaf() + "'}").ok();
+  }
+
+  private SerialNumber firstLeaf() {
+    return SerialNumber.read(settings.certificates().resolve("leaf-1.pem"));
+  }
+
   private static List<String> revokedAt(Rest admin) {
     return admin.get(REVOKED).ok().findValuesAsText("serial");
   }
 
   private Rest restoreABackupThatRevokes(String serial) throws Exception {
+    return restoreABackupThatRevokes(serial, _ -> {});
+  }
+
+  private Rest restoreABackupThatRevokes(String serial, Consumer<Rest> lost) throws Exception {
     Rest admin;
     Path backup;
     try (var cluster = new TestCluster(List.of(settings), _ -> {})) {
@@ -130,6 +198,7 @@ class AgentsHearOfRevocationsTest {
       admin.send("POST", REVOKED, "{'id': '" + serial + "'}").ok();
       String made = admin.send("POST", "/v1/backups", "{}").ok().get("directory").asText();
       backup = Files.move(Path.of(made), folder.resolve("backup"));
+      lost.accept(admin);
     }
     Files.move(settings.dataDirectory(), folder.resolve("lost"));
     Restoration.seed(backup, settings.ledgerDirectory());

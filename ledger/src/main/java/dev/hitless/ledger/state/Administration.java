@@ -19,11 +19,13 @@ import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Reinstatement;
 import dev.hitless.wire.ledger.ReleaseSwitches;
 import dev.hitless.wire.ledger.ReplaceHardware;
 import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.ledger.StoredAdmin;
 import dev.hitless.wire.ledger.SwitchesReady;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +45,9 @@ final class Administration {
 
   private static final int MAX_VERSION_SKIPPED_TO = Integer.MAX_VALUE / 2;
 
+  /** Agents hear of one within a second, unless they are away or the cluster is held. */
+  private static final int MAX_REINSTATEMENTS = 1_000;
+
   private final Store store;
   private final Quarantines quarantines;
   private final SwitchBindings bindings;
@@ -57,6 +62,7 @@ final class Administration {
   private final SortedSet<SwitchId> unready;
   private final SortedSet<SwitchId> distrusted;
   private final SortedMap<String, ByteString> settings = new TreeMap<>();
+  private final List<Reinstatement> reinstatements;
 
   Administration(Store store) {
     this.store = store;
@@ -69,6 +75,7 @@ final class Administration {
     unready = Tenant.idsOf(stored.getUnreadyList());
     distrusted = Tenant.idsOf(stored.getDistrustedList());
     cutOffs = new CutOffs(stored);
+    reinstatements = new ArrayList<>(stored.getReinstatementsList());
     surveyRevision = stored.getSurveyRevision();
     skippedToVersion = new Version(stored.getSkippedToVersion());
     skippedToNumber = new TenantNumber(stored.getSkippedToTenantNumber());
@@ -126,6 +133,10 @@ final class Administration {
     return settings;
   }
 
+  List<Reinstatement> reinstatements() {
+    return List.copyOf(reinstatements);
+  }
+
   Quarantines quarantines() {
     return quarantines;
   }
@@ -158,7 +169,7 @@ final class Administration {
         case PUT_FABRIC -> obstacle = put(record.getPutFabric(), tenants, level);
         case EVICT -> evict(fabric.require(new SwitchId(record.getEvict())), tenants, level);
         case SWITCHES_READY -> admit(record.getSwitchesReady(), tenants);
-        case SETTING -> put(record.getSetting());
+        case SETTING -> put(record.getSetting(), level);
         case QUARANTINE -> quarantine(record.getQuarantine().getSwitchesList(), tenants, timeMs);
         case RELEASE -> obstacle = release(record.getRelease());
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
@@ -183,6 +194,7 @@ final class Administration {
     unready.forEach(each -> stored.addUnready(each.value()));
     distrusted.forEach(each -> stored.addDistrusted(each.value()));
     cutOffs.addTo(stored);
+    stored.addAllReinstatements(reinstatements);
     stored.setSurveyRevision(surveyRevision);
     stored.setSkippedToVersion(skippedToVersion.value());
     stored.setSkippedToTenantNumber(skippedToNumber.value());
@@ -368,7 +380,15 @@ final class Administration {
     surveyRevision += reconciled.isEmpty() ? 0 : 1;
   }
 
-  private void put(Setting setting) {
+  private void put(Setting setting, int level) {
+    reinstatements.removeIf(each -> each.getKey().equals(setting.getKey()));
+    if (setting.getReinstates() && level >= FormatLevel.SECOND_RELEASE) {
+      if (reinstatements.size() == MAX_REINSTATEMENTS) {
+        reinstatements.removeFirst();
+      }
+      reinstatements.add(
+          Reinstatement.newBuilder().setKey(setting.getKey()).setRevision(revision).build());
+    }
     if (setting.hasValue()) {
       settings.put(setting.getKey(), setting.getValue());
       store.put(Keys.setting(setting.getKey()), setting.getValue().toByteArray());

@@ -20,6 +20,7 @@ import dev.hitless.wire.ledger.CallNote;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Reinstatement;
 import dev.hitless.wire.ledger.RestoreRecord;
 import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.StoredOwnership;
@@ -538,6 +539,11 @@ public final class Ledger {
   public Set<String> settingKeysUnder(String prefix) {
     return Collections.unmodifiableSet(
         administration.settings().subMap(prefix, prefix + Character.MAX_VALUE).keySet());
+  }
+
+  /** The latest revocations that were taken back, from format level 5. */
+  public List<Reinstatement> reinstatements() {
+    return administration.reinstatements();
   }
 
   /** The token has been revoked, or is newer than this copy of the ledger. */
