@@ -3,6 +3,7 @@ package dev.hitless.controller.access;
 import com.google.protobuf.util.Timestamps;
 import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.api.AuditEntry;
+import dev.hitless.wire.peer.AuditCopy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -18,9 +19,10 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,12 +45,19 @@ public final class AuditLog implements AutoCloseable {
   /** A disk that takes longer is sick, and must not slow every commit down as well. */
   public static final long COMMIT_SYNC_TIMEOUT_MS = 200;
 
-  /** After such a sync, no commit waits for this long. */
+  /** After such a sync, commits' entries go to another controller at once for this long. */
   public static final long SLOW_DISK_MS = 1_000;
 
-  private record Trail(AuditFile file, BlockingQueue<AuditEntry> waiting) {
+  private static final long ANY_DISK_TIMEOUT_MS = 5_000;
+
+  private record Waiting(AuditEntry entry, CompletableFuture<Boolean> written) {}
+
+  private record Trail(AuditFile file, BlockingQueue<Waiting> waiting, AtomicBoolean isDue) {
     Trail(Path file) {
-      this(new AuditFile(file, FILE_BYTES), new ArrayBlockingQueue<>(MOST_WAITING));
+      this(
+          new AuditFile(file, FILE_BYTES),
+          new ArrayBlockingQueue<>(MOST_WAITING),
+          new AtomicBoolean());
     }
   }
 
@@ -58,8 +67,7 @@ public final class AuditLog implements AutoCloseable {
   private final Trail attempts;
   private final Trail denials;
   private final LongAdder lost = new LongAdder();
-  private final AtomicReference<@Nullable CompletableFuture<Void>> nextWrite =
-      new AtomicReference<>();
+  private volatile Predicate<AuditCopy> colleagues = _ -> false;
   private volatile long slowUntilNanos = System.nanoTime();
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(
@@ -75,67 +83,104 @@ public final class AuditLog implements AutoCloseable {
     writer.scheduleWithFixedDelay(this::write, 0, WRITE_PERIOD_MS, TimeUnit.MILLISECONDS);
   }
 
-  /** An administrator's call. Returns once the entry is on the disk. */
+  /** Where an entry goes as well if the disk is slow. The call blocks, and says if it is safe. */
+  public void copyTo(Predicate<AuditCopy> colleagues) {
+    this.colleagues = colleagues;
+  }
+
+  /** An administrator's call. Returns once the entry is on a disk, or none has taken it in time. */
   public void administered(AuditEntry.Builder entry) {
-    add(administration, entry);
-    try {
-      writer.submit(() -> write()).get(SYNC_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
-      LOG.warn(
-          "answering {} before its audit entry is on the disk: {}", entry.getCall(), e.toString());
+    var copy = AuditCopy.newBuilder().setEntry(stamped(entry)).setAdministration(true).build();
+    CompletableFuture<Boolean> own = writeSoon(copy);
+    if (!await(own, SYNC_TIMEOUT_MS) && !await(hereOrElsewhere(own, copy), SYNC_TIMEOUT_MS)) {
+      LOG.warn("answering {} before its audit entry is on any disk", entry.getCall());
     }
   }
 
   /** A dry run, or a change of a tenant that was allowed and is known to have changed nothing. */
   public void attempted(AuditEntry.Builder entry) {
-    add(attempts, entry);
+    add(attempts, stamped(entry));
   }
 
   public void changed(AuditEntry.Builder entry) {
-    add(changes, entry);
+    add(changes, stamped(entry));
   }
 
-  /** A change of a tenant that was made. Returns once it is on the disk, unless that is slow. */
-  public void made(AuditEntry.Builder entry) {
-    add(changes, entry);
-    if (System.nanoTime() - slowUntilNanos < 0) {
-      return;
+  /** A change of a tenant that was made. False if no disk has taken the entry in time. */
+  public boolean made(AuditEntry.Builder entry) {
+    var copy = AuditCopy.newBuilder().setEntry(stamped(entry)).build();
+    CompletableFuture<Boolean> own = writeSoon(copy);
+    if (System.nanoTime() - slowUntilNanos >= 0) {
+      if (await(own, COMMIT_SYNC_TIMEOUT_MS)) {
+        return true;
+      }
+      slowUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(SLOW_DISK_MS);
     }
+    return await(hereOrElsewhere(own, copy), ANY_DISK_TIMEOUT_MS);
+  }
+
+  /** Another controller's entry. False if it is not on the disk in time. */
+  public boolean keep(AuditCopy copy) {
+    return await(writeSoon(copy), SYNC_TIMEOUT_MS);
+  }
+
+  private CompletableFuture<Boolean> hereOrElsewhere(
+      CompletableFuture<Boolean> own, AuditCopy copy) {
+    var theirs =
+        CompletableFuture.supplyAsync(() -> colleagues.test(copy), Thread::startVirtualThread);
+    CompletableFuture<Boolean> either = own.thenCombine(theirs, Boolean::logicalOr);
+    Stream.of(own, theirs)
+        .forEach(
+            each ->
+                each.thenAccept(
+                    kept -> {
+                      if (kept) {
+                        either.complete(true);
+                      }
+                    }));
+    return either;
+  }
+
+  private static boolean await(CompletableFuture<Boolean> written, long timeoutMs) {
     try {
-      writeSoon().get(COMMIT_SYNC_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      return written.get(timeoutMs, TimeUnit.MILLISECONDS);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-    } catch (ExecutionException | TimeoutException | RejectedExecutionException _) {
-      slowUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(SLOW_DISK_MS);
+      return false;
+    } catch (ExecutionException | TimeoutException _) {
+      return false;
     }
   }
 
   /** All who come before the write begins share its sync. */
-  private CompletableFuture<Void> writeSoon() {
-    var own = new CompletableFuture<Void>();
-    CompletableFuture<Void> shared = nextWrite.compareAndExchange(null, own);
-    if (shared != null) {
-      return shared;
+  private CompletableFuture<Boolean> writeSoon(AuditCopy copy) {
+    Trail trail = copy.getAdministration() ? administration : changes;
+    CompletableFuture<Boolean> written = add(trail, copy.getEntry());
+    if (!trail.isDue.getAndSet(true)) {
+      try {
+        writer.execute(() -> write(trail));
+      } catch (RejectedExecutionException _) {
+        written.complete(false);
+      }
     }
-    writer.execute(
-        () -> {
-          nextWrite.set(null);
-          write(changes);
-          own.complete(null);
-        });
-    return own;
+    return written;
   }
 
   public void denied(AuditEntry.Builder entry) {
-    add(denials, entry);
+    add(denials, stamped(entry));
   }
 
-  private void add(Trail trail, AuditEntry.Builder entry) {
-    if (!trail.waiting.offer(entry.setTime(Timestamps.now()).setController(controller).build())) {
+  private AuditEntry stamped(AuditEntry.Builder entry) {
+    return entry.setTime(Timestamps.now()).setController(controller).build();
+  }
+
+  private CompletableFuture<Boolean> add(Trail trail, AuditEntry entry) {
+    var written = new CompletableFuture<Boolean>();
+    if (!trail.waiting.offer(new Waiting(entry, written))) {
       lost.increment();
+      written.complete(false);
     }
+    return written;
   }
 
   /** Entries that the disk didn't take, or not fast enough. */
@@ -166,12 +211,15 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private synchronized void write(Trail trail) {
-    var entries = new ArrayList<AuditEntry>();
+    trail.isDue.set(false);
+    var entries = new ArrayList<Waiting>();
     try {
       if (trail.waiting.drainTo(entries) > 0) {
-        trail.file.append(entries);
+        trail.file.append(entries.stream().map(Waiting::entry).toList());
+        entries.forEach(each -> each.written.complete(true));
       }
     } catch (IOException e) {
+      entries.forEach(each -> each.written.complete(false));
       lost.add(entries.size());
       LOG.error("lost {} audit entries: {}", entries.size(), e.toString());
     }

@@ -164,7 +164,7 @@ public final class Gateway {
     }
     boolean change = endpoint.permission().changes();
     if (change && authorised) {
-      record(endpoint, request, answer, entry(endpoint, caller, request, answer));
+      return recorded(endpoint, request, answer, entry(endpoint, caller, request, answer));
     } else if (answer instanceof Problem problem
         && !call.ending().isDone()
         && (isDenial(problem) || (change && problem.getReason() == Reason.INVALID))) {
@@ -173,7 +173,8 @@ public final class Gateway {
     return answer;
   }
 
-  private void record(
+  /** The answer to give. A repeat of a commit is answered from the ledger, and entered again. */
+  private Message recorded(
       Endpoint<?, ?> endpoint, Message request, Message answer, AuditEntry.Builder entry) {
     if (endpoint.permission().isForAdmins()) {
       audit.administered(entry);
@@ -184,9 +185,11 @@ public final class Gateway {
       audit.attempted(entry);
     } else if (answer instanceof Problem) {
       audit.changed(entry);
-    } else {
-      audit.made(entry);
+    } else if (!audit.made(entry)) {
+      return ProblemException.askElsewhere("no controller's disk has taken its audit entry")
+          .problem();
     }
+    return answer;
   }
 
   private static boolean changedNothing(Message answer) {

@@ -18,6 +18,7 @@ import dev.hitless.controller.metrics.CommitTimes;
 import dev.hitless.controller.metrics.HealthMeters;
 import dev.hitless.controller.metrics.Scrapes;
 import dev.hitless.controller.service.AgentCertificates;
+import dev.hitless.controller.service.AuditCopies;
 import dev.hitless.controller.service.FirstAdminWatch;
 import dev.hitless.controller.service.Health;
 import dev.hitless.controller.service.LostRevocations;
@@ -61,7 +62,7 @@ public final class Node implements AutoCloseable {
   private final Decider decider;
   private final WorkerThreads workers;
   private final Scrapes scrapes;
-  private final AuditLog audit;
+  final AuditLog audit;
   private final LogFollower follower;
   private final NewcomerPorts newcomerPorts;
   final Parts parts;
@@ -132,6 +133,7 @@ public final class Node implements AutoCloseable {
             health,
             times,
             backups);
+    audit.copyTo(new AuditCopies(parts.peers()));
     firstAdminWatch =
         Thread.ofVirtual()
             .name("first-admin")

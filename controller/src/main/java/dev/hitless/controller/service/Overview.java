@@ -42,7 +42,8 @@ final class Overview {
                     theirs -> entries.addAll(theirs.getEntriesList()),
                     () -> trail.addUnreachableControllers(id.value())));
     return trail
-        .addAllEntries(entries.stream().sorted(AuditLog.NEWEST_FIRST).limit(limit).toList())
+        .addAllEntries(
+            entries.stream().distinct().sorted(AuditLog.NEWEST_FIRST).limit(limit).toList())
         .build();
   }
 

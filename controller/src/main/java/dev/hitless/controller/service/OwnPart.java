@@ -19,6 +19,7 @@ import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.TurnedAwayList;
 import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.AuditCopy;
 import dev.hitless.wire.peer.HandOverOrder;
 import dev.hitless.wire.peer.PeerQueriesGrpc;
 import dev.hitless.wire.peer.QueueQuery;
@@ -134,6 +135,18 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
   @Override
   public void getAudit(GetAuditRequest request, StreamObserver<AuditTrail> reply) {
     answer(reply, () -> audit(request));
+  }
+
+  @Override
+  public void keepAudit(AuditCopy copy, StreamObserver<Notice> reply) {
+    answer(
+        reply,
+        () -> {
+          if (!audit.keep(copy)) {
+            throw ProblemException.askElsewhere("this controller's disk has not taken it either");
+          }
+          return Notice.getDefaultInstance();
+        });
   }
 
   @Override

@@ -2,16 +2,18 @@ package dev.hitless.controller.node;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.access.AuditLog;
 import dev.hitless.controller.rehearsal.PrivateCluster;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.wire.api.AuditEntry;
+import dev.hitless.wire.peer.AuditCopy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -80,20 +82,12 @@ class AuditTrailTest {
     }
   }
 
-  /** An answer that took long may have given up on the disk, as may those just after it. */
   @Test
   void aCommitsEntryIsWrittenBeforeItsAnswer() throws Exception {
-    Thread.sleep(AuditLog.SLOW_DISK_MS);
     for (int i = 0; i < 20; i++) {
       String id = "answered-%02d".formatted(i);
-      long beganNanos = System.nanoTime();
       admin.commit("prompt", "{'requestId': '%s'}".formatted(id)).ok();
-      if (Duration.ofNanos(System.nanoTime() - beganNanos).toMillis()
-          < AuditLog.COMMIT_SYNC_TIMEOUT_MS) {
-        assertThat(Files.readString(files.resolve("changes.jsonl"))).contains(id);
-      } else {
-        Thread.sleep(AuditLog.SLOW_DISK_MS);
-      }
+      assertThat(Files.readString(files.resolve("changes.jsonl"))).contains(id);
     }
 
     assertThat(admin.get("/v1/audit").text()).contains("answered-19");
@@ -101,12 +95,67 @@ class AuditTrailTest {
 
   /** The log writes under its own lock, so holding that is a disk that hangs. */
   @Test
-  void aCommitIsAnsweredThoughTheDiskHangsAndItsEntryIsSafe(@TempDir Path folder) throws Exception {
+  void whatIsAnsweredWhileTheDiskHangsIsOnAnotherControllers(@TempDir Path folder)
+      throws Exception {
+    List<NodeSettings> settings = PrivateCluster.in(folder, List.of("c1", "c2"));
+    Path theirs = settings.getLast().dataDirectory().resolve("audit");
+    try (var two = new TestCluster(settings, _ -> {})) {
+      synchronized (two.node(0).audit) {
+        two.api(0).commit("shop", "{'requestId': 'hung'}").ok();
+        assertThat(Files.readString(theirs.resolve("changes.jsonl"))).contains("hung");
+      }
+
+      List<String> entries =
+          two.api(0)
+              .get("/v1/audit")
+              .ok()
+              .get("entries")
+              .valueStream()
+              .map(String::valueOf)
+              .toList();
+      assertThat(entries).doesNotHaveDuplicates().anyMatch(entry -> entry.contains("hung"));
+    }
+  }
+
+  @Test
+  void aCommitThatNoDiskHasAnEntryOfIsNotAnswered(@TempDir Path folder) throws Exception {
+    List<NodeSettings> settings = PrivateCluster.in(folder, List.of("c1"));
+    Path file = settings.getFirst().dataDirectory().resolve("audit/changes.jsonl");
+    try (var lone = new TestCluster(settings, _ -> {})) {
+      Files.createDirectory(file);
+      String commit = "{'requestId': 'unwritten'}";
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () -> lone.api(0).sendOnce("POST", "/v1/tenants/shop/commits", commit),
+              reply -> reply.problem(503, "UNKNOWN").contains("audit entry"));
+
+      Files.delete(file);
+      assertThat(lone.api(0).commit("shop", commit).ok().get("version").asInt()).isOne();
+      assertThat(Files.readString(file)).contains("unwritten");
+    }
+  }
+
+  @Test
+  void anAdministratorsEntryGoesElsewhereWhileTheDiskHangs(@TempDir Path folder) throws Exception {
+    try (var log = new AuditLog(folder, "c1")) {
+      var copied = new CompletableFuture<AuditCopy>();
+      log.copyTo(copied::complete);
+      synchronized (log) {
+        log.administered(AuditEntry.newBuilder().setSubject("hung"));
+      }
+
+      assertThat(copied).succeedsWithin(TestCluster.PATIENCE).matches(AuditCopy::getAdministration);
+    }
+  }
+
+  @Test
+  void aRefusalsEntryIsSafeBeforeItsAnswer(@TempDir Path folder) throws Exception {
     try (var log = new AuditLog(folder, "c1")) {
       boolean written;
       synchronized (log) {
-        log.made(AuditEntry.newBuilder().setSubject("hung"));
-        written = Files.exists(folder.resolve("changes.jsonl"));
+        log.attempted(AuditEntry.newBuilder().setSubject("hung"));
+        written = Files.exists(folder.resolve("attempts.jsonl"));
       }
 
       assertThat(log.latest(1)).extracting(AuditEntry::getSubject).containsExactly("hung");
