@@ -10,5 +10,8 @@ a commit may be between two owners, and spares those that are younger than a rep
 It costs this: a commit that a new token sends before the last controller has the new file is cancelled as well. If the file is replaced on every controller while that
 one is down, none notices, and a commit that had begun runs until its deadline. Giving the token a setting in the ledger would be exact, but would put a record before its first commit and a key into all the others.
 
+A tester read that a controller which merely had never been given the file cancelled that token's commits everywhere, at each start. It now first asks the others, and cancels nothing if one has the file.
+`RevocationTest.controllerThatAloneLacksTheFirstAdminsFileCancelsNothing` failed before that. If some don't answer, as the release before doesn't, it cancels after about 2 s.
+
 **The alarms.** The alarm for a rollback that was given up quotes the refused rule, and every token could read it. An alarm now names its tenant, and
 `cluster status` leaves out those that the reader may not see. `AlarmPrivacyTest` fails without that. The review's script reads no rule of the other tenant. It costs nothing.

@@ -128,7 +128,7 @@ public final class Node implements AutoCloseable {
             log,
             agents,
             new PeerPort(decider, lane, credentials, log::isCertificateOf),
-            new OwnPart(desk, log, audit, times, turnedAway),
+            new OwnPart(desk, log, audit, times, turnedAway, firstAdmin),
             credentials,
             health,
             times,

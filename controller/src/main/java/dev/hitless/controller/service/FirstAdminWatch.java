@@ -7,6 +7,8 @@ import dev.hitless.wire.api.Cancellation;
 import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.QueueRequest;
 import dev.hitless.wire.api.QueuedCommit;
+import dev.hitless.wire.peer.FirstAdminQuery;
+import dev.hitless.wire.peer.FirstAdminState;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Gatherers;
@@ -17,6 +19,7 @@ import java.util.stream.Gatherers;
  */
 public final class FirstAdminWatch implements Runnable {
   private static final Duration PERIOD = Duration.ofMillis(100);
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(2);
   private static final int PAGE_SIZE = 1_000;
 
   /** A commit that is between two owners is in no queue, so one look would miss it. */
@@ -30,6 +33,7 @@ public final class FirstAdminWatch implements Runnable {
           "");
 
   private final AdminToken token;
+  private final Colleagues colleagues;
   private final QueueCalls queue;
   private Optional<String> seen;
   private long changedNanos = System.nanoTime();
@@ -37,22 +41,41 @@ public final class FirstAdminWatch implements Runnable {
 
   public FirstAdminWatch(AdminToken token, Parts parts) {
     this.token = token;
-    queue = new QueueCalls(parts.desk(), new Colleagues(parts.peers()));
+    colleagues = new Colleagues(parts.peers());
+    queue = new QueueCalls(parts.desk(), colleagues);
     seen = token.hash();
-    // It may have been deleted while this controller was down.
-    looksLeft = seen.isEmpty() ? LOOKS : 0;
   }
 
   /** Until its thread is interrupted. */
   @Override
   public void run() {
     try {
+      // It may have been deleted while this controller was down.
+      looksLeft = seen.isEmpty() && !isAcceptedElsewhere() ? LOOKS : 0;
       while (true) {
         Thread.sleep(PERIOD);
         check();
       }
     } catch (InterruptedException _) {
       // The controller is stopping.
+    }
+  }
+
+  /** Then it isn't revoked, and that controller will notice when it is. */
+  private boolean isAcceptedElsewhere() throws InterruptedException {
+    long beganNanos = System.nanoTime();
+    while (true) {
+      var answers =
+          colleagues
+              .askAll(peer -> peer.getFirstAdmin(FirstAdminQuery.getDefaultInstance()))
+              .values();
+      if (answers.stream().flatMap(Optional::stream).anyMatch(FirstAdminState::getAccepted)) {
+        return true;
+      } else if (answers.stream().allMatch(Optional::isPresent)
+          || System.nanoTime() - beganNanos > ANSWER_TIMEOUT.toNanos()) {
+        return false;
+      }
+      Thread.sleep(PERIOD);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.hitless.controller.metrics.CommitTimes;
 import dev.hitless.ledger.log.MembershipRefused;
 import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.protocol.Problems;
+import dev.hitless.trust.AdminToken;
 import dev.hitless.wire.api.Activity;
 import dev.hitless.wire.api.AuditTrail;
 import dev.hitless.wire.api.GetActivityRequest;
@@ -20,6 +21,8 @@ import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.TurnedAwayList;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.AuditCopy;
+import dev.hitless.wire.peer.FirstAdminQuery;
+import dev.hitless.wire.peer.FirstAdminState;
 import dev.hitless.wire.peer.HandOverOrder;
 import dev.hitless.wire.peer.PeerQueriesGrpc;
 import dev.hitless.wire.peer.QueueQuery;
@@ -38,10 +41,17 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
   private final AuditLog audit;
   private final CommitTimes times;
   private final TurnedAway turnedAway;
+  private final AdminToken firstAdmin;
   private final AtomicBoolean handedOver = new AtomicBoolean();
 
   public OwnPart(
-      Desk desk, ReplicatedLog log, AuditLog audit, CommitTimes times, TurnedAway turnedAway) {
+      Desk desk,
+      ReplicatedLog log,
+      AuditLog audit,
+      CommitTimes times,
+      TurnedAway turnedAway,
+      AdminToken firstAdmin) {
+    this.firstAdmin = firstAdmin;
     this.turnedAway = turnedAway;
     this.desk = desk;
     this.log = log;
@@ -147,6 +157,13 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
           }
           return Notice.getDefaultInstance();
         });
+  }
+
+  @Override
+  public void getFirstAdmin(FirstAdminQuery query, StreamObserver<FirstAdminState> reply) {
+    answer(
+        reply,
+        () -> FirstAdminState.newBuilder().setAccepted(firstAdmin.hash().isPresent()).build());
   }
 
   @Override

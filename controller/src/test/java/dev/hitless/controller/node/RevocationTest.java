@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.rehearsal.PrivateCluster;
+import dev.hitless.controller.service.FirstAdminWatch;
 import dev.hitless.trust.AdminToken;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CreateTokenRequest;
@@ -126,6 +127,28 @@ class RevocationTest {
       }
 
       await().atMost(TestCluster.PATIENCE).until(lookUp, text -> text.contains("CANCELLED"));
+    }
+  }
+
+  @Test
+  void controllerThatAloneLacksTheFirstAdminsFileCancelsNothing(@TempDir Path folder)
+      throws Exception {
+    try (var own = new TestCluster(folder, "c1", "c2")) {
+      String change =
+          "{'requestId': 'r', 'timeoutMs': 3600000, 'put': {'rules': [{'switch': 'dead', 'priority': 1,"
+              + " 'action': {'drop': true}}]}}";
+      Thread.startVirtualThread(() -> own.api(0).send("POST", "/v1/tenants/shop/commits", change));
+      Callable<String> lookUp =
+          () -> own.api(0).sendOnce("GET", "/v1/tenants/shop/commits/r", "").text();
+      await().atMost(TestCluster.PATIENCE).until(lookUp, text -> text.contains("waits for"));
+      await().atMost(TestCluster.PATIENCE).until(own.node(1).parts.peers()::isMeshed);
+
+      var withoutFile = new AdminToken(folder.resolve("empty"));
+      Thread watch = Thread.startVirtualThread(new FirstAdminWatch(withoutFile, own.node(1).parts));
+      Thread.sleep(1_500);
+      watch.interrupt();
+
+      assertThat(lookUp.call()).doesNotContain("CANCELLED");
     }
   }
 
