@@ -21,6 +21,8 @@ True marks with no seal go on protecting:
 
 **Left.** Three agents that are 1% of the fabric still hold it. Sealing epochs too would gain nothing, since they could claim another cluster's tables. That is what controllers on empty disks meet, and those have no key
 that an earlier seal could be checked by. So some share of the fabric must be believed unsealed, or empty disks would bring no hold.
+Whatever that share is, as many keys can hold the cluster, since the controllers hear the same from them as from true witnesses. Two ways to narrow it are untried. A larger share would leave old or empty disks unheld while few agents are up.
+Not counting a switch that a controller has heard without fault since its own start would protect only until the next restart of any controller.
 
 **A second reader** started the controllers from old disks, with new agents that had to read the marks from their switches. The cluster was held, and no mark was said to lack its seal.
 That was with three switches: no fabric of over 300, where the seal decides, was run with real processes.

@@ -16,7 +16,10 @@ voters since, and the three founders then started without the last commit. No di
 
 **The cost.** A cold start waits while two listeners are silent, or while `--member` still names two removed members, or one of each. The log says so,
 and a start with a corrected list goes on. It rests on that list: a newer voter that it lacks is not waited for (L10, which
-`oldDisksWithOldListsLoseNoCommit` shows). If the disks lack it too, nothing that the founders have or hear differs from a cluster that never grew, so no fix is possible.
-If they have it as a listener we could wait, but didn't: a cold start beside two dead listeners could then only be forced.
+`oldDisksWithOldListsLoseNoCommit` shows). If the disks lack it too, or have it as removed, and it is silent, the founders have and hear just what they would in a cluster that never grew. That one must start, so no fix is possible.
+A newer voter that is running does call the founders, but they may be through the gate before it is heard, and a caller that no disk knows can't be told from a thief.
+
+**Listeners that no list names** were at first not waited for, nor even asked. A roll call now names them, in a field that `9aeba45` ignores and doesn't give, and they count as names in `--member` do. `theyDoSoEvenIfNoListNamesThem` failed before that.
+A cold start beside two dead listeners can now only be forced. A lone voter still starts without one listener that its list leaves out.
 
 **A third reader** grew a cluster of real processes to five, and started the founders from their earlier disks. They waited and said why, and had the last commit once the other two were back.

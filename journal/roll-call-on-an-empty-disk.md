@@ -14,6 +14,7 @@ address has named the caller's certificate, in either way. The release before ha
 **Cost.** A cold start takes one more roll call, 40 ms. A starting member's roll call isn't answered by another starting one that can't reach it.
 
 **Left.** A thief who also has the member's address, and is still in `--member`, is believed by an empty disk that hears nobody else. That can't be fixed: all that the disk holds and hears is the same as when a cluster is founded.
+For an old disk it is the same as in a cold start of a cluster that never revoked that member. To hear all voters before answering any would leave each waiting for the others.
 
 **A second reader** made cold starts with one controller of `9aeba45`, added a member, and ran the check under load with old and empty disks. Every start passed the gate,
 and no revoked certificate was answered. The bug had shown only once, so [those few starts](../docs/runs.md#a-second-reading-of-the-fixes-of-revocations-and-marks) prove little.

@@ -77,7 +77,7 @@ final class GateOpener implements Runnable {
           .logger()
           .warn(
               "{} may have become voters since these disks were written. If you know that they"
-                  + " haven't, take them out of --member and start again, instead of using force",
+                  + " haven't, take them out of --member and start again. Only force goes on without two listeners",
               voters.doubted());
     }
   }
@@ -85,6 +85,7 @@ final class GateOpener implements Runnable {
   private void callRoll() throws InterruptedException, ExecutionException {
     known.addAll(Roster.names(raft.voters()));
     known.addAll(Roster.names(raft.outgoingVoters()));
+    raft.listeners().forEach(each -> meet(each.toWire()));
     known.remove(raft.name());
     boolean electionsOver = System.nanoTime() - electionsOverNanos >= 0;
     var revoked = rollCall.callers.revoked();
@@ -96,6 +97,7 @@ final class GateOpener implements Runnable {
     for (var answer : answers) {
       answer.getVotersList().forEach(this::meet);
       answer.getOutgoingVotersList().forEach(this::meet);
+      answer.getListenersList().forEach(this::meet);
     }
     var heard = Stream.concat(Stream.of(rollCall.own()), answers.stream()).toList();
     List<RollCallAnswer> corrected = voters.correct(heard);

@@ -7,6 +7,7 @@ import dev.hitless.ledger.gate.Terms;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 
@@ -49,15 +50,15 @@ final class KnownVoters {
         .toList();
   }
 
-  /** Those that the last roll call waited for only because this member was started with them. */
+  /** Those that the last roll call waited for though the best log doesn't make them voters. */
   List<String> doubted() {
     return doubted.stream().map(MemberAddress::getName).toList();
   }
 
   /**
    * Even the best log may be from before they were made voters, whether it has them as listeners,
-   * as removed, or not at all. A lone voter must hear from all of them. Beside more voters it takes
-   * two to hide a commit.
+   * as removed, or not at all. A lone voter must hear from all that it was started with. Otherwise
+   * it takes two to hide a commit.
    */
   private List<MemberAddress> silentButMayVote(RollCallAnswer best, List<RollCallAnswer> answers) {
     if (answers.stream().anyMatch(KnownVoters::settlesIt)) {
@@ -66,9 +67,13 @@ final class KnownVoters {
     Set<String> known = new HashSet<>(RollCall.forGate(best).voters().all());
     boolean lone = known.size() == 1;
     answers.forEach(answer -> known.add(answer.getName()));
-    List<MemberAddress> silent =
-        named.stream().filter(each -> !known.contains(each.name())).map(Member::toWire).toList();
-    return lone || silent.size() > 1 ? silent : List.of();
+    var silent = new LinkedHashMap<String, MemberAddress>();
+    named.forEach(each -> silent.put(each.name(), each.toWire()));
+    silent.keySet().removeAll(known);
+    boolean missesAny = lone && !silent.isEmpty();
+    best.getListenersList().forEach(each -> silent.putIfAbsent(each.getName(), each));
+    silent.keySet().removeAll(known);
+    return missesAny || silent.size() > 1 ? List.copyOf(silent.values()) : List.of();
   }
 
   private static boolean settlesIt(RollCallAnswer answer) {

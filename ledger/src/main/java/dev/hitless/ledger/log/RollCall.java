@@ -79,6 +79,7 @@ final class RollCall {
         .setLastIndex(answer.log().index())
         .addAllVoters(voters)
         .addAllOutgoingVoters(outgoing)
+        .addAllListeners(raft.listeners().stream().map(Member::toWire).toList())
         .setOverridden(answer.overridden())
         .setFitToLead(standing.isFitToLead())
         .setMissesLeader(!raft.leads() && standing.missesLeader())

@@ -181,6 +181,16 @@ class OutdatedMembersTest {
   }
 
   @Test
+  void theyDoSoEvenIfNoListNamesThem() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      add(cluster, "d", false);
+      add(cluster, "e", false);
+      growAndGoBack(cluster);
+      requireFoundersToWait(cluster, List.of());
+    }
+  }
+
+  @Test
   void disksThatKnowTheNewerVotersAsRemovedWaitForThem() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       for (String name : List.of("d", "e")) {
@@ -242,7 +252,12 @@ class OutdatedMembersTest {
   }
 
   private static void requireFoundersToWait(Cluster cluster) throws Exception {
-    cluster.laterMembers = List.of("d", "e");
+    requireFoundersToWait(cluster, List.of("d", "e"));
+  }
+
+  private static void requireFoundersToWait(Cluster cluster, List<String> alsoListed)
+      throws Exception {
+    cluster.laterMembers = alsoListed;
     List<Node> founders = List.of(cluster.start("a"), cluster.start("b"), cluster.start("c"));
     eventually("they have met", () -> founders.stream().allMatch(OutdatedMembersTest::hasMetAll));
     staysTrue("they wait", () -> founders.stream().allMatch(n -> n.phase() == Phase.SHUT));
