@@ -1,15 +1,26 @@
 # A 503 came seconds after `timeoutMs` (U8)
 
-**Found by** the review of `9aeba45`.
+**Found by** the review of `9aeba45`, and after a first fix by the check under load (seed 2902).
 
-**How it showed.** At a controller that was cut off, a commit with a token from the ledger got its 503 after 5 s, even with `timeoutMs` 9.
+**How it showed.** At a controller that was cut off or just starting, a commit with a token from the ledger got its 503 after 5 s, even with `timeoutMs` 9.
 
-**The cause.** The check of the token waited up to 10 s for the ledger, before anything knew of the call's time-out.
+**The causes, and the fixes.** Four waits didn't heed the deadline.
 
-**The fix.** It waits for what is left of the time-out, and for a second at least, so that a hasty repeat still gets its first outcome.
+| wait | it was | it is |
+|---|---|---|
+| To confirm a known token | 5 s; after the first fix, a second at least | Until 250 ms past the deadline. That margin lets a hasty repeat get its first outcome |
+| To look up an unknown token, before the body is read | 5 s. The time-out only began afterwards, so the commit could also be **begun late** | `HeldCommit` takes in 32 KiB meanwhile, notes when the body was whole, and parses it for `timeoutMs` if the ledger takes over 250 ms |
+| For the owner's answer, in `Reception` | Always 2 s past the deadline | 250 ms past it, unless the owner is heard, its queue is short and the ledger answers reads |
+| For this controller's own deciding thread | 10 s past the deadline | 0.4 s past it, unless the thread finishes batches |
 
-**The test.** `LateAnswerTest`.
+**The tests.** `UnknownTokenTest`, over HTTP and gRPC; `DeadlineTest`; `LateAnswerTest`.
 
-**What is left.** A controller whose owner doesn't answer still waits 2 s past the deadline, for the record of the refusal. A token that the controller has
-never seen is looked up before the body is read. Commits that were let in can still time out on starved machines. None of these has been tried yet.
-`KnownDeadlineBugsTest.aCommitIsAnsweredByItsTimeoutThoughItsOwnerIsSilent` shows the first.
+**The cost.** A refusal that would have come after a handover or an election, up to 2 s late, is now a 503, and a repeat gets the refusal. A stranger's small body
+reaches the parser while the ledger is slow. Where every read of the ledger takes over 250 ms, a commit of a few milliseconds with a token from the ledger may get only 503s. No format changed.
+
+**What is left.** `KnownDeadlineBugsTest` shows the first two.
+
+- A refusal must not come before the deadline, and must be recorded before it is given, so it comes one write of the ledger late. A fixed limit would turn a dead switch's
+  refusal into a 503 whenever a disk is slow. So that write still gets 2 s. So does a ledger that has only just stopped, until a read has waited 0.4 s.
+- A commit that was begun on controllers that then starve is refused as `TIMED_OUT`. Nothing foretells that, and the API says that it is then aborted. No fix was tried.
+- A body of over 1 MiB waits for a turn to be parsed, and its `timeoutMs` is not known until then. That was only read, and has no test.

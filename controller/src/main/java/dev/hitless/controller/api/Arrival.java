@@ -8,9 +8,8 @@ public final class Arrival {
 
   private Arrival() {}
 
-  /** The work, for a call that arrives now, to be run on any thread. */
-  static Runnable now(Runnable work) {
-    long nanos = System.nanoTime();
+  /** The work, for a call that arrived then, to be run on any thread. */
+  static Runnable at(long nanos, Runnable work) {
     return () -> ScopedValue.where(NANOS, nanos).run(work);
   }
 
@@ -19,7 +18,7 @@ public final class Arrival {
     return NANOS.orElse(System.nanoTime());
   }
 
-  static Duration leftOf(Duration timeout) {
+  public static Duration leftOf(Duration timeout) {
     return Duration.ofNanos(Math.max(0, timeout.toNanos() - (System.nanoTime() - nanos())));
   }
 }

@@ -13,11 +13,13 @@ import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.CallBudgets.Kind;
 import dev.hitless.trust.Secrets;
 import dev.hitless.trust.limit.Connection;
+import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Problem;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
-/** Checks a call's token and finds it room, before any of its body is read. */
+/** Checks a call's token and finds it room, before its body is read: but see {@link HeldCommit}. */
 final class Entrance {
   private static final String BEARER = "Bearer ";
 
@@ -95,7 +97,7 @@ final class Entrance {
       String hash = Secrets.hash(secretIn(header));
       return tokens
           .find(hash)
-          .map(who -> admit(context, request, who, hash))
+          .map(who -> admit(context, request, System::nanoTime, who, hash))
           .orElseGet(() -> lookAgain(context, request, hash));
     }
 
@@ -124,11 +126,18 @@ final class Entrance {
       OpenCall waiting = openAnonymous(context, Kind.UNKNOWN_TOKEN, front);
       try {
         waiting.takeRoom();
+        Optional<HeldCommit> commit =
+            endpoint.emptyRequest() instanceof CommitRequest
+                ? Optional.of(HeldCommit.of(endpoint, front, context, request))
+                : Optional.empty();
         waiting.work(
             OpenCall.Work.READ,
             () -> {
-              boolean current = tokens.tryCatchUp();
-              waiting.handOver(() -> decide(context, request, hash, current));
+              boolean current =
+                  commit
+                      .map(held -> tokens.tryCatchUp(held::isOutOfTime))
+                      .orElseGet(tokens::tryCatchUp);
+              waiting.handOver(() -> decide(context, request, commit, hash, current));
             });
       } catch (ProblemException e) {
         waiting.end(e);
@@ -137,10 +146,16 @@ final class Entrance {
     }
 
     private HttpResponse decide(
-        ServiceRequestContext context, HttpRequest request, String hash, boolean current) {
+        ServiceRequestContext context,
+        HttpRequest request,
+        Optional<HeldCommit> commit,
+        String hash,
+        boolean current) {
       Optional<Principal> found = tokens.find(hash);
       if (found.isPresent()) {
-        return admit(context, request, found.get(), hash);
+        return commit.isPresent()
+            ? admit(context, commit.get().release(), commit.get()::arrivedNanos, found.get(), hash)
+            : admit(context, request, System::nanoTime, found.get(), hash);
       }
       return turnAway(
           context,
@@ -150,7 +165,11 @@ final class Entrance {
     }
 
     private HttpResponse admit(
-        ServiceRequestContext context, HttpRequest request, Principal who, String hash) {
+        ServiceRequestContext context,
+        HttpRequest request,
+        LongSupplier arrivedNanos,
+        Principal who,
+        String hash) {
       var caller = new Gateway.Caller(who, hash, address(context));
       if (!who.mayEver(endpoint.permission())) {
         return turnAway(context, caller, Gateway.forbidden(endpoint, who, tenantIn(context)));
@@ -177,6 +196,7 @@ final class Entrance {
                     endpoint,
                     caller,
                     call,
+                    arrivedNanos.getAsLong(),
                     () -> front.parse(endpoint, context, body, call.memory()::add),
                     front));
       } catch (ProblemException e) {

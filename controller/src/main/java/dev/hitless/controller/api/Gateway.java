@@ -9,6 +9,7 @@ import dev.hitless.controller.access.AuditLog;
 import dev.hitless.controller.access.Permission;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.access.Tokens;
+import dev.hitless.controller.event.Answers;
 import dev.hitless.ledger.log.Moment;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.trust.Secrets;
@@ -43,9 +44,6 @@ public final class Gateway {
   private static final int MAX_RETRY_AFTER_MS = 1000;
 
   private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(10);
-
-  /** A repeat with a very short time-out should still get its first outcome. */
-  private static final long MIN_PATIENCE_MS = 1000;
 
   /** Each read takes some of the deciding thread's time, which commits need. */
   private static final int MAX_READS_AT_WORK_PER_TOKEN = 128;
@@ -102,6 +100,7 @@ public final class Gateway {
       Endpoint<?, ?> endpoint,
       Caller caller,
       OpenCall call,
+      long arrivedNanos,
       Supplier<Message> request,
       Front front) {
     Optional<String> closed = endpoint.needsCluster() ? whyNotServing.get() : Optional.empty();
@@ -114,7 +113,9 @@ public final class Gateway {
     Supplier<Message> parser = () -> requireNonNull(unread.getAndSet(null)).get();
     Supplier<Message> answer = () -> run(endpoint, caller, call, parser);
     Runnable serve =
-        Arrival.now(() -> reply(endpoint, call, front, RequestId.within(call.headers(), answer)));
+        Arrival.at(
+            arrivedNanos,
+            () -> reply(endpoint, call, front, RequestId.within(call.headers(), answer)));
     working.incrementAndGet();
     call.work(workOf(endpoint), () -> largeAnswers.within(caller.secretHash(), serve))
         .thenRun(working::decrementAndGet);
@@ -205,13 +206,18 @@ public final class Gateway {
     };
   }
 
-  /** How long a call may wait before the core has it. */
+  /**
+   * How long a call may wait before the core has it. With the margin, a repeat with a very short
+   * time-out still gets its first outcome.
+   */
   private static Duration patienceFor(Message request) {
-    if (!(request instanceof CommitRequest commit) || commit.getTimeoutMs() == 0) {
-      return Arrival.leftOf(DEFAULT_PATIENCE);
-    }
-    long askedMs = Integer.toUnsignedLong(commit.getTimeoutMs());
-    return Arrival.leftOf(Duration.ofMillis(Math.max(askedMs, MIN_PATIENCE_MS)));
+    return Arrival.leftOf(timeoutOf(request).plusMillis(Answers.MARGIN_MS));
+  }
+
+  static Duration timeoutOf(Message request) {
+    return request instanceof CommitRequest commit && commit.getTimeoutMs() != 0
+        ? Duration.ofMillis(Integer.toUnsignedLong(commit.getTimeoutMs()))
+        : DEFAULT_PATIENCE;
   }
 
   /** A commit may wait long, and its rules take many times more memory parsed than packed. */

@@ -7,6 +7,7 @@ import dev.hitless.ledger.log.Moment;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
  */
 final class TokenCheck {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL = Duration.ofMillis(50);
 
   private final Tokens tokens;
   private final SharedRun<Boolean> catchingUp;
@@ -46,8 +48,20 @@ final class TokenCheck {
 
   /** Blocks. False if the ledger can't be asked from here now. */
   boolean tryCatchUp() {
+    return tryCatchUp(() -> false);
+  }
+
+  /** The same, and false as soon as the caller's time is up. */
+  boolean tryCatchUp(BooleanSupplier isOutOfTime) {
+    long lastNanos = System.nanoTime() + CATCH_UP_TIMEOUT.toNanos();
+    CompletableFuture<Boolean> caughtUp = catchUp();
     try {
-      return Desk.await(catchUp(), CATCH_UP_TIMEOUT);
+      while (!Desk.isDoneWithin(caughtUp, POLL)) {
+        if (isOutOfTime.getAsBoolean() || System.nanoTime() - lastNanos > 0) {
+          return false;
+        }
+      }
+      return Desk.await(caughtUp, Duration.ZERO);
     } catch (ProblemException _) {
       return false;
     }

@@ -18,6 +18,7 @@ import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeerMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -64,6 +65,7 @@ public final class Reception {
 
   private final Surroundings around;
   private final Map<CallId, Open> calls = new LinkedHashMap<>();
+  private final Map<ControllerId, Long> heardMs = new HashMap<>();
   private final Shares shares;
   private long nextScanMs;
 
@@ -124,6 +126,11 @@ public final class Reception {
     return answer.toBuilder().setTimeSpent(spent).build();
   }
 
+  /** Every deciding thread that runs says something to every other, many times a second. */
+  public void onHeard(ControllerId from) {
+    heardMs.put(from, around.nowMs());
+  }
+
   public void onOwnershipChanged() {
     calls.forEach(this::route);
   }
@@ -151,7 +158,8 @@ public final class Reception {
     calls.forEach(
         (id, open) -> {
           if (nowMs > open.deadlineMs + Answers.PATIENCE_MS
-              || (cutOff && nowMs > open.takenMs + Answers.PATIENCE_MS)) {
+              || (cutOff && nowMs > open.takenMs + Answers.PATIENCE_MS)
+              || (isOverdue(open) && (cutOff || !mayBeAnsweredSoon(open)))) {
             hopeless.add(id);
           } else if (nowMs >= open.resendMs) {
             route(id, open);
@@ -164,6 +172,27 @@ public final class Reception {
             .whyHeld()
             .orElse("the tenant's owner did not answer in time");
     hopeless.forEach(id -> end(id, cutOff ? ASK_ELSEWHERE : Answers.undecided(why)));
+  }
+
+  private boolean isOverdue(Open open) {
+    return (open.call.getKind() == Call.Kind.COMMIT || open.call.getKind() == Call.Kind.VALIDATE)
+        && around.nowMs() > open.deadlineMs + Answers.MARGIN_MS;
+  }
+
+  /**
+   * A refusal is recorded only at the deadline. It is worth more than a 503, so it is waited for
+   * while its owner and the ledger are at work.
+   */
+  private boolean mayBeAnsweredSoon(Open open) {
+    Ownership map = around.ledger().ownership();
+    long silenceMs = Answers.SILENCE_MS + around.replica().lagMs();
+    if (map.shardCount() == 0 || around.replica().readingMs() > silenceMs) {
+      return false;
+    }
+    ControllerId owner = map.owners().get(map.shardOf(open.tenant));
+    return owner.equals(around.replica().self())
+        || (heardMs.getOrDefault(owner, Long.MIN_VALUE) >= around.nowMs() - silenceMs
+            && around.replica().verdict().of(owner).said().getOldestEventMs() <= silenceMs);
   }
 
   private void route(CallId id, Open open) {

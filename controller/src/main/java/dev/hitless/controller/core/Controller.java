@@ -214,6 +214,7 @@ public final class Controller {
 
   private void onMessage(ControllerId from, PeerMessage message) {
     var id = new CallId(message.getCallId());
+    reception.onHeard(from);
     switch (message.getKindCase()) {
       case OBSERVATIONS -> observations.onMessage(from, message.getObservations());
       case CALL -> rollouts.take(new Caller(from, message.getIncarnation(), id), message.getCall());

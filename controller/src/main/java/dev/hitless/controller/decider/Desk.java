@@ -2,6 +2,7 @@ package dev.hitless.controller.decider;
 
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Event;
@@ -53,12 +54,36 @@ public final class Desk {
 
   /** Sends an event that the core answers. */
   public Answer ask(Function<CallId, Event> question, Duration patience) {
+    return ask(question, answer -> await(answer, patience));
+  }
+
+  /** For a call that the core ends at its deadline, if the deciding thread is at work by then. */
+  public Answer askWithin(Function<CallId, Event> question, Duration timeLeft) {
+    return ask(question, answer -> awaitWhileWorking(answer, timeLeft));
+  }
+
+  private Answer awaitWhileWorking(CompletableFuture<Answer> answer, Duration timeLeft) {
+    Duration silence = Duration.ofMillis(Answers.SILENCE_MS);
+    long lastNanos = System.nanoTime() + timeLeft.plusMillis(Answers.PATIENCE_MS).toNanos();
+    boolean done = isDoneWithin(answer, timeLeft);
+    while (!done) {
+      long batches = decider.progress().batches();
+      done = isDoneWithin(answer, silence);
+      if (!done && (decider.progress().batches() == batches || System.nanoTime() - lastNanos > 0)) {
+        throw ProblemException.askElsewhere("this controller is stuck, or far behind");
+      }
+    }
+    return await(answer, Duration.ZERO);
+  }
+
+  private Answer ask(
+      Function<CallId, Event> question, Function<CompletableFuture<Answer>, Answer> wait) {
     var id = new CallId(lastCall.incrementAndGet());
     var answer = new CompletableFuture<Answer>();
     waiting.put(id, answer);
     try {
       decider.post(question.apply(id));
-      return await(answer, patience);
+      return wait.apply(answer);
     } finally {
       waiting.remove(id);
     }
@@ -103,6 +128,19 @@ public final class Desk {
       Thread.sleep(time);
     } catch (InterruptedException _) {
       throw ProblemException.askElsewhere("the call was ended");
+    }
+  }
+
+  /** Waits for it to succeed or fail, unless the call is ended first. */
+  public static boolean isDoneWithin(CompletableFuture<?> future, Duration patience) {
+    try {
+      future.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (ExecutionException | TimeoutException _) {
+      return future.isDone();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw ProblemException.askElsewhere("this controller is stopping");
     }
   }
 

@@ -15,6 +15,12 @@ public final class Answers {
   /** How long past its deadline a call waits for the ledger to record what became of it. */
   public static final long PATIENCE_MS = 2_000;
 
+  /** How long past its deadline a commit waits when nothing shows that an answer is on its way. */
+  public static final long MARGIN_MS = 250;
+
+  /** An owner, the ledger or a deciding thread that has said nothing for so long is not at work. */
+  public static final long SILENCE_MS = 400;
+
   public static final int RETRY_AFTER_MS = 200;
 
   public static final int MAX_RETRY_AFTER_MS = 1_000;

@@ -221,6 +221,11 @@ public final class Replica {
     return readers == null ? 0 : readId;
   }
 
+  /** How long the read that is under way has taken, or 0. */
+  public long readingMs() {
+    return readers == null ? 0 : out.nowMs() - readBegunMs;
+  }
+
   /** Runs it once this replica has everything that was committed before now. */
   public void afterRead(Runnable reader) {
     nextReaders.add(reader);

@@ -5,6 +5,7 @@ import dev.hitless.controller.api.Arrival;
 import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.metrics.CommitTimes;
 import dev.hitless.protocol.PackedChanges;
@@ -25,11 +26,12 @@ import dev.hitless.wire.peer.PeakUse;
 import dev.hitless.wire.peer.Preview;
 import dev.hitless.wire.peer.Standing;
 import java.time.Duration;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Commits, and what became of them. */
 final class Commits {
-  /** The core answers by about two seconds after a call's deadline. This is the backstop. */
+  /** The core answers by about two seconds after a lookup's deadline. This is the backstop. */
   private static final Duration LATENESS = Duration.ofSeconds(10);
 
   /** About a thousand rules. */
@@ -88,13 +90,14 @@ final class Commits {
 
   static Answer ask(Desk desk, Call call) {
     try {
+      long arrivedMs = desk.stopwatchMs(Arrival.nanos());
+      Function<CallId, Event> called = id -> new Event.Called(id, call, arrivedMs);
       // An operator needs lookups and cancellations most when the controller is behind.
       if (call.getKind() == Call.Kind.COMMIT || call.getKind() == Call.Kind.VALIDATE) {
         desk.requireKeepingUp();
+        return desk.askWithin(called, Arrival.leftOf(Duration.ofMillis(call.getTimeoutMs())));
       }
-      long arrivedMs = desk.stopwatchMs(Arrival.nanos());
-      return desk.ask(
-          id -> new Event.Called(id, call, arrivedMs), LATENESS.plusMillis(call.getTimeoutMs()));
+      return desk.ask(called, LATENESS.plusMillis(call.getTimeoutMs()));
     } catch (ProblemException unknown) {
       throw about(call, unknown.problem().toBuilder());
     }

@@ -64,6 +64,8 @@ final class Bench {
   final Map<ControllerId, Long> clockErrorsMs = new HashMap<>();
   final Deque<Runnable> heldJobs = new ArrayDeque<>();
   boolean holdsJobs;
+  long recordsHeldUntilMs;
+  long readsHeldUntilMs;
   final List<LedgerRecord> records = new ArrayList<>();
   private final Map<ControllerId, MemoryStore> stores = new HashMap<>();
   private final Map<StreamId, SwitchId> streams = new LinkedHashMap<>();
@@ -331,6 +333,10 @@ final class Bench {
 
   private void carryOut(ControllerId from, Effect effect) {
     switch (effect) {
+      case Effect.Append _ when nowMs < recordsHeldUntilMs ->
+          inFlight.add(() -> carryOut(from, effect));
+      case Effect.ReadLedger _ when nowMs < readsHeldUntilMs ->
+          inFlight.add(() -> carryOut(from, effect));
       case Effect.Append(LedgerRecord proposed) -> {
         LedgerRecord record = atLevel(proposed);
         records.add(record);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Change;
+import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,61 @@ class DeadlineTest extends ThreeSwitches {
     bench.lag(owner(), 20);
 
     assertThat(bench.await(submit(change().setTimeoutMs(5))).hasRefused()).isTrue();
+  }
+
+  @Test
+  void aCommitIsAnsweredByItsTimeoutThoughItsOwnerIsSilent() {
+    bench.lag(owner(), 60_000);
+
+    CallId call = submit(change().setTimeoutMs(100));
+    bench.run(500);
+
+    assertThat(bench.isAnswered(call)).as("answered in five times its timeout").isTrue();
+    assertThat(bench.await(call).hasUndecided()).isTrue();
+  }
+
+  @Test
+  void aCommitIsAnsweredByItsTimeoutThoughItsOwnerIsDeadAndHasNoSuccessor() {
+    CallId call = submit(change().setTimeoutMs(500));
+    bench.kill(owner());
+    bench.recordsHeldUntilMs = Long.MAX_VALUE;
+
+    assertUnknownAfter(500, call);
+  }
+
+  @Test
+  void aCommitIsAnsweredByItsTimeoutThoughTheLedgerHasJustLostItsMajority() {
+    bench.recordsHeldUntilMs = Long.MAX_VALUE;
+    bench.readsHeldUntilMs = Long.MAX_VALUE;
+
+    assertUnknownAfter(1_000, submit(change().setTimeoutMs(1_000)));
+  }
+
+  @Test
+  void aCommitIsAnsweredByItsTimeoutAtAControllerThatIsCutOff() {
+    bench.recordsHeldUntilMs = Long.MAX_VALUE;
+    bench.readsHeldUntilMs = Long.MAX_VALUE;
+    bench.run(5_000);
+
+    assertUnknownAfter(100, submit(change().setTimeoutMs(100)));
+  }
+
+  @Test
+  void aDeadSwitchIsStillAReasonToRefuseThoughTheRefusalIsSlowToRecord() {
+    bench.disconnect(CORE);
+    bench.run(5_000);
+    bench.recordsHeldUntilMs = bench.nowMs() + 2_500;
+
+    assertThat(bench.await(submit(change().setTimeoutMs(1_000))).getRefused().getReason())
+        .isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
+  }
+
+  private void assertUnknownAfter(long timeoutMs, CallId call) {
+    bench.run(timeoutMs);
+    assertThat(bench.isAnswered(call)).as("answered early").isFalse();
+    bench.run(310);
+    assertThat(bench.isAnswered(call)).as("answered").isTrue();
+    assertThat(bench.await(call).hasUndecided()).isTrue();
   }
 
   private Call.Builder change() {

@@ -6,6 +6,7 @@ import dev.hitless.controller.event.CallId;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
 import dev.hitless.wire.api.CommitPhase;
+import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.util.Objects;
@@ -28,8 +29,9 @@ class KnownDeadlineBugsTest extends ThreeSwitches {
   }
 
   @Test
-  void aCommitIsAnsweredByItsTimeoutThoughItsOwnerIsSilent() {
-    bench.lag(owner(), 60_000);
+  void aCommitIsAnsweredByItsTimeoutThoughItsRefusalIsSlowToRecord() {
+    bench.disconnect(CORE);
+    bench.recordsHeldUntilMs = bench.nowMs() + 1_500;
 
     CallId call = submit(change().setTimeoutMs(100));
     bench.run(500);
@@ -38,6 +40,18 @@ class KnownDeadlineBugsTest extends ThreeSwitches {
         "U8",
         "answered in five times its timeout",
         () -> assertThat(bench.isAnswered(call)).as("answered in five times its timeout").isTrue());
+  }
+
+  @Test
+  void aCommitThatWasLetInIsNotRefusedBecauseTheControllersThenStarve() {
+    CallId call = submit(change().setTimeoutMs(1_000));
+    bench.runUntil(() -> acme().open().isPresent());
+
+    bench.standStill(1_100);
+
+    Answer answer = bench.await(call);
+    KnownBug.shows(
+        "U8", "TIMED_OUT", () -> assertThat(answer.hasRefused()).as("%s", answer).isFalse());
   }
 
   private Call.Builder change() {

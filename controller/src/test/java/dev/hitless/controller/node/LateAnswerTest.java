@@ -34,4 +34,26 @@ class LateAnswerTest {
       }
     }
   }
+
+  @Test
+  void aCommitDoesNotOutwaitItsTimeoutForAStuckDecidingThread(@TempDir Path folder)
+      throws Exception {
+    try (var cluster = new TestCluster(folder, "c1")) {
+      var stuck = new CompletableFuture<Boolean>();
+      var freed = new CompletableFuture<Boolean>();
+      CompletableFuture.runAsync(
+          () -> cluster.node(0).parts.desk().peek(_ -> stuck.complete(true) && freed.join()),
+          Thread::startVirtualThread);
+      try {
+        stuck.join();
+
+        Rest.Reply reply =
+            cluster.api(0).sendOnce("POST", "/v1/tenants/acme/commits", "{'timeoutMs': 9}");
+
+        assertThat(reply.problem(503, "UNKNOWN")).doesNotContain("within 10009 ms");
+      } finally {
+        freed.complete(true);
+      }
+    }
+  }
 }
