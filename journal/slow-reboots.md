@@ -13,9 +13,26 @@ The agent's JVM needed 1.7 to 2.0 s to reach its switch, and 0.5 s more to be re
 | For the switch's socket; for a controller after a failed dial | 100 ms; up to 600 ms. Neither grows |
 | For the old instance to prove dead (`HolderSearch`) | None if its streams have ended. Up to 1.6 s if one is still open, and 0.4 s if a controller is down. Without it a clone would be admitted |
 | For `--refill-rate` | Only when many rules are missing at once. It keeps refills from starving commits |
-| For the rehearsal, which takes the only disk thread of a lone agent | The 0.5 s above |
+| For the rehearsal, which takes the only disk thread of a lone agent | It was the 0.5 s above. It now ends after its first commit |
 
 **What failed.** The rehearsal was given a thread of its own. The agent was then ready 0.2 s after it had reached its switch, and waited that much longer for its streams, whose
 handshakes had been running meanwhile. Five more restarts took 2.7 to 3.4 s, so the change was not kept.
+
+**A second look**, at seed 2903. The agent reached its switch after 4.8 s, was ready to claim it after 6.1 s, served after 6.9 s, and had its first rules after 7.7 s. Two other agents
+were starting on the same five cores. We found no back-off, timer or old stream in that. It is work: by itself, an agent loads 6,700 classes before it serves.
+These are four starts of each kind, in turn, beside a rebooted built-in switch, on four cores of a machine whose load average was about 100.
+
+| the agent | CPU until it serves, s | from reaching the switch to claiming it, s |
+|---|---|---|
+| As it was | 4.2 to 4.8 | 0.21 to 0.48 |
+| With a rehearsal of one commit | 3.0 to 4.5 | 0.16 to 0.22 |
+| With an archive of its classes (`-Xshare:dump`) | 3.0 to 3.2 | 0.19 to 0.53 |
+
+So the rehearsal now ends as soon as all the process's switches prove to have had no master (the agent's `RehearsalTest`, which doesn't cover the wiring).
+The archive is **not** used. It saves a third, but takes 58 MB and 10 s to make, and fits only one JDK and one class path, so every installation would have to make its own.
+Using the lab's caches in small labs would only hide the time, since the release has none.
+
+In the strict `chaos` on four cores, one switch's agent took about 7 s to start and 7 s more to be admitted, and 17,000 entries then took 2 s. Another switch stayed blank for 28 s after
+its agent served, while stalled controllers passed the shards round. That run's seven probes "out of order" all entered at that blank switch, and fit only an older version.
 
 **Why it stays open.** The rest is a JVM's start, which takes as long as the machine gives it. Only the agent can write to its switch, so nothing bounds that time.

@@ -55,7 +55,9 @@ final class Host implements AutoCloseable {
         Executors.newFixedThreadPool(
             Math.min(MOST_DISK_THREADS, assignments.size()),
             new DefaultThreadFactory("disk", true));
-    var rehearsed = CompletableFuture.runAsync(Rehearsal::run, disk);
+    Set<SwitchId> maySucceed = ConcurrentHashMap.newKeySet();
+    assignments.forEach(each -> maySucceed.add(each.id()));
+    var rehearsed = CompletableFuture.supplyAsync(() -> Rehearsal.run(() -> !maySucceed.isEmpty()), disk);
     var redialer = new Redialer(linkLoops, assignments.size());
     facilities =
         new Facilities(
@@ -66,7 +68,8 @@ final class Host implements AutoCloseable {
             new ConnectWait(),
             witness,
             rereadPeriod,
-            rehearsed);
+            rehearsed,
+            maySucceed::remove);
     List<Turnstile> turnstiles =
         Stream.generate(() -> new Turnstile(loops.next())).limit(threads).toList();
     for (Assignment assignment : assignments) {

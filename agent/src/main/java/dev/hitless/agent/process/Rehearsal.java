@@ -35,6 +35,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.ByteArrayInputStream;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Takes an imaginary switch over and writes to it. A fresh JVM needs 100 ms to load that code, and
@@ -54,7 +55,8 @@ final class Rehearsal {
 
   private Rehearsal() {}
 
-  static void run() {
+  /** Returns how many commits it has played. The first loads the code that a refill needs too. */
+  static int run(BooleanSupplier isWanted) {
     var rehearsal = new Rehearsal();
     rehearsal.play(rehearsal.agent.start(new DatapathId(1), 1));
     rehearsal.play(rehearsal.agent.on(new Event.StreamOpened(STREAM, "nobody")));
@@ -66,9 +68,11 @@ final class Rehearsal {
             .addLinkPorts(LINK)
             .setDigestKey(DigestKeys.write(KEY));
     rehearsal.order(Order.newBuilder().setSurvey(survey));
-    for (int version = 2; version <= COMMITS; version++) {
-      rehearsal.commit(version);
-    }
+    int version = 1;
+    do {
+      rehearsal.commit(++version);
+    } while (version < COMMITS && isWanted.getAsBoolean());
+    return version - 1;
   }
 
   private void commit(int version) {

@@ -109,7 +109,7 @@ final class Station {
       // With nobody to take the switch from, every wait would only leave it untended for longer.
       var mayDemote = hasServed ? CompletableFuture.completedFuture(false) : device.hasHadMaster();
       mayDemote
-          .thenCompose(may -> may ? readyToSucceed(fresh) : CompletableFuture.completedFuture(null))
+          .thenCompose(may -> may ? readyToSucceed(fresh) : readyAtOnce())
           .whenCompleteAsync(
               (_, _) -> turnstile.enter(() -> takeOver(fresh), fresh::replyCount), loop);
     }
@@ -118,6 +118,11 @@ final class Station {
   private CompletableFuture<Void> readyToSucceed(Session fresh) {
     var linked = fresh.links().connected(facilities.connectWait());
     return CompletableFuture.allOf(linked, facilities.rehearsed());
+  }
+
+  private CompletableFuture<Void> readyAtOnce() {
+    facilities.hasNoMaster().accept(assignment.id());
+    return CompletableFuture.completedFuture(null);
   }
 
   private CompletableFuture<Void> takeOver(Session fresh) {
