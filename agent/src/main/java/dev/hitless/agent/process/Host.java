@@ -57,7 +57,8 @@ final class Host implements AutoCloseable {
             new DefaultThreadFactory("disk", true));
     Set<SwitchId> maySucceed = ConcurrentHashMap.newKeySet();
     assignments.forEach(each -> maySucceed.add(each.id()));
-    var rehearsed = CompletableFuture.supplyAsync(() -> Rehearsal.run(() -> !maySucceed.isEmpty()), disk);
+    var rehearsed =
+        CompletableFuture.supplyAsync(() -> Rehearsal.run(() -> !maySucceed.isEmpty()), disk);
     var redialer = new Redialer(linkLoops, assignments.size());
     facilities =
         new Facilities(
