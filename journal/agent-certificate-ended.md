@@ -12,3 +12,5 @@ logged, at most every 10 s. For 30 days beforehand `cluster status` has an alarm
 **Tests.** Both of `CertificateExpiryTest` fail without the fix. The review's script now sees the warning, and the expired certificate is not served.
 
 **Cost.** An operator who ignores the warning loses the switches' commits on the day, and not at the next restart. The same goes for a controller's connections.
+
+**A second reader** renewed the certificates of all controllers and agents shortly before they ended together, and restarted nothing. The alarm came and went, and none of 728 commits failed as the old connections were cut.

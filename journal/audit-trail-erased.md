@@ -16,3 +16,5 @@ the administrators' file, it finds the entry after its flood.
 **Cost.** One sync for each administrator's call, and up to 1 GiB more disk. Whoever ships the trail has two more files to read.
 
 **Left.** A commit's entry could still be lost in a crash, [until later](commits-missing-from-the-audit-trail.md). Millions of real commits still push older ones out.
+
+**A second reader** found each answered commit in the trail after kills and pauses under load. But [cancellations that cancel nothing](idle-cancellations.md) still erased it, which is mended.

@@ -12,3 +12,5 @@ unreachable. Asking every switch for the present epoch would have made the whole
 **Test.** `SwitchStatusTest`. The bug has no script of its own.
 
 **Cost.** Such a switch is reachable one survey later. A switch that is held or quarantined gets no survey, and is shown with the epoch that its agent has.
+
+**A second reader** restarted an agent with its oldest fence file again and again, under load and while controllers were killed and paused. The epoch rose from 6 to 29, and none of 467 answers took it back.

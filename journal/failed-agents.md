@@ -14,3 +14,5 @@ A process with some agents demoted and the others failed used to exit with 1, an
 The first try read a fence file that had been swapped for `/dev/full` until the heap was gone, so only a regular file is read.
 
 **Cost.** None that was seen. The error is logged once, until it changes or the agent has served.
+
+**A second reader** spoiled one agent's fence file during two failovers in a row, and then started the next process while it was still spoiled. The switch was served again each time that the file was back, and the old process exited.

@@ -11,3 +11,5 @@
 **The tests.** `AuditTrailTest.aCancellationThatCancelsNothingSharesNoFileWithTheCommits` and `AuditFileTest.longEntriesHideNoOthers` fail without it.
 
 **The cost.** None. Some 300,000 real commits or cancellations, or repeats of one, with the longest ids still push older ones out. Ship the trail.
+
+**A second reader** ran the 92,000 calls again. The other tenant's commit was kept, and `hitless audit`'s call skipped nothing.

@@ -9,3 +9,5 @@ such a path, so they could be neither looked up nor cancelled.
 A commit whose id has `..` as a path segment gets a 400, which speaks for that request only. Over gRPC, older ones can still be looked up.
 
 **Tests.** `CommitApiTest.aDiffToAVersionBeyondAnyIsNotFound` and `aRequestIdIsTakenOnlyIfAPathCanNameIt`. The review had no script. The cost is those few ids.
+
+**A second reader** tried about 290 odd ids, and versions up to 2^32. No version got a 503, and no id was taken for another. But ids with `..` beside a backslash or before a semicolon, such as `..;a`, committed and could not be named in a path.

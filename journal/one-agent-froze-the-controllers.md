@@ -19,3 +19,5 @@ fields take 140 times their size once parsed, and a false mark carried them into
 
 **Cost.** A stream's bytes are copied once more. A switch with 100,000 stray slices is listed 20 times, and gets what it lacks only in the last round.
 A quarantine that was recorded with padding keeps it until the switch leaves the fabric.
+
+**A second reader** sent 3.7 GiB in nine shapes with one switch's key, mostly floods of fields that are known, such as 1.4 million empty stamps. No controller died, and the heap that was measured didn't grow. Other tenants lost 2 of 181 commits to a time-out of 3 s meanwhile.

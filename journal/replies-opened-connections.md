@@ -14,3 +14,5 @@ and `OperatorIT` through the built-in switches.
 
 **The cost.** One more rule for each pair and TCP port with replies. The field needs format level 5: below it a controller refuses it, and `plan` and `apply`
 compile as before, with a warning. The priorities of a file's allows and denies have changed, so the first apply of each file rewrites those rules.
+
+**A second reader** sent 26,000 frames, whole and in fragments and with eight sets of TCP flags, through 13 random files on Open vSwitch and the built-in switch. Each arrived or was dropped as the file says. Overlapping fragments were not tried.

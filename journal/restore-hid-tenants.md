@@ -12,3 +12,5 @@ to, so `get`, `trace`, `confirm` and a rollback all find it. To copy it would ha
 **Tests.** `RestoreCommandTest` and `RestoredSourceTest`. The review's script no longer shows the bug.
 
 **Cost.** None. The source goes when the history drops the earlier version, which it never does while that is one of the last two.
+
+**A second reader** restored a cluster, and then restored a backup of the restored one. The network files were still there for `get`, `rollback`, `trace` and `confirm`, and the tenant that had lost a commit was named both times. Tenants that were made after the backup are only counted, as unknown slices.

@@ -13,3 +13,5 @@ name had, and waits only if it never had one.
 **Test.** `HostTest.aSilentNameServerKeepsItFromNoControllerWhoseAddressItHasKnown`. The review's script exits 0.
 
 **Cost.** After a name has moved, one dial still goes to the old address.
+
+**A second reader** gave an agent its controllers by name alone. It followed names that moved after 26 s, and came back to two restarted controllers while every lookup hung. Nothing was found.

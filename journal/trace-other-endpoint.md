@@ -9,3 +9,5 @@
 **Fix.** `PacketOptions.hostIn` takes an address that no narrower endpoint has, for `--from` too, and says so if there is none.
 
 **Test.** `PacketOptionsTest`. The review's script no longer shows the bug. The fix costs nothing.
+
+**A second reader** compared 22 traces between endpoints of random files, with nested prefixes, with what the files say. All agreed.

@@ -14,3 +14,5 @@ of a held ledger.
 **Test.** `WatchTest`. The review's script no longer shows the bug.
 
 **Cost.** The first release refuses such a cursor, so they begin at level 5. In a cluster that was once restored, raising the level gives each watcher one needless `missedSome`.
+
+**A second reader** kept three watches of the Java client open through eight faults of controllers, and none skipped or repeated any of 744 commits. After two restores, three cursors from the earlier histories each got `missedSome`.
