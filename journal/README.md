@@ -190,6 +190,7 @@ a commit of this repository. Read the first two entries first.
 - [A token ended the hold, and made one that outlived the restore (T2)](token-outlived-a-restore.md)
 - [Confirm windows that ended early, or in no rollback](windows-that-failed.md)
 - [`IN_FORCE` was said while a switch was in doubt (K9)](switches-in-doubt.md)
+- [A wrong switch was forgotten after a handover, and `evict` was no way past it (K9)](wrong-switch-forgotten.md)
 - [A revocation was collected beside an edge that had been replaced](replaced-edge.md)
 - [The plan of a restore showed no loss, though a switch's removal was lost](plan-hid-a-lost-removal.md)
 - [A restore elected nobody if every controller still had `--join`](restore-of-joiners.md)

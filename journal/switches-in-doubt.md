@@ -35,8 +35,7 @@ so the trial `DEAD_SWITCH` now aims at it. The simulation has no check of the fi
 - **What was recorded stands.** A version that was in force before the sign came [is not taken back](in-force-recorded-first.md).
 - **Traffic between a removed switch's own ports** passes no other switch.
 
-The signs are in memory. Every controller hears of drift, but only the owner lists slices, and a controller that starts knows of none. So a wrong switch that then stays silent can be forgotten after a restart or a handover.
-Recording each sign in the ledger would close that, and was not tried. `KnownInForceBugsTest` shows it for a handover.
+The signs were at first only in memory, and [are now recorded](wrong-switch-forgotten.md).
 
 **A second reader** ran the drills `drift` and `removal`, of which only the write with no agent failed, and found [a hole for an edge that is replaced](replaced-edge.md).
 Reading found no way for a doubt to outlast the switch's return, and after 54 faults every tenant came to rest.

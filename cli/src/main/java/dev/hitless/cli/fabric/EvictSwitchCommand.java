@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Stop waiting for a switch that is silent or behind, and collect the versions that it pins.",
       "Packets that still enter there may be dropped, but never handled under a mix of versions.",
-      "If it stops commits that don't change it, its links are closed too, until it is back."
+      "If it holds up commits that don't change it, its links are closed too, until it is back."
     },
     footer = "  hitless switch evict leaf-7")
 final class EvictSwitchCommand extends AdminCommand implements Runnable {

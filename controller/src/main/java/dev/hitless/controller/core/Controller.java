@@ -18,6 +18,7 @@ import dev.hitless.controller.ownership.Steward;
 import dev.hitless.controller.ownership.Ticker;
 import dev.hitless.controller.reach.Caller;
 import dev.hitless.controller.reach.Clocks;
+import dev.hitless.controller.reach.DoubtKeeper;
 import dev.hitless.controller.reach.Post;
 import dev.hitless.controller.reach.Replica;
 import dev.hitless.controller.reach.Surroundings;
@@ -71,6 +72,7 @@ public final class Controller {
   private final Administrator administrator;
   private final Rollouts rollouts;
   private final Reconciler reconciler;
+  private final DoubtKeeper doubtKeeper;
   private final Restorer restorer;
   private final int restoreMargin;
   private final List<Surveys.Findings> findings = new ArrayList<>();
@@ -95,6 +97,7 @@ public final class Controller {
     administrator = new Administrator(around);
     rollouts = new Rollouts(around);
     reconciler = new Reconciler(around, rollouts);
+    doubtKeeper = new DoubtKeeper(around);
     restorer = new Restorer(around);
     restoreMargin = tuning.restoreMargin();
   }
@@ -153,6 +156,7 @@ public final class Controller {
     restorer.flush();
     reconciler.flush();
     rollouts.flush();
+    doubtKeeper.flush();
     workers.flush();
     switches.flush();
     replica.flush();
@@ -352,7 +356,9 @@ public final class Controller {
         phases.getOrDefault(Optional.empty(), 0L).intValue(),
         reconciler.queuedRepairs(),
         switches.reachableCount(),
-        switches.unsurveyedCount() + reconciler.differingSwitches(),
+        switches.unsurveyedCount()
+            + reconciler.differingSwitches()
+            + (doubtKeeper.isProposing() ? 1 : 0),
         switches.quarantines().isHeld());
   }
 }

@@ -2,6 +2,7 @@ package dev.hitless.controller.reach;
 
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import java.util.ArrayList;
@@ -10,9 +11,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The signs that a switch doesn't hold what the ledger says. An agent confirms nothing that it has
@@ -23,7 +29,7 @@ public final class Doubts {
     /** Shards whose digests differ, as they also do while a write is on its way. */
     final Set<Integer> differing = new HashSet<>();
 
-    /** Those of them that have not been found right since the agent reported drift. */
+    /** Those of them that have not been found right since a sign that named no tenant. */
     final Set<Integer> drifted = new HashSet<>();
 
     /** Tenants of those shards whose slices the switch has confirmed since. */
@@ -35,6 +41,7 @@ public final class Doubts {
   private final Replica replica;
   private final Predicate<SwitchId> reaches;
   private final Map<SwitchId, Doubt> bySwitch = new TreeMap<>();
+  private Epoch followed = Epoch.NONE;
 
   Doubts(Replica replica, Predicate<SwitchId> reaches) {
     this.replica = replica;
@@ -43,10 +50,22 @@ public final class Doubts {
 
   /** The agent doesn't say whose entries had drifted. */
   void onDrift(SwitchId id) {
-    Doubt doubt = of(id);
-    IntStream.range(0, shardCount()).forEach(doubt.differing::add);
-    doubt.drifted.addAll(doubt.differing);
-    doubt.confirmed.clear();
+    suspect(id, _ -> true);
+  }
+
+  /** Its hello shows no slice at all. */
+  void onBlank(SwitchId id) {
+    suspect(id, shard -> replica.ledger().digest(id, shard) != 0);
+  }
+
+  private void suspect(SwitchId id, IntPredicate inShard) {
+    List<Integer> shards = IntStream.range(0, shardCount()).filter(inShard).boxed().toList();
+    if (!shards.isEmpty()) {
+      Doubt doubt = of(id);
+      doubt.differing.addAll(shards);
+      doubt.drifted.addAll(shards);
+      doubt.confirmed.clear();
+    }
   }
 
   /** Of all shards, since this controller may own any of them next. */
@@ -104,6 +123,33 @@ public final class Doubts {
     return doubted;
   }
 
+  /** The same, but in place of one that is cut off come those that may still send to it. */
+  public Stream<SwitchId> awaitedFor(Tenant tenant) {
+    Ledger ledger = replica.ledger();
+    return about(tenant).stream()
+        .flatMap(
+            id ->
+                ledger.cutOffs().contains(id)
+                        && tenant.committed().sliceOn(id).attachmentCount() == 0
+                    ? ledger.cutOffs().openWaysTo(id, tenant.committed(), ledger.fabric()).stream()
+                    : Stream.of(id));
+  }
+
+  /** The shards that this controller owns and has firm evidence about, by switch. */
+  SortedMap<SwitchId, SortedSet<Integer>> firm() {
+    var firm = new TreeMap<SwitchId, SortedSet<Integer>>();
+    bySwitch.forEach(
+        (id, doubt) -> {
+          var shards = new TreeSet<>(doubt.drifted);
+          doubt.wrong.forEach(tenant -> shards.add(tenant.shard(shardCount())));
+          shards.removeIf(shard -> !replica.owns(shard));
+          if (!shards.isEmpty() && replica.ledger().fabric().find(id).isPresent()) {
+            firm.put(id, shards);
+          }
+        });
+    return firm;
+  }
+
   /** A silent switch is waited for only on firm evidence, and only if packets may need it. */
   private boolean concerns(SwitchId id, Doubt doubt, Tenant tenant) {
     Ledger ledger = replica.ledger();
@@ -115,12 +161,24 @@ public final class Doubts {
     boolean carries = !tenant.committed().sliceOn(id).isEmpty();
     return reaches.test(id)
         ? wrong || carries
-        : carries && (wrong || doubt.drifted.contains(shard)) && !ledger.distrusts(id);
+        : carries
+            && (wrong || doubt.drifted.contains(shard))
+            && (!ledger.distrusts(id) || ledger.cutOffs().contains(id));
   }
 
-  /** Switches may have left the fabric. */
+  /** Switches may have left the fabric, and shards have come with what their owners knew. */
   void follow() {
-    bySwitch.keySet().removeIf(id -> replica.ledger().fabric().find(id).isEmpty());
+    Ledger ledger = replica.ledger();
+    bySwitch.keySet().removeIf(id -> ledger.fabric().find(id).isEmpty());
+    for (SwitchId id : ledger.wrongSwitches().switches()) {
+      Set<Integer> recorded = ledger.wrongSwitches().shardsOf(id);
+      suspect(id, shard -> recorded.contains(shard) && isNewlyOwned(shard));
+    }
+    followed = ledger.ownership().epoch();
+  }
+
+  private boolean isNewlyOwned(int shard) {
+    return replica.owns(shard) && followed.isBefore(replica.ledger().ownership().since(shard));
   }
 
   private Doubt of(SwitchId id) {

@@ -233,6 +233,9 @@ public final class Switchboard {
       out.emit(new Effect.CloseStream(superseded.stream));
       onLost(superseded.stream);
     }
+    if (hello.hasHighest() && hello.getHighest().getVersion() == 0) {
+      doubts.onBlank(line.switchId);
+    }
     everHeard.add(line.switchId);
     lines.put(line.switchId, line);
     byStream.put(stream, line);

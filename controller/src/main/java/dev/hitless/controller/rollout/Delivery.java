@@ -313,8 +313,7 @@ final class Delivery {
   }
 
   private List<SwitchId> inDoubt() {
-    return Stream.concat(
-            around.switches().doubts().about(tenant).stream(), tenant.unclosed().stream())
+    return Stream.concat(around.switches().doubts().awaitedFor(tenant), tenant.unclosed().stream())
         .toList();
   }
 

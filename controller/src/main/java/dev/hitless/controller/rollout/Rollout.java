@@ -120,7 +120,11 @@ final class Rollout {
 
   boolean awaitsWrite(SwitchId switchId) {
     follow();
-    return delivery.find(switchId).filter(target -> !target.isSatisfied()).isPresent();
+    return delivery
+        .find(switchId)
+        .filter(target -> target.isEdge() || tenant.untidy().contains(switchId))
+        .filter(target -> !target.isSatisfied())
+        .isPresent();
   }
 
   void repair(SwitchId switchId, boolean missing) {

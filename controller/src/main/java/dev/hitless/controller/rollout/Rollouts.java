@@ -101,7 +101,7 @@ public final class Rollouts {
     needs.onWanted(wanted);
   }
 
-  /** Whether the switch has yet to confirm what the tenant's rollout wants there. */
+  /** Whether the switch has yet to confirm a write that a commit of the tenant has called for. */
   public boolean awaitsWrite(TenantId id, SwitchId switchId) {
     Rollout rollout = active.get(id);
     return rollout != null && rollout.awaitsWrite(switchId);

@@ -5,15 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Event;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.agent.Drifted;
+import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import dev.hitless.wire.peer.Standing;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Commits that leave the core alone, while there are signs that it is wrong. */
 class SwitchInDoubtTest extends ThreeSwitches {
+  private static final SwitchId SPINE = new SwitchId("spine");
+
   private final FakeAgent core = bench.agent(CORE);
 
   @Test
@@ -77,6 +92,153 @@ class SwitchInDoubtTest extends ThreeSwitches {
 
     assertThat(changeWest().getStage()).isEqualTo(Stage.IN_FORCE);
     assertThat(core.writes).isEmpty();
+  }
+
+  @Test
+  void aSilentSwitchThatWasFoundWrongIsStillPendingAfterAHandover() {
+    loseCoreAfterItWasFoundWrong();
+    Call.Builder request = call(new Change.Builder().put(WEST, rule(2)), Stage.IN_FORCE);
+    assertThat(bench.await(submit(request)).getCommitted().getPendingSwitchesList())
+        .containsExactly(CORE.value());
+
+    bench.kill(owner());
+    bench.run(2_000);
+    Answer again = bench.await(submit(request));
+
+    assertThat(core.slices).isEmpty();
+    assertThat(again.getCommitted().getStage()).isEqualTo(Stage.COMMITTED);
+  }
+
+  @Test
+  void itIsPendingAfterAllControllersHaveRestartedUntilItIsPutRight() {
+    loseCoreAfterItWasFoundWrong();
+    bench.run(200);
+    bench.restartAll(1_000);
+    bench.run(10_000);
+    assertCoreIsPending();
+
+    core.declinesWrites = false;
+    bench.connect(CORE);
+    assertSettles();
+    bench.disconnect(CORE);
+    bench.kill(owner());
+    bench.run(2_000);
+
+    assertThat(changeWest().getStage()).isEqualTo(Stage.IN_FORCE);
+  }
+
+  @Test
+  void oneThatSaysHelloWithBlankTablesIsPendingBeforeItsFirstSurvey() {
+    bench.disconnect(CORE);
+    core.slices.clear();
+    bench.pause(CORE, 10_000);
+    Report.Builder hello = core.hello().toBuilder();
+    hello.getHelloBuilder().setHighest(Highest.getDefaultInstance());
+    bench.connect(CORE, hello.build());
+
+    assertCoreIsPending();
+    assertSettles();
+  }
+
+  @Test
+  void aSliceThatIsListedWrongStaysInDoubtWhileItsRepairIsOnItsWay() {
+    bench.disconnect(CORE);
+    core.slices.replaceAll((_, _) -> acme().sliceOn(WEST));
+    bench.agent(EAST).declinesWrites = true;
+    commit(new Change.Builder().put(WEST, rule(2)), Stage.COMMITTED);
+    core.declinesWrites = true;
+    int surveys = core.surveys;
+    bench.connect(CORE);
+    bench.runUntil(() -> core.surveys > surveys);
+    bench.pause(CORE, 1_000);
+    bench.run(2_000);
+    bench.agent(EAST).declinesWrites = false;
+
+    assertCoreIsPending();
+  }
+
+  @Test
+  void oneThatDiesAfterItsDriftIsNamedAndCanBeEvicted() {
+    sendFromWestThrough(CORE);
+    loseCoreAfterItsDrift();
+    assertCoreIsPending();
+    bench.run(1_000);
+    assertThat(bench.alarms).isNotEmpty().allMatch(alarm -> alarm.endsWith("evict core"));
+
+    evict(CORE);
+
+    assertThat(changeWest().getStage()).isEqualTo(Stage.IN_FORCE);
+    assertThat(bench.agent(WEST).openLinks).isEmpty();
+    bench.runUntil(() -> !acme().isUnfinished());
+    bench.connect(CORE);
+    bench.runUntil(() -> !bench.agent(WEST).openLinks.isEmpty());
+  }
+
+  @Test
+  void oneThatAnswersAndStaysWrongCanBeEvicted() {
+    sendFromWestThrough(CORE);
+    core.slices.clear();
+    core.declinesWrites = true;
+    reportDrift();
+    assertCoreIsPending();
+
+    evict(CORE);
+
+    assertThat(changeWest().getStage()).isEqualTo(Stage.IN_FORCE);
+    assertThat(bench.agent(WEST).openLinks).isEmpty();
+  }
+
+  @Test
+  void aSilentNeighbourThatMayStillSendThereIsPendingInItsPlace() {
+    sendFromWestThrough(SPINE, CORE);
+    loseCoreAfterItsDrift();
+    bench.disconnect(SPINE);
+    bench.run(200);
+
+    evict(CORE);
+    assertThat(changeWest().getPendingSwitchesList()).containsExactly(SPINE.value());
+
+    evict(SPINE);
+    assertThat(changeWest().getStage()).isEqualTo(Stage.IN_FORCE);
+    assertThat(bench.agent(WEST).openLinks).isEmpty();
+  }
+
+  private void sendFromWestThrough(SwitchId... path) {
+    var fabric = new Fabric.Builder();
+    List.of(WEST, CORE, EAST, SPINE).forEach(id -> fabric.add(id, 100, false));
+    var onwards = new Action.Output(49, Action.Output.NO_VLAN, Action.Output.KEEP_DSCP);
+    var change = new Change.Builder();
+    SwitchId from = WEST;
+    for (SwitchId next : path) {
+      fabric.link(new Port(from, 49), new Port(next, 50), false);
+      change.put(from, new Rule(1, Match.ALL, onwards));
+      from = next;
+    }
+    var put = PutFabric.newBuilder().setFabric(FabricSpecs.write(fabric.build()));
+    bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put)));
+    bench.connect(SPINE);
+    assertThat(commit(change, Stage.COLLECTED).hasCommitted()).isTrue();
+  }
+
+  private void evict(SwitchId id) {
+    Answer answer = bench.await(bench.administer(AdminRecord.newBuilder().setEvict(id.value())));
+    assertThat(answer.hasDone()).as("%s", answer).isTrue();
+    bench.run(100);
+  }
+
+  private void loseCoreAfterItsDrift() {
+    core.connected = false;
+    reportDrift();
+    bench.disconnect(CORE);
+  }
+
+  private void loseCoreAfterItWasFoundWrong() {
+    core.slices.clear();
+    core.declinesWrites = true;
+    bench.disconnect(CORE);
+    bench.connect(CORE);
+    bench.runUntil(() -> bench.total(Counters.Name.SLICES_SUSPECTED) > 0);
+    bench.disconnect(CORE);
   }
 
   private void reportDrift() {

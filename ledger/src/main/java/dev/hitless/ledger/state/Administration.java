@@ -52,6 +52,7 @@ final class Administration {
   private final Quarantines quarantines;
   private final SwitchBindings bindings;
   private final CutOffs cutOffs;
+  private final WrongSwitches wrongSwitches;
   private long revision;
   private long fabricRevision;
   private long surveyRevision;
@@ -68,6 +69,7 @@ final class Administration {
     this.store = store;
     quarantines = new Quarantines(store);
     bindings = new SwitchBindings(store);
+    wrongSwitches = new WrongSwitches(store);
     StoredAdmin stored = Keys.parse(StoredAdmin.parser(), store.get(Keys.ADMIN));
     revision = stored.getRevision();
     fabricRevision = stored.getFabricRevision();
@@ -145,6 +147,10 @@ final class Administration {
     return cutOffs;
   }
 
+  WrongSwitches wrongSwitches() {
+    return wrongSwitches;
+  }
+
   Version versionAfter(Version version) {
     return version.plus(1).max(skippedToVersion);
   }
@@ -154,7 +160,16 @@ final class Administration {
   }
 
   boolean isInTheWay(SwitchId id, Tenants tenants) {
-    return tenants.unfinished().stream().anyMatch(tenant -> inTheWayOf(tenant).contains(id));
+    return wrongSwitches.switches().contains(id)
+        || tenants.unfinished().stream()
+            .anyMatch(tenant -> inTheWayOf(tenant).contains(id) || leadsToWrongSwitch(id, tenant));
+  }
+
+  private boolean leadsToWrongSwitch(SwitchId id, Tenant tenant) {
+    return cutOffs.closing().contains(id)
+        && wrongSwitches.switches().stream()
+            .filter(cutOffs::contains)
+            .anyMatch(wrong -> cutOffs.openWaysTo(wrong, tenant.committed(), fabric).contains(id));
   }
 
   Applied apply(AdminRecord record, long timeMs, Tenants tenants, int level) {
@@ -314,6 +329,7 @@ final class Administration {
       }
       fabric = change.after();
       bindings.follow(fabric);
+      wrongSwitches.follow(fabric);
       fabricRevision++;
       surveyRevision++;
       StoredFabric.save(store, patch);

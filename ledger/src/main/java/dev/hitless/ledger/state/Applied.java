@@ -25,7 +25,10 @@ public sealed interface Applied {
   /** The bindings of these switches have changed. */
   record Rebound(List<SwitchId> switches) implements Applied {}
 
-  /** Nothing but the state of a call has changed, or another attempt at that call came first. */
+  /**
+   * Nothing that needs acting on: only the state of a call or the wrong switches have changed, or
+   * another attempt at that call came first.
+   */
   record Noted() implements Applied {}
 
   /** An administrator's change was made, or refused. */

@@ -16,8 +16,8 @@ import java.util.TreeSet;
 
 /**
  * The switches whose links an eviction has closed, because they stood in the way of commits that
- * don't change them. Such a leftover may hold an aborted wave, and is no longer needed once no
- * packet can get there (rule 2).
+ * don't change them. Such a switch is wrong or may hold an aborted wave, and is no longer needed
+ * once no packet can get there (rule 2).
  */
 public final class CutOffs {
   private final SortedSet<SwitchId> switches;
@@ -77,10 +77,11 @@ public final class CutOffs {
   }
 
   /**
-   * A neighbour that is cut off too is passed over. It stamps no new version before it has closed
-   * its own links, since a survey goes ahead of any write.
+   * The switches that may still send that policy's packets to one that is cut off. A neighbour that
+   * is cut off too is passed over. It stamps no new version before it has closed its own links,
+   * since a survey goes ahead of any write.
    */
-  private Set<SwitchId> openWaysTo(SwitchId target, Policy policy, Fabric fabric) {
+  public Set<SwitchId> openWaysTo(SwitchId target, Policy policy, Fabric fabric) {
     var open = new TreeSet<SwitchId>();
     var seen = new HashSet<>(Set.of(target));
     for (var next = new ArrayDeque<>(seen); !next.isEmpty(); ) {

@@ -29,6 +29,7 @@ final class Keys {
   static final byte[] QUARANTINES = {'Q'};
   static final byte[] NEWEST_MARK = {'M'};
   static final byte[] BINDINGS = {'i'};
+  static final byte[] DOUBTS = {'D'};
 
   /** In a tenant's own key, where its slices' keys have a switch. Sorts after any switch. */
   static final String NO_SWITCH = "~";

@@ -17,6 +17,7 @@ import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.CallNote;
+import dev.hitless.wire.ledger.DoubtRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.ledger.Refusal;
@@ -38,6 +39,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One replica's state. Only {@link #apply} changes it, and every replica that applies the same
@@ -96,6 +98,7 @@ public final class Ledger {
       case RESTORE -> restore(record);
       case TICK -> tick(record);
       case BINDINGS -> bindings().apply(record.getBindings(), fabric(), fabricRevision());
+      case DOUBTS -> noteDoubts(record);
       case FORCED_START -> holdAfterForcedStart(record);
       case KIND_NOT_SET -> new Applied.Stale();
     };
@@ -129,6 +132,21 @@ public final class Ledger {
     }
     administration.holdAfterForcedStart(record.getTimeMs());
     return new Applied.Administered(Optional.empty());
+  }
+
+  /** Fenced as rule 10 has it, for each shard that it names. */
+  private Applied noteDoubts(LedgerRecord envelope) {
+    DoubtRecord record = envelope.getDoubts();
+    var author = new ControllerId(envelope.getAuthor());
+    boolean owned =
+        Stream.concat(record.getWrongList().stream(), record.getRightList().stream())
+            .flatMap(each -> each.getShardsList().stream())
+            .distinct()
+            .allMatch(
+                shard ->
+                    ownership.gives(shard, author, envelope.getIncarnation())
+                        && record.getEpoch() >= ownership.since(shard).value());
+    return owned ? wrongSwitches().apply(record, fabric()) : new Applied.Stale();
   }
 
   private Applied tick(LedgerRecord record) {
@@ -512,12 +530,20 @@ public final class Ledger {
     return administration.cutOffs();
   }
 
+  /** A live view. Empty below format level 5. */
+  public WrongSwitches wrongSwitches() {
+    return administration.wrongSwitches();
+  }
+
   /** The switches that its commits need though they don't change them (rule 2). */
   public SortedSet<SwitchId> inTheWayOf(Tenant tenant) {
     return administration.inTheWayOf(tenant);
   }
 
-  /** Whether that goes for any tenant. An eviction then closes its links, from format level 5. */
+  /**
+   * Whether that goes for any tenant, or it keeps versions from coming into force because it is
+   * wrong or may still send to one that is. An eviction then closes its links, from format level 5.
+   */
   public boolean isInTheWay(SwitchId switchId) {
     return administration.isInTheWay(switchId, tenants);
   }

@@ -29,6 +29,10 @@ final class LedgerDump {
         "the cut off",
         switches.stream().map(ledger.cutOffs()::contains).toList(),
         ledger.cutOffs().closing());
+    add(
+        "the wrong switches",
+        ledger.wrongSwitches().revision(),
+        switches.stream().map(ledger.wrongSwitches()::shardsOf).toList());
     add("the quarantines", ledger.quarantines().current(), ledger.quarantines().hold());
     add("the released", switches.stream().map(ledger.quarantines()::released).toList());
     add("the mark", ledger.marks().newest());

@@ -57,6 +57,9 @@ public final class Rest {
       return Optional.of(
           "%s are evicted, %s unready".formatted(ledger.evicted(), ledger.unready()));
     }
+    if (!ledger.wrongSwitches().switches().isEmpty()) {
+      return Optional.of(ledger.wrongSwitches().switches() + " are recorded as wrong");
+    }
     for (Fabric.Switch on : ledger.fabric().switches()) {
       for (TenantWatch tenant : tenants) {
         if (!tenant.on(on.id()).isSettled()) {

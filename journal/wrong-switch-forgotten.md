@@ -1,0 +1,21 @@
+# A wrong switch was forgotten after a handover, and `evict` was no way past it (K9)
+
+**Found by** reading [the first fix](switches-in-doubt.md). Each case was then shown in the controller's core.
+
+| how it showed | the cause | the fix |
+|---|---|---|
+| A switch was found wrong and fell silent. After a handover or a restart, its tenant was `IN_FORCE` | The signs were in the owner's memory | From format level 5, `DoubtKeeper` records in which shards a switch is wrong (`WrongSwitches`), and a new owner starts from that |
+| A switch said hello with blank tables, and commits were `IN_FORCE` until it had answered a survey | Only the survey was a sign | A hello that shows no version is one too |
+| A switch whose slice was listed wrong was no longer in doubt | A slice that awaited any write was excused, even its own repair | Only a write that a commit calls for excuses it |
+| A switch drifted and died. Its tenants stayed `COMMITTED` for ever, with no alarm, and `evict` changed nothing | Packets still went there, so the answer was true, but nothing could stop them | From level 5, evicting it closes its links, as for a switch [in the way](in-the-way-of-other-commits.md). The neighbours that may still send there are pending in its place, and can be evicted in turn. An alarm names it after 5 s of silence, or after a minute if it answers |
+
+**The tests.** Seven in `SwitchInDoubtTest`, which fail without the fix. The simulation demands that no switch is recorded as wrong once all is at rest, and that replicas agree on it.
+
+**The cost.**
+
+- Each owner appends two records for a switch that stays wrong for over 100 ms, as after a reboot, and at most ten a second in all.
+- The ledger names shards, not tenants. So after a handover, a silent switch that was wrong for one tenant is pending for the others of that shard that have rules there.
+- Such an eviction drops all tenants' packets over that switch's links, until it is back and reconciled.
+
+**What is left.** An owner that dies within 100 ms and one append of finding the switch wrong takes that with it. This matters only if the switch falls silent just then too.
+A tenant with hosts on the evicted switch stays `COMMITTED`, as beside any evicted edge, since they can still reach each other.
