@@ -199,5 +199,6 @@ a commit of this repository. Read the first two entries first.
 - [At level 5 an agent of the release before ousts the serving one (T1)](older-agent-ousts.md)
 - [Two releases had one version](one-version-for-two-releases.md)
 - [A large rollback was undone because its agent was busy with it](rollback-and-a-busy-agent.md)
+- [Commits that failed undid a rollback or a patient commit, and a bound stopped a confirmation](commits-that-undid-others.md)
 - [Two new alarms named their tenant to every token](alarms-named-a-tenant.md)
 - [A hello from before a forced start was believed after it](hello-outlived-a-forced-start.md)

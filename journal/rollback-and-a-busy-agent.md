@@ -17,4 +17,4 @@ change and not for a policy that many have made. This was found by reading: a ro
 **What it cost.** If a switch dies during an attempt, the others hold its prepared rules for five minutes instead of 10 s. A commit of the tenant still ends that at once.
 
 **What is left.** Other tenants' commits to a switch wait while it takes one large write, and two of three were refused in that run. Any commit of the tenant, even one that
-will be refused, undoes an attempt that is past its 10 s.
+would be refused, undid an attempt that was past its 10 s, which [has been mended](commits-that-undid-others.md).

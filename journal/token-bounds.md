@@ -21,4 +21,4 @@ Counting only committed rules would let one token hold a whole table, half of it
 **Limits.** Two tokens can fill a table. A creation that loses a race for the last place leaves an empty tenant, which nobody is charged for.
 
 **A second reader** had an operator and the administrator race some 300 commits, with windows and short time-outs, while one controller was restarted and another refilled. Dry runs under twelve names
-then gave one sum for the token, the same after a restart of all, and 0 once its tenants were empty. Reading found no lasting way past a bound; the bound on bytes was not run, and at that bound an operator's confirmation is refused too.
+then gave one sum for the token, the same after a restart of all, and 0 once its tenants were empty. Reading found no lasting way past a bound; the bound on bytes was not run, and at that bound an operator's confirmation [was refused too](commits-that-undid-others.md).

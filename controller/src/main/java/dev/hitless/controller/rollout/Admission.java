@@ -127,10 +127,21 @@ final class Admission {
 
   /** The name of the token whose bounds that call must keep to; empty if it has none. */
   String chargedTo(Call call, Tenant tenant) {
-    if (!call.getBounded() || around.ledger().ownership().level() < FormatLevel.SECOND_RELEASE) {
+    if (!call.getBounded()
+        || isConfirmation(call, tenant)
+        || around.ledger().ownership().level() < FormatLevel.SECOND_RELEASE) {
       return "";
     }
     return tenant.chargedTo().isEmpty() ? call.getProvenance().getAuthor() : tenant.chargedTo();
+  }
+
+  /** Whether it ends a confirm window and does nothing else. No bound stops that. */
+  static boolean isConfirmation(Call call, Tenant tenant) {
+    return tenant.rollback().isPresent()
+        && call.getChange().getEditsCount() == 0
+        && !call.getChange().getReplace()
+        && !call.hasRollbackTo()
+        && call.getConfirmWithinMs() == 0;
   }
 
   /** A slice that is too large already may still be changed, as long as it doesn't grow. */
@@ -167,7 +178,9 @@ final class Admission {
                   + Integer.toUnsignedString(call.getBaseVersion())
                   + ". Read it again, and redo the change"));
     }
-    return Quota.of(around).obstacleToCommit(tenant, call.getRequestId());
+    return isConfirmation(call, tenant)
+        ? Optional.empty()
+        : Quota.of(around).obstacleToCommit(tenant, call.getRequestId());
   }
 
   /** A switch has rows for only so many live versions, and a wave would need another. */

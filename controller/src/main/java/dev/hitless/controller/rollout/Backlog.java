@@ -13,6 +13,7 @@ import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.Budget;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Binding;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** One tenant's undecided requests in order of arrival, and their wait for a turn. */
@@ -180,6 +182,15 @@ final class Backlog {
 
   boolean hasMoreThan(Wave wave) {
     return requests.keySet().stream().anyMatch(id -> !wave.includes(id));
+  }
+
+  /** Whether one of the chosen requests could be expected to begin if that wave were aborted. */
+  boolean couldBeginInPlaceOf(Wave wave, Tenant tenant, Predicate<Request> chosen) {
+    var budget = new Budget(around.tuning().inlineSteps());
+    return requests.values().stream()
+        .filter(request -> !wave.includes(request.id()) && !isEnding(request))
+        .filter(chosen)
+        .anyMatch(request -> planner.couldBeginInPlaceOf(wave, request, tenant, budget));
   }
 
   /** Ends the requests whose time is up, other than those that the open wave decides. */

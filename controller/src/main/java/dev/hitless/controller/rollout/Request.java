@@ -40,6 +40,9 @@ final class Request {
   /** After one it shares no wave. */
   Optional<Setback> setback = Optional.empty();
 
+  /** A wave of it has been aborted. Newcomers, which could keep doing that, share no other. */
+  boolean wasUndone;
+
   /** Only an echo that was sent since then shows that a switch still answers. */
   long echoRoundMs;
 
@@ -136,6 +139,12 @@ final class Request {
 
   Drafter drafter() {
     return drafter;
+  }
+
+  /** By its latest draft. */
+  boolean changes(SwitchId id) {
+    return drafter.latest().orElse(null) instanceof Draft.Edits edits
+        && edits.difference().edits().containsKey(id);
   }
 
   /**

@@ -12,6 +12,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.Version;
 import dev.hitless.wire.api.CommitPhase;
 import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.ledger.Abort;
@@ -50,6 +51,9 @@ final class Rollout {
   /** How long an automatic rollback that is past its deadline waits for a silent switch. */
   private static final long MAX_ROLLBACK_SILENCE_MS = 300_000;
 
+  /** A confirmation with less time left than this would undo a rollback in vain. */
+  private static final long MIN_CONFIRMATION_MS = 250;
+
   /** With more live versions than this, waves are spaced so that collection keeps up. */
   private static final int UNPACED_VERSIONS = 8;
 
@@ -73,6 +77,7 @@ final class Rollout {
   private OptionalLong flipBeganMs = OptionalLong.empty();
   private OptionalLong silentSinceMs = OptionalLong.empty();
   private long ownAttempt = -1;
+  private Version rollbackMadeWayAt = Version.NONE;
   private boolean alarmedOfPins;
   private boolean alarmedOfLeftovers;
 
@@ -231,6 +236,9 @@ final class Rollout {
     Optional<Wave> open = tenant.open();
     if (open.isPresent()) {
       conclude(open.get(), record);
+      if (record.hasAbort()) {
+        onAborting(open.get());
+      }
       if (open.get().attempt() == ownAttempt) {
         shareWindow(open.get(), record.hasCommit());
       } else {
@@ -305,9 +313,7 @@ final class Rollout {
       return;
     }
     List<SwitchId> stuck =
-        around.ledger().inTheWayOf(tenant).stream()
-            .filter(id -> !around.switches().isUp(id) || delivery.isDeclining(id))
-            .toList();
+        around.ledger().inTheWayOf(tenant).stream().filter(this::isStuck).toList();
     if (!stuck.isEmpty() && !alarmedOfLeftovers) {
       String why = WayOut.of(stuck, tenant, around.ledger());
       around.out().emit(new Effect.Alarm(why, Optional.of(tenant.id())));
@@ -336,12 +342,45 @@ final class Rollout {
     } else if (needed.stream().allMatch(id -> isPrepared(id, wave))) {
       record.setCommit(Commit.getDefaultInstance());
     } else if (timer.reached(phaseBeganMs + YIELD_MS)
-        && (wave.steps().size() > 1 || backlog.hasMoreThan(wave))
-        && unprepared(wave).stream()
-            .anyMatch(id -> !around.switches().isUp(id) || delivery.isDeclining(id))) {
+        && unprepared(wave).stream().anyMatch(this::isStuck)
+        && (wave.steps().size() > 1 || holdsOthersUp(wave))) {
       record.setAbort(Abort.getDefaultInstance());
       unprepared(wave).stream().filter(delivery::isDeclining).forEach(id -> setBack(wave, id));
     }
+  }
+
+  private boolean isStuck(SwitchId id) {
+    return !around.switches().isUp(id) || delivery.isDeclining(id);
+  }
+
+  private void onAborting(Wave wave) {
+    wave.steps().stream()
+        .flatMap(step -> backlog.find(step.getRequestId()).stream())
+        .forEach(request -> request.wasUndone = true);
+    if (ConfirmTimer.isRollingBack(tenant) && backlog.hasMoreThan(wave)) {
+      rollbackMadeWayAt = tenant.version();
+    }
+  }
+
+  /**
+   * Commits that fail must not put an automatic rollback off for ever. So it makes way only for one
+   * that looks like succeeding. Once that has been in vain, a rollback that is getting on makes way
+   * only for a confirmation.
+   */
+  private boolean holdsOthersUp(Wave wave) {
+    if (!ConfirmTimer.isRollingBack(tenant)) {
+      return backlog.hasMoreThan(wave);
+    }
+    boolean yieldsToAny =
+        !rollbackMadeWayAt.equals(tenant.version())
+            || unprepared(wave).stream().anyMatch(this::isStuck);
+    return backlog.couldBeginInPlaceOf(
+        wave,
+        tenant,
+        request ->
+            yieldsToAny
+                || (Admission.isConfirmation(request.call(), tenant)
+                    && request.deadlineMs() - around.nowMs() >= MIN_CONFIRMATION_MS));
   }
 
   /** The commits that need that switch would otherwise take the others into their next wave. */
@@ -365,7 +404,7 @@ final class Rollout {
    * agent can fall silent for as long as a large write takes.
    */
   private boolean mayOverrun(Wave wave) {
-    if (!ConfirmTimer.isRollingBack(tenant) || backlog.hasMoreThan(wave)) {
+    if (!ConfirmTimer.isRollingBack(tenant) || holdsOthersUp(wave)) {
       return false;
     } else if (unprepared(wave).stream().allMatch(around.switches()::isUp)) {
       silentSinceMs = OptionalLong.empty();

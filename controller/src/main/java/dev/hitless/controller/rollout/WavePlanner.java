@@ -4,7 +4,9 @@ import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Obstacle;
+import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Budget;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Policy;
@@ -54,13 +56,15 @@ final class WavePlanner {
     Policy policy = tenant.committed();
     long bytes = 0;
     boolean shared = true;
+    boolean repeated = false;
     var budget = new Budget(around.tuning().inlineSteps());
     for (Request request : requests) {
       if (!shared || begin.getStepsCount() == MOST_STEPS || bytes > MOST_SHARED_BYTES) {
         break;
       } else if (backlog.isEnding(request)) {
         continue;
-      } else if (begin.getStepsCount() > 0 && !mayJoin(request.call(), begin, tenant)) {
+      } else if (begin.getStepsCount() > 0
+          && (request.wasUndone != repeated || !mayJoin(request.call(), begin, tenant))) {
         break;
       }
       request.onTurn(around.nowMs());
@@ -92,7 +96,8 @@ final class WavePlanner {
           begin.addSteps(step);
           bytes += step.getSerializedSize();
           policy = go.edits().result();
-          shared = request.setback.isEmpty();
+          shared = request.setback.isEmpty() && !Rollback.isReserved(request.id());
+          repeated = request.wasUndone;
           around.out().count(Counters.Name.COMMITS_OVERTAKING, waiting.isEmpty() ? 0 : 1);
         }
         case Admission.Go _ -> waiting.add(request);
@@ -114,10 +119,12 @@ final class WavePlanner {
 
   /**
    * The way back of a commit with a window must be a version that has had room and attachments. And
-   * the ledger judges a whole wave by one token's bounds.
+   * the ledger judges a whole wave by one token's bounds, which a window's one confirmation may
+   * pass.
    */
   private boolean mayJoin(Call call, Begin.Builder begin, Tenant tenant) {
     return call.getConfirmWithinMs() == 0
+        && !Admission.isConfirmation(call, tenant)
         && admission.chargedTo(call, tenant).equals(begin.getSteps(0).getChargedTo());
   }
 
@@ -144,6 +151,18 @@ final class WavePlanner {
             .filter(setback -> !timer.reached(setback.untilMs()))
             .map(Request.Setback::why)
         : Optional.of(delivery.whyUnprepared(declining));
+  }
+
+  /** The wave's own room and leftovers may be all that it has to wait for. */
+  boolean couldBeginInPlaceOf(Wave wave, Request request, Tenant tenant, Budget budget) {
+    return switch (admission.judge(request, tenant, tenant.committed(), budget)) {
+      case Admission.Go _ -> true;
+      case Admission.Stop(Obstacle obstacle, List<SwitchId> unreachable) ->
+          obstacle.passing()
+              && unreachable.stream()
+                  .allMatch(id -> wave.touched().contains(id) && !request.changes(id));
+      case Admission.Pending _, Admission.Unheard _ -> false;
+    };
   }
 
   /** Whether a change that needs that switch would have to wait for it now. */

@@ -75,6 +75,7 @@ final class Bench {
   private final Map<ControllerId, Inbox> lagging = new HashMap<>();
   private final Map<ControllerId, HealthMonitor> monitors = new HashMap<>();
   private final Map<FakeAgent, Long> pausedUntilMs = new HashMap<>();
+  private final Map<FakeAgent, Long> writeDelaysMs = new HashMap<>();
   private final Tuning tuning;
   private long nowMs = 1_800_000_000_000L;
   private long lastId;
@@ -186,6 +187,11 @@ final class Bench {
   /** The switch stands still, and then answers what it was sent meanwhile. */
   void pause(SwitchId id, long forMs) {
     pausedUntilMs.put(agent(id), nowMs + forMs);
+  }
+
+  /** Each write to the switch takes that long, and other orders pass it. */
+  void slowDownWrites(SwitchId id, long byMs) {
+    writeDelaysMs.put(agent(id), byMs);
   }
 
   void kill(ControllerId id) {
@@ -353,7 +359,8 @@ final class Bench {
         } else if (nowMs < pausedUntilMs.getOrDefault(agent, 0L)) {
           inFlight.add(() -> carryOut(from, effect));
         } else if (agent.connected) {
-          tell(from, new Event.AgentSaid(stream, agent.answer(order)));
+          long delayMs = order.hasWrite() ? writeDelaysMs.getOrDefault(agent, 0L) : 0;
+          at(nowMs + delayMs, () -> tell(from, new Event.AgentSaid(stream, agent.answer(order))));
         }
       }
       case Effect.TellPeer(ControllerId to, PeerMessage message) -> {
@@ -370,6 +377,14 @@ final class Bench {
       }
       case Effect.RolledBack rollback -> rollbacks.add(rollback);
       default -> {}
+    }
+  }
+
+  private void at(long timeMs, Runnable action) {
+    if (nowMs < timeMs) {
+      inFlight.add(() -> at(timeMs, action));
+    } else {
+      action.run();
     }
   }
 

@@ -111,6 +111,18 @@ class DeadlineTest extends ThreeSwitches {
     assertThat(bench.await(call).hasUndecided()).isTrue();
   }
 
+  @Test
+  void hastyCommitsDoNotKeepUndoingAPatientOne() {
+    bench.slowDownWrites(CORE, 200);
+    CallId patient = submit(change());
+    while (!bench.isAnswered(patient)) {
+      submit(call(new Change.Builder().put(WEST, rule(3)), Stage.COMMITTED).setTimeoutMs(30));
+      bench.run(1);
+    }
+
+    assertThat(bench.await(patient).hasCommitted()).isTrue();
+  }
+
   private Call.Builder change() {
     return call(new Change.Builder().put(CORE, rule(2)), Stage.COMMITTED);
   }

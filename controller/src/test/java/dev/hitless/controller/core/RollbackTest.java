@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Event;
+import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Match;
@@ -182,6 +183,62 @@ class RollbackTest extends Unconfirmed {
     assertThat(commit(new Change.Builder(), Stage.COMMITTED).hasCommitted()).isTrue();
     assertThat(acme().rollback()).isEmpty();
     assertThat(acme().committed().sliceOn(CORE)).containsExactly(rule(1));
+  }
+
+  @Test
+  void aSlowRollbackMakesNoWayForACommitThatWillBeRefused() {
+    dropRulesUnconfirmed();
+    bench.pause(CORE, 25_000);
+    bench.run(15_000);
+
+    Answer stale = bench.await(submit(call(rules(20, 20), Stage.COMMITTED).setBaseVersion(1)));
+
+    assertThat(stale.hasRefused()).isTrue();
+    assertSettles();
+    assertThat(bench.total(Counters.Name.WAVES_ABORTED)).isZero();
+  }
+
+  @Test
+  void aRollbackMakesNoWayForACommitThatNeedsItsSilentSwitch() {
+    loseCoreDuringARollback();
+
+    assertThat(commit(rules(20, 20), Stage.COMMITTED).hasRefused()).isTrue();
+    assertThat(bench.total(Counters.Name.WAVES_ABORTED)).isZero();
+
+    var elsewhere = new Change.Builder().put(WEST, rule(20));
+    assertThat(commit(elsewhere, Stage.COMMITTED).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void aSlowRollbackMakesWayOnlyOnceForCommitsThatThenTimeOut() {
+    dropRulesUnconfirmed();
+    bench.pause(CORE, 100_000);
+    bench.run(15_000);
+    commit(rules(20, 20), Stage.COMMITTED);
+    bench.pause(CORE, 0);
+    bench.runUntil(() -> acme().open().isPresent());
+    bench.pause(CORE, 100_000);
+    bench.run(15_000);
+    long attempt = acme().open().orElseThrow().attempt();
+
+    assertThat(commit(rules(20, 20), Stage.COMMITTED).hasRefused()).isTrue();
+
+    assertThat(acme().open().map(Wave::attempt)).contains(attempt);
+  }
+
+  @Test
+  void aRollbackTakesNoOtherCommitIntoItsWave() {
+    dropRulesUnconfirmed();
+    bench.holdsJobs = true;
+    bench.runUntil(() -> !bench.heldJobs.isEmpty());
+    submit(call(new Change.Builder().put(WEST, rule(20)), Stage.COMMITTED));
+    bench.run(10);
+    bench.holdsJobs = false;
+    bench.heldJobs.remove().run();
+
+    bench.runUntil(() -> acme().open().isPresent());
+
+    assertThat(acme().open().orElseThrow().steps()).hasSize(1);
   }
 
   @Test

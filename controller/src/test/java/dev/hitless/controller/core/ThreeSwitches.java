@@ -38,7 +38,7 @@ abstract class ThreeSwitches {
               .add(CORE, 100, false)
               .add(EAST, 100, false)
               .build(),
-          Tuning.DEFAULT,
+          tuning(),
           0,
           0,
           0);
@@ -57,6 +57,10 @@ abstract class ThreeSwitches {
 
   int level() {
     return FormatLevel.SUPPORTED;
+  }
+
+  Tuning tuning() {
+    return Tuning.DEFAULT;
   }
 
   static Rule rule(int priority) {
