@@ -30,4 +30,11 @@ down, against the fourth promise. A wider stamp would move both bounds, but chan
 with an empty disk, and a cluster mixed with `9aeba45`. No probe met the refused rule, and none was lost on another path. But a commit that only begins to send to the switch of a failed first commit is still refused,
 since that switch got no empty row (a third known-bug case), the second failure's window lasts until the undo and not the prepare, and `switch evict` didn't say that it had closed links, as it now does (`EvictSwitchCommandTest`).
 
+**The third case** had no alarm, and an eviction didn't help, since the ledger judged who is in the way by an empty change. From level 5 the owner records the leftover when a commit first waits for it (`Tenant.blocking`).
+A rule may then send to the switch that is cut off, if the tenant has no rules there, as its packets would be dropped anyway. Two cases of `FailedCommitTest` failed without this, and the simulation doesn't aim at it.
+The refusal itself stays, as a known bug. An empty row for every first prepare would end it, but has each new slice written twice, and was not tried.
+
+**An evicted switch could not be removed for a minute.** That is so only while a version that used it is [kept for another silent switch](silence-taken-for-good-news.md), whose packets would be lost otherwise.
+Evicting that one ends it (`StalledSwitchTest`), and the refusal now says so.
+
 The design names three reasons to distrust a link, and an eviction is a fourth. Silence alone still closes none. But an eviction that is meant only to give up pins closes them too, unasked, if the switch is in any tenant's way.

@@ -221,7 +221,10 @@ final class Admission {
                     Edit there = difference.edits().get(peer.switchId());
                     return there != null && there.put().sendsTo(port -> port == peer.number());
                   });
-      if (sentTo || (edit != null && !edit.put().isEmpty())) {
+      // Packets to a switch that has no rule for them are dropped, whether or not it is cut off.
+      boolean losesNothing =
+          around.ledger().cutOffs().contains(unready) && result.sliceOn(unready).isEmpty();
+      if ((sentTo && !losesNothing) || (edit != null && !edit.put().isEmpty())) {
         needed.add(unready);
       }
     }

@@ -13,6 +13,7 @@ import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.api.CommitPhase;
 import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.ledger.Abort;
@@ -250,6 +251,7 @@ final class Rollout {
       place.leave();
     }
     backlog.takeUnrecorded().forEach(waiters::answerUndecided);
+    addBlocking(record);
     collector
         .report(tenant, record, open.isPresent() && !timer.reached(phaseBeganMs + STUCK_MS))
         .ifPresent(record::setProgress);
@@ -257,9 +259,35 @@ final class Rollout {
     if (record.hasProgress()
         || record.getRefusalsCount() > 0
         || record.getBindingsCount() > 0
+        || record.getBlockingCount() > 0
         || record.getStepCase() != TenantRecord.StepCase.STEP_NOT_SET) {
       propose(record);
     }
+  }
+
+  /** The ledger can't tell by itself that these are in the way, and an eviction must know. */
+  private void addBlocking(TenantRecord.Builder record) {
+    if (around.ledger().ownership().level() < FormatLevel.SECOND_RELEASE) {
+      return;
+    }
+    for (SwitchId id : tenant.leftovers()) {
+      if (tenant.committed().sliceOn(id).isEmpty()
+          && !tenant.blocking().contains(id)
+          && isStuck(id)
+          && isAwaitedUnchanged(id)) {
+        record.addBlocking(id.value());
+      }
+    }
+  }
+
+  private boolean isAwaitedUnchanged(SwitchId id) {
+    return tenant
+        .open()
+        .map(wave -> needed.contains(id) && !wave.touched().contains(id))
+        .orElseGet(
+            () ->
+                backlog.requests().stream()
+                    .anyMatch(each -> each.waitingForSwitches.contains(id) && !each.changes(id)));
   }
 
   /**

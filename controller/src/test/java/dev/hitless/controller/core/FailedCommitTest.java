@@ -191,6 +191,48 @@ class FailedCommitTest extends ThreeSwitches {
   }
 
   @Test
+  void aSwitchThatStopsACommitWhichBeginsToSendThereIsNamedAndCanBeEvicted() {
+    failOn(SPARE);
+
+    Answer refused = commit(sendingToSpare(), Stage.COMMITTED);
+    assertThat(refused.getRefused().getMessage()).contains("hitless switch evict spare");
+    assertThat(bench.alarms).singleElement().asString().contains("acme", "evict spare");
+    bench.kill(owner());
+    bench.run(2_000);
+    evict(SPARE);
+
+    assertCommitted(commit(sendingToSpare(), Stage.IN_FORCE));
+    assertThat(bench.agent(WEST).openLinks).isEmpty();
+    bench.connect(SPARE);
+    assertSettles();
+    bench.runUntil(() -> bench.agent(WEST).openLinks.contains(49));
+  }
+
+  @Test
+  void soCanOneThatAnswersAndKeepsTheFailedFirstCommit() {
+    failOn(SPARE);
+    bench.agent(SPARE).declinesWrites = true;
+    bench.connect(SPARE);
+    bench.run(100);
+
+    assertThat(commit(sendingToSpare(), Stage.COMMITTED).hasRefused()).isTrue();
+    evict(SPARE);
+
+    assertCommitted(commit(sendingToSpare(), Stage.COMMITTED));
+  }
+
+  @Test
+  void evictingTheSwitchOfAFailedFirstCommitClosesNoLinkWhileNoCommitSendsThere() {
+    failOn(SPARE);
+    assertThat(commit(new Change.Builder().put(SPARE, rule(2)), Stage.COMMITTED).hasRefused())
+        .isTrue();
+
+    evict(SPARE);
+
+    assertThat(bench.ledger().distrusts(SPARE)).isFalse();
+  }
+
+  @Test
   void aCommitCanBeginToSendToASilentSwitchOnWhichNoneHasFailed() {
     bench.disconnect(SPARE);
 

@@ -62,7 +62,7 @@ public final class CutOffs {
 
   /**
    * Those that its open wave awaits and doesn't change. With none open, those that even an empty
-   * change would await.
+   * change would await. Also those that have stopped a commit which began to send to them.
    */
   SortedSet<SwitchId> inTheWayOf(Tenant tenant, Version next, Fabric fabric) {
     List<SwitchId> touched = tenant.open().map(Wave::touched).orElse(List.of());
@@ -72,6 +72,7 @@ public final class CutOffs {
     Policy result =
         tenant.open().map(Wave::result).orElseGet(() -> tenant.committed().renewedAs(next));
     SortedSet<SwitchId> awaited = awaitedFor(tenant, result, touched, fabric);
+    tenant.blocking().stream().filter(id -> !contains(id)).forEach(awaited::add);
     touched.forEach(awaited::remove);
     return awaited;
   }

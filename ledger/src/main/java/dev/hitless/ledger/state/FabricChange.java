@@ -99,7 +99,8 @@ record FabricChange(
                       + id
                       + " is used by "
                       + users
-                      + ". Move them off it first, and evict it if it is dead");
+                      + ". Move them off it first, and evict it if it is dead. A version that"
+                      + " used it stays for up to a minute if another of its switches is silent and not evicted");
     } else if (next.capacity() < fullest) {
       return Optional.of(
           id

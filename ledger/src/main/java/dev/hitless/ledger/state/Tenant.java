@@ -44,6 +44,7 @@ public final class Tenant {
   private @Nullable Wave open;
   private SortedSet<SwitchId> leftovers = Collections.emptySortedSet();
   private SortedSet<SwitchId> harmless = Collections.emptySortedSet();
+  private SortedSet<SwitchId> blocking = Collections.emptySortedSet();
   private Stamps stamps = Stamps.UNSHARED;
   private SortedSet<SwitchId> untidy = Collections.emptySortedSet();
   private SortedMap<SwitchId, Pin> pins = Collections.emptySortedMap();
@@ -107,6 +108,11 @@ public final class Tenant {
    */
   public SortedSet<SwitchId> harmless() {
     return harmless;
+  }
+
+  /** The leftovers that a commit has waited for only because it began to send to them. */
+  public SortedSet<SwitchId> blocking() {
+    return blocking;
   }
 
   /** What its edges should stamp. */
@@ -223,6 +229,10 @@ public final class Tenant {
 
   Tenant charging(String token) {
     return changed(next -> next.chargedTo = token);
+  }
+
+  Tenant blockedBy(List<SwitchId> switches) {
+    return changed(next -> next.blocking = union(blocking, switches));
   }
 
   Tenant revised() {
@@ -432,6 +442,7 @@ public final class Tenant {
     live.forEach(policy -> stored.addLive(policy.version().value()));
     open().ifPresent(wave -> stored.setOpen(wave.begin()).setOpenedAtRevision(wave.attempt()));
     leftovers.forEach(each -> stored.addLeftovers(each.value()));
+    blocking.forEach(each -> stored.addBlocking(each.value()));
     harmless.forEach(each -> stored.addHarmless(each.value()));
     for (Stamps.Series series : stamps.shared()) {
       stored.addSeries(
@@ -463,6 +474,7 @@ public final class Tenant {
             ? Wave.of(stored.getOpenedAtRevision(), stored.getOpen(), live.getLast(), fabric)
             : null;
     tenant.leftovers = frozen(idsOf(stored.getLeftoversList()));
+    tenant.blocking = frozen(idsOf(stored.getBlockingList()));
     tenant.harmless = frozen(idsOf(stored.getHarmlessList()));
     tenant.stamps =
         Stamps.of(
@@ -502,6 +514,7 @@ public final class Tenant {
     next.open = open;
     next.leftovers = leftovers;
     next.harmless = harmless;
+    next.blocking = blocking;
     next.stamps = stamps;
     next.untidy = untidy;
     next.pins = pins;
@@ -514,6 +527,9 @@ public final class Tenant {
     next.rollback = rollback;
     next.reserved = reserved;
     change.accept(next);
+    if (!next.blocking.isEmpty()) {
+      next.blocking = without(next.blocking, each -> !next.leftovers.contains(each));
+    }
     return next;
   }
 

@@ -17,6 +17,7 @@ import dev.hitless.wire.ledger.TenantRecord;
 import dev.hitless.wire.ledger.Verdict;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 
@@ -46,6 +47,9 @@ final class Transition {
     }
     if (ledger.ownership().level() >= FormatLevel.SECOND_RELEASE) {
       tenant = tenant.exactIfAnnounced().timingWindowFrom(envelope.getAgreedTimeMs());
+    }
+    if (record.getBlockingCount() > 0) {
+      tenant = tenant.blockedBy(List.copyOf(Tenant.idsOf(record.getBlockingList())));
     }
     for (Binding binding : record.getBindingsList()) {
       bind(tenant, binding);
