@@ -26,8 +26,8 @@ and `StalledTransit` also freezes a switch for 10 s with its agent alive, dead, 
 
 **What is left.**
 
-- A pause loses packets if a commit that can't wait needs their room or row. With bounded tables one of the two must give way. `KnownStalledSwitchBugsTest` shows that, and the next.
-- A stall of under 250 ms doesn't count as late. So a packet that it delays can still meet a second switch that stalled just after answering.
+- A pause loses packets if a commit that can't wait needs their room or row. With bounded tables one of the two must give way. `KnownStalledSwitchBugsTest` shows that.
+- A stall of under 250 ms doesn't count as late. So a packet that it delayed could still meet a second switch that stalled just after answering. That is [mended for one such stall](#a-short-pause-and-then-a-long-one).
 - A restore's own collection asks its switches once, so it allows for one pause on a path and not for two.
 - A packet that waits in a link, while every switch answers, has only the plain period. That stays open, and `KnownCablingBugsIT` shows it.
 
@@ -43,3 +43,23 @@ a commit for room. Five of the core's tests then failed, two of them older ones 
 - A restore removed the lost rows while a paused switch held their packets. It now hears from the group's switches in between.
 
 A takeover during a pause lost nothing. `CollectionWatch` no longer takes a commit of another tenant on other switches as an excuse.
+
+## A short pause, and then a long one
+
+All switches were asked at once. So the last edge could answer, stall, and then get the packets that a spine had held for too short a time to count as late.
+
+Each round now first hears the switches that have none of the tenant's hosts, and only then asks all. `StalledSwitchTest.aShortPauseAndThenALongOneFurtherOnLoseNoPacket` failed for 7 of its 11 lengths without that.
+It costs one more echo for each such switch and version, unless another order does as well, and leaves the period at half a second.
+
+Each further short pause on one path would take one more asking. So would one on a switch that has hosts and also passes on other switches' packets. Those stay open.
+
+## Why the rest stays
+
+**A full table, or no row left.** Take two runs. In one a switch dies, and in the other it pauses at that moment for 10 s, with a packet of the old version in its queue. In both, a commit with 5 s that doesn't change
+the switch needs the room, or the last row, that this version takes on another switch. The controllers get the same messages in both runs until after that deadline, so they decide alike. If they keep the version, a dead switch has stopped
+a tenant that doesn't change it. If they don't, the pause has lost a packet. The room can't serve both, and no packet can be handled by other rules than its version's. We chose the commit, and its `timeoutMs` lets a caller choose otherwise.
+
+**A pause of over a minute.** Likewise, any time after which a dead switch's versions go is one that a pause can outlast. With none, a dead switch would fill the tables.
+
+**The slow link.** Every order is answered at once whether or not a packet waits in a link, so no rule of the controllers can tell the two apart, and a link can be slower than any period. This is no proof for agents that send frames across
+each link, behind the tenants' packets. That needs packet-out and packet-in in both kinds of switch, and links that keep the order, and was not tried.

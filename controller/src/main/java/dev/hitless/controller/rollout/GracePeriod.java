@@ -12,12 +12,15 @@ import dev.hitless.wire.agent.Order;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The time that one version's last packets get to arrive (rule 5). A switch that stalls holds its
  * packets and its answers alike, so silence is no good news. In each round, every switch of the
  * version must answer an order that was sent during it. One that was late has only now passed its
- * packets on, so another round follows.
+ * packets on, so another round follows. A shorter pause doesn't show, so the switches between the
+ * edges are also heard before each round's orders are sent: what they held has then got to the next
+ * switch.
  */
 final class GracePeriod {
   /** A pause of 10 s, and time for the packets to finish their way. */
@@ -31,6 +34,14 @@ final class GracePeriod {
 
   private static final long MAX_POLL_MS = 250;
 
+  /** Of a round. */
+  private enum Step {
+    START,
+    ASKING_TRANSIT,
+    TRANSIT_HEARD,
+    ASKING_ALL
+  }
+
   private final Surroundings around;
   private final Policy version;
   private final long beganMs;
@@ -38,9 +49,10 @@ final class GracePeriod {
   private final List<SwitchId> unheard = new ArrayList<>();
   private int rounds;
   private long roundBeganMs;
+  private Step step = Step.START;
+  private long sinceMs;
   private long askedMs;
   private long heardMs;
-  private boolean asked;
   private boolean missed;
   private boolean stretched;
   private boolean over;
@@ -56,17 +68,10 @@ final class GracePeriod {
 
   /** Has the timer wake the rollout when there is more to do. */
   void advance(Tenant tenant, Timer timer) {
-    if (over || !timer.reached(roundBeganMs + lengthMs / 2)) {
+    if (over || !hasAskedAll(tenant, timer)) {
       return;
     }
     long nowMs = around.nowMs();
-    if (!asked) {
-      asked = true;
-      askedMs = nowMs;
-      heardMs = nowMs;
-      unheard.addAll(rounds < MAX_ROUNDS ? version.switches() : List.of());
-      askUnheard(tenant);
-    }
     if (!unheard.isEmpty() && timer.reached(askedMs + lengthMs / 4)) {
       askUnheard(tenant);
       heardMs = nowMs;
@@ -76,29 +81,65 @@ final class GracePeriod {
       return;
     }
     if (!unheard.isEmpty()) {
-      if (nowMs - askedMs >= AnswerTimes.LATE_MS) {
-        missed = true;
-        stretch();
-      }
-      over = nowMs - beganMs >= MAX_SILENCE_MS;
-      timer.reached(nowMs + 1 + Math.min((nowMs - roundBeganMs) / 8, MAX_POLL_MS));
+      waitOn(timer);
     } else if (rounds < MAX_ROUNDS && (missed || showsAStall())) {
       stretch();
       rounds++;
       roundBeganMs = nowMs;
-      asked = false;
+      step = Step.START;
       missed = false;
-      timer.reached(nowMs + Math.max(1, lengthMs / 2));
+      timer.reached(nowMs + Math.max(1, lengthMs / 4));
     } else {
       // A pause that is too short to make an answer late may have only just ended.
       over = timer.reached(heardMs + lengthMs / 4);
     }
   }
 
+  private boolean hasAskedAll(Tenant tenant, Timer timer) {
+    if (step == Step.START && timer.reached(roundBeganMs + lengthMs / 4)) {
+      step = Step.ASKING_TRANSIT;
+      sinceMs = roundBeganMs + lengthMs / 8;
+      await(id -> version.sliceOn(id).attachmentCount() == 0);
+    }
+    if (step == Step.ASKING_TRANSIT) {
+      askUnheard(tenant);
+      if (unheard.isEmpty()) {
+        step = Step.TRANSIT_HEARD;
+        sinceMs = around.nowMs() + lengthMs / 16;
+      } else {
+        waitOn(timer);
+      }
+    }
+    if (step == Step.TRANSIT_HEARD
+        && timer.reached(Math.max(roundBeganMs + lengthMs / 2, sinceMs + 1))) {
+      step = Step.ASKING_ALL;
+      await(_ -> true);
+      askUnheard(tenant);
+    }
+    return step == Step.ASKING_ALL;
+  }
+
+  private void await(Predicate<SwitchId> which) {
+    askedMs = around.nowMs();
+    heardMs = askedMs;
+    if (rounds < MAX_ROUNDS) {
+      version.switches().stream().filter(which).forEach(unheard::add);
+    }
+  }
+
+  private void waitOn(Timer timer) {
+    long nowMs = around.nowMs();
+    if (nowMs - askedMs >= AnswerTimes.LATE_MS) {
+      missed = true;
+      stretch();
+    }
+    over = nowMs - beganMs >= MAX_SILENCE_MS;
+    timer.reached(nowMs + 1 + Math.min((nowMs - roundBeganMs) / 8, MAX_POLL_MS));
+  }
+
   /** The answer to any order will do, so a busy switch needs no echo. */
   private void askUnheard(Tenant tenant) {
     AnswerTimes answers = around.switches().answerTimes();
-    long sinceMs = roundBeganMs + lengthMs / 4;
     unheard.removeIf(id -> answers.hasAnsweredOrderSentAfter(id, sinceMs));
     if (unheard.isEmpty()) {
       return;
@@ -144,7 +185,8 @@ final class GracePeriod {
         || switch (need) {
           case NONE -> false;
           case WAITING -> ageMs >= Math.max(LONG_PAUSE_MS, MAX_ROUNDS * lengthMs);
-          case PRESSING -> stretched && (ageMs >= MAX_ROUNDS * lengthMs || !showsAStall());
+          case PRESSING ->
+              stretched && ageMs >= lengthMs && (ageMs >= MAX_ROUNDS * lengthMs || !showsAStall());
         };
   }
 

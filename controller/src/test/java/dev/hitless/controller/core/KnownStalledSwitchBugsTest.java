@@ -54,12 +54,12 @@ class KnownStalledSwitchBugsTest extends ThreeSwitches {
     assertStillLive(held);
   }
 
-  /** East has answered by the time that core passes the packets on. */
+  /** West passes on other edges' packets too, and east has answered by the time that it does. */
   @Test
-  void aShortPauseAndThenALongOneFurtherOnLoseNoPacket() {
+  void aShortPauseOfAnEdgeAndThenALongOneFurtherOnLoseNoPacket() {
     Version held = acme().version();
     commit(rulesOnEast(100, 101), Stage.IN_FORCE);
-    bench.pause(CORE, 300);
+    bench.pause(WEST, 300);
     bench.run(280);
 
     bench.pause(EAST, PAUSE_MS);

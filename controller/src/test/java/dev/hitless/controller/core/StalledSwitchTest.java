@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import java.util.ArrayList;
@@ -61,6 +64,21 @@ class StalledSwitchTest extends ThreeSwitches {
     commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
     bench.pause(CORE, pauseMs);
     bench.run(pauseMs + 100);
+
+    assertThat(oldest()).isEqualTo(FIRST);
+    assertSettles();
+  }
+
+  /** East stalls just before core passes the packets on. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 130, 200, 255, 260, 300, 370, 380, 450, 490, 510})
+  void aShortPauseAndThenALongOneFurtherOnLoseNoPacket(int shortMs) {
+    commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    bench.pause(CORE, shortMs);
+    bench.run(shortMs - 2);
+
+    bench.pause(EAST, 10_000);
+    bench.run(9_900);
 
     assertThat(oldest()).isEqualTo(FIRST);
     assertSettles();
@@ -174,6 +192,28 @@ class StalledSwitchTest extends ThreeSwitches {
     bench.run(1_000);
 
     assertThat(acme().isUnfinished()).isFalse();
+  }
+
+  @Test
+  void anEvictedEdgeThatItsTenantHasLeftCanBeRemovedOnceNoOtherSwitchIsSilent() {
+    bench.disconnect(EAST);
+    bench.disconnect(CORE);
+    commit(new Change.Builder().delete(EAST, HOST), Stage.COMMITTED);
+    bench.await(bench.administer(AdminRecord.newBuilder().setEvict(EAST.value())));
+    bench.run(2_000);
+    assertThat(removeEast().getRefused().getMessage())
+        .contains("another of its switches is silent");
+
+    bench.await(bench.administer(AdminRecord.newBuilder().setEvict(CORE.value())));
+    bench.run(1_500);
+
+    assertThat(removeEast().hasDone()).isTrue();
+  }
+
+  private Answer removeEast() {
+    Fabric rest = new Fabric.Builder().add(WEST, 100, false).add(CORE, 100, false).build();
+    var put = PutFabric.newBuilder().setFabric(FabricSpecs.write(rest));
+    return bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put)));
   }
 
   private Version oldest() {
