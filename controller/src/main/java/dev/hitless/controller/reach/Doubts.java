@@ -53,9 +53,9 @@ public final class Doubts {
     suspect(id, _ -> true);
   }
 
-  /** Its hello shows no slice at all. */
+  /** Its hello shows no slice at all. Only a shard's owner sees when that has been put right. */
   void onBlank(SwitchId id) {
-    suspect(id, shard -> replica.ledger().digest(id, shard) != 0);
+    suspect(id, shard -> replica.owns(shard) && replica.ledger().digest(id, shard) != 0);
   }
 
   private void suspect(SwitchId id, IntPredicate inShard) {

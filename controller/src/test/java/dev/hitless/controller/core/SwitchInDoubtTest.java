@@ -129,15 +129,22 @@ class SwitchInDoubtTest extends ThreeSwitches {
 
   @Test
   void oneThatSaysHelloWithBlankTablesIsPendingBeforeItsFirstSurvey() {
-    bench.disconnect(CORE);
-    core.slices.clear();
     bench.pause(CORE, 10_000);
-    Report.Builder hello = core.hello().toBuilder();
-    hello.getHelloBuilder().setHighest(Highest.getDefaultInstance());
-    bench.connect(CORE, hello.build());
+    rebootCore();
 
     assertCoreIsPending();
     assertSettles();
+  }
+
+  @Test
+  void oneThatHasBeenFilledAgainIsNotWaitedForByTheNextOwner() {
+    rebootCore();
+    bench.run(500);
+    bench.disconnect(CORE);
+    bench.kill(owner());
+    bench.run(2_000);
+
+    assertThat(changeWest().getStage()).isEqualTo(Stage.IN_FORCE);
   }
 
   @Test
@@ -218,6 +225,14 @@ class SwitchInDoubtTest extends ThreeSwitches {
     bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put)));
     bench.connect(SPINE);
     assertThat(commit(change, Stage.COLLECTED).hasCommitted()).isTrue();
+  }
+
+  private void rebootCore() {
+    bench.disconnect(CORE);
+    core.slices.clear();
+    Report.Builder hello = core.hello().toBuilder();
+    hello.getHelloBuilder().setHighest(Highest.getDefaultInstance());
+    bench.connect(CORE, hello.build());
   }
 
   private void evict(SwitchId id) {
