@@ -42,7 +42,8 @@ class RetentionTest {
     bench = start(Archive.USUAL_RETENTION.toBuilder().setMs(5_000).setCommitIdBytes(1));
     ask(nothing(ACME, "first").setConfirmWithinMs(1_000));
 
-    assertThat(commit("second").getRefused().getReason()).isEqualTo(Refusal.Reason.QUOTA);
+    Answer second = ask(nothing(ACME, "second").setConfirmWithinMs(1_000));
+    assertThat(second.getRefused().getReason()).isEqualTo(Refusal.Reason.QUOTA);
     assertThat(commit("first").hasCommitted()).isTrue();
     assertThat(ask(nothing(new TenantId("bolt"), "first")).hasCommitted()).isTrue();
     bench.runUntil(() -> bench.rollbacks.size() == 1);
