@@ -18,3 +18,6 @@ scripts, on real processes, passed once each. They depend on a race, so that pro
 slice once more. After a stall all switches are surveyed, as after a new epoch.
 
 **What failed.** The first two forms of the test passed without the fix. The lines are closed for only a few milliseconds, and a repair has to fall due just then.
+
+**A second reader** interrupted seven slow refills of 150 tenants on Open vSwitch: by pausing all controllers, two of them, all three times in a row or together with the agent, and during a hold and a handover.
+Each refill was complete within 7 s of the pause's end, long before a routine survey was due. Nothing was found.

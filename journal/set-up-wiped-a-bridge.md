@@ -17,3 +17,6 @@ It no longer advises moving flows to later tables, which no packet reaches.
 
 **A hole, found by a tester.** With 1,000 groups the dump has several headings, so no group was put back, and then no flow. A flow of the agent's tables that
 named a later table in an action was put back. Both patterns are mended, and the test has both cases.
+
+**A second reader** ran the page's commands on bridges in both fail modes, with chained groups, tunnel options, time-outs and a meter. Besides that hole, which the mended commands
+no longer show, a group lost its `selection_method`, and one flow whose meter was missing kept all flows from being put back. The page warns of both.

@@ -13,3 +13,6 @@ Each repair is declined as `FULL`, and the switch keeps the old policies for goo
 stand-in for an agent. It was not tried on real processes.
 
 **Cost.** The tenant has no rules on that switch until the room is free. If the switch's tables are really too small, its packets there are dropped, where they used to meet a stale policy.
+
+**A second reader** tried it on Open vSwitch at `659d77ce`, where both slices were right after about 2 s, and also got there through a stall of the ledger and beside short commits.
+But while each tenant had a commit with a long `timeoutMs` open on that switch, neither slice was removed, in two runs of two. A `COLLECTED` deny stayed open until those commits were refused as `TABLE_FULL`, after 45 and 60 s.
