@@ -197,6 +197,7 @@ a commit of this repository. Read the first two entries first.
 - [The gate took its voters from a lone backup](voters-of-a-lone-backup.md)
 - [A restore lowered the format level, and opened closed links](restore-lowered-the-level.md)
 - [At level 5 an agent of the release before ousts the serving one (T1)](older-agent-ousts.md)
+- [At level 5 an agent of the release before ousted the serving one (T1)](older-agent-ousts.md)
 - [Two releases had one version](one-version-for-two-releases.md)
 - [A large rollback was undone because its agent was busy with it](rollback-and-a-busy-agent.md)
 - [Commits that failed undid a rollback or a patient commit, and a bound stopped a confirmation](commits-that-undid-others.md)

@@ -85,6 +85,12 @@ public sealed interface Effect {
   /** Answered by {@link Event.Stored}. The disk keeps the last. */
   record StoreCluster(ClusterId cluster) implements Request {}
 
+  /**
+   * A {@link StoreCluster} that the release before reads as no cluster. Its agents then take the
+   * switch only if a controller admits them.
+   */
+  record HideCluster(ClusterId cluster) implements Request {}
+
   record Send(long stream, List<Report> reports) implements Effect {}
 
   record EndStream(long stream, String why) implements Effect {}

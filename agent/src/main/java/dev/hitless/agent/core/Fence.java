@@ -67,6 +67,10 @@ final class Fence {
       outbox.confirmMaster(() -> inboxes.forEach(this::greet));
       return;
     }
+    if (identification.isOpenToOlderAgents(upkeep.settings().map(Settings::level).orElse(0))) {
+      identification.shutOutOlderAgents();
+      return;
+    }
     Collections.rotate(inboxes, turns++);
     for (Inbox inbox : inboxes) {
       if (inbox.peek().hasRelease()) {

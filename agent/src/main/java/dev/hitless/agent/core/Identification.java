@@ -11,6 +11,7 @@ import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
@@ -49,6 +50,7 @@ final class Identification {
   private ClusterId onDisk = ClusterId.NONE;
   private @Nullable Runnable waiting;
   private boolean lookDue;
+  private ClusterId hidden = ClusterId.NONE;
   private String lastComplaint = "";
 
   Identification(SwitchId id, Outbox outbox, Streams streams, @Nullable Served served) {
@@ -149,6 +151,15 @@ final class Identification {
     }
   }
 
+  /** Whether an agent that the controllers would turn away might first oust this one. */
+  boolean isOpenToOlderAgents(int level) {
+    return level >= FormatLevel.SECOND_RELEASE && !hidden.equals(onDisk);
+  }
+
+  void shutOutOlderAgents() {
+    outbox.ask(new Effect.HideCluster(onDisk), Event.Stored.class, _ -> hidden = onDisk);
+  }
+
   /** As they were last read or written. */
   boolean isInTables() {
     return found.equals(Optional.of(identity()));
@@ -181,6 +192,7 @@ final class Identification {
         .setNameHash(said.nameHash())
         .setInstance(said.instance())
         .setConnectionId(connectionId)
+        .setLevel(FormatLevel.SUPPORTED)
         .build();
   }
 

@@ -48,7 +48,10 @@ final class ProgressCheck {
 
   private static String describe(Effect.Request request) {
     return switch (request) {
-      case Effect.StoreEpoch _, Effect.ReplaceEpoch _, Effect.StoreCluster _ ->
+      case Effect.StoreEpoch _,
+          Effect.ReplaceEpoch _,
+          Effect.StoreCluster _,
+          Effect.HideCluster _ ->
           "the agent's disk doesn't finish a write";
       default -> "the switch doesn't finish a request";
     };

@@ -48,6 +48,9 @@ public final class FenceFile {
   private final Presence presence;
   private volatile boolean hasClaimed;
 
+  /** As the file was last read. */
+  private volatile String lastClusterLine = "";
+
   public FenceFile(Path folder) {
     this.folder = folder.toAbsolutePath();
     file = this.folder.resolve("fence");
@@ -97,7 +100,17 @@ public final class FenceFile {
   }
 
   public Event.Stored storeCluster(ClusterId cluster) throws IOException {
+    lastClusterLine = "";
     append("cluster " + Long.toUnsignedString(cluster.value()));
+    return new Event.Stored();
+  }
+
+  /** The release before takes the first number. Nothing is added if that is there already. */
+  public Event.Stored hideCluster(ClusterId cluster) throws IOException {
+    String value = "cluster 0 to " + Long.toUnsignedString(cluster.value());
+    if (!value.equals(lastClusterLine)) {
+      append(value);
+    }
     return new Event.Stored();
   }
 
@@ -146,6 +159,7 @@ public final class FenceFile {
     long epoch = 0;
     long generation = 0;
     var cluster = ClusterId.NONE;
+    String clusterLine = "";
     for (String line : durableLines()) {
       Matcher parts = LINE.matcher(line);
       if (!parts.matches() || !parts.group(5).equals(checksum(parts.group(1)))) {
@@ -159,12 +173,15 @@ public final class FenceFile {
                 ? numberOf(Objects.requireNonNullElse(parts.group(4), "0"))
                 : epoch;
       } else if (parts.group(2).equals("cluster")) {
-        cluster = new ClusterId(numberOf(parts.group(3)));
+        cluster =
+            new ClusterId(numberOf(Objects.requireNonNullElse(parts.group(4), parts.group(3))));
+        clusterLine = parts.group(1);
       } else if (numberOf(parts.group(3)) > generation) {
         generation = numberOf(parts.group(3));
         claimants.add(parts.group(4) == null ? ~claimants.size() : numberOf(parts.group(4)));
       }
     }
+    lastClusterLine = clusterLine;
     return new Event.DiskRead(new Epoch(epoch), generation, cluster);
   }
 

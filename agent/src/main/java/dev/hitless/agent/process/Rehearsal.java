@@ -121,6 +121,7 @@ final class Rehearsal {
       case Effect.ReadDisk _, Effect.TakeOverDisk _ ->
           new Event.DiskRead(Epoch.NONE, 0, ClusterId.NONE);
       case Effect.StoreCluster _,
+          Effect.HideCluster _,
           Effect.StoreEpoch _,
           Effect.ReplaceEpoch _,
           Effect.StoreGeneration _ ->

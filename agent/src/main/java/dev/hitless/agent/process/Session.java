@@ -219,6 +219,7 @@ final class Session {
       case Effect.ReplaceEpoch(Epoch stray, Epoch next) ->
           onDisk(() -> fence.replaceEpoch(stray, next));
       case Effect.StoreCluster(ClusterId cluster) -> onDisk(() -> fence.storeCluster(cluster));
+      case Effect.HideCluster(ClusterId cluster) -> onDisk(() -> fence.hideCluster(cluster));
       case Effect.StoreEpoch(Epoch epoch) -> onDisk(() -> fence.storeEpoch(epoch));
     };
   }

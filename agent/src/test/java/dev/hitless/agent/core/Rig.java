@@ -280,6 +280,7 @@ final class Rig {
           storedCluster = cluster;
           yield new Event.Stored();
         }
+        case Effect.HideCluster(ClusterId cluster) -> carryOut(new Effect.StoreCluster(cluster));
         case Effect.StoreGeneration(long generation) -> {
           life.hasClaimed = true;
           if (generation > storedGeneration) {

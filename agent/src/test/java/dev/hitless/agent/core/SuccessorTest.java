@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.pipeline.Layout;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.protocol.FormatLevel;
@@ -117,21 +116,19 @@ class SuccessorTest {
     assertThat(rig.flows()).isEqualTo(right);
   }
 
-  /** An agent of the release before stores a generation, and holds no lock. */
   @Test
-  void itDoesNotYieldToAnAgentThatTheControllersWillTurnAway() {
+  void itShutsOutTheReleaseBeforeOnceTheControllersWouldTurnThatAway() {
+    Rig.Running agent = new Rig().starting();
+    var hide = new Effect.HideCluster(Rig.CLUSTER);
     Order.Builder survey = Examples.survey(1, Rig.CAPACITY);
+    survey.getSurveyBuilder().setLevel(FormatLevel.FIRST_RELEASE);
+    agent.ask(survey);
+    assertThat(agent.seen).doesNotContain(hide);
+
     survey.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE);
-    old.ask(survey);
-    Rig.Running tooOld = rig.starting();
-    tooOld.runUntil(Effect.StoreGeneration.class::isInstance);
-    tooOld.step();
-    tooOld.die();
-
-    old.tell(new Event.Demoted());
-
-    KnownBug.shows(
-        "T1", "Replaced", () -> assertThat(old.seen.getLast()).isNotEqualTo(new Effect.Replaced()));
+    agent.ask(survey);
+    agent.ask(version(2));
+    assertThat(agent.seen).containsOnlyOnce(hide);
   }
 
   @Test

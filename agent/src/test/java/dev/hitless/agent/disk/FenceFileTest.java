@@ -110,6 +110,20 @@ class FenceFileTest {
   }
 
   @Test
+  void aHiddenClusterIsNoneForTheReleaseBeforeAndIsStoredOnce() throws IOException {
+    var cluster = new ClusterId(-1);
+    var fence = new FenceFile(folder);
+    fence.storeCluster(cluster);
+    fence.hideCluster(cluster);
+    var successor = fence.forAnotherAgent();
+    assertThat(successor.read().cluster()).isEqualTo(cluster);
+    successor.hideCluster(cluster);
+
+    assertThat(Files.readString(folder.resolve("fence")))
+        .matches("\ncluster \\d{20} \\w+\ncluster 0 to \\d{20} \\w+");
+  }
+
+  @Test
   void aReleaseReplacesAnyStrayEpochAndALateOneDoesNothing() throws IOException {
     var fence = new FenceFile(folder);
     var stray = new Epoch(Long.MIN_VALUE);

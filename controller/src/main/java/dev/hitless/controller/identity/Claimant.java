@@ -7,6 +7,7 @@ import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.TurnAway;
@@ -48,6 +49,13 @@ final class Claimant {
 
   boolean isMaster() {
     return report.hasHello();
+  }
+
+  /** The highest format level that it understands. The first release's claims name none. */
+  int level() {
+    return isMaster()
+        ? report.getHello().getLevel()
+        : Math.max(FormatLevel.FIRST_RELEASE, claim.getLevel());
   }
 
   boolean isBlank() {

@@ -5,7 +5,6 @@ import dev.hitless.ledger.state.SwitchBinding;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
-import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.agent.TurnAway.Reason;
 import java.util.Optional;
@@ -59,16 +58,14 @@ final class Refusals {
     return asClone(claimant, binding).or(() -> asTooOld(claimant, ledger.ownership().level()));
   }
 
-  /** Only a hello names a level. */
   private static Optional<TurnAway> asTooOld(Claimant claimant, int level) {
-    Hello hello = claimant.report.getHello();
-    if (hello.getLevel() == 0 || Integer.compareUnsigned(hello.getLevel(), level) >= 0) {
+    if (claimant.level() == 0 || Integer.compareUnsigned(claimant.level(), level) >= 0) {
       return Optional.empty();
     }
     return refuse(
         Reason.OLDER_RELEASE,
         "it knows format level %d, and the cluster is at %d. Start an agent of the controllers' release"
-            .formatted(hello.getLevel(), level));
+            .formatted(claimant.level(), level));
   }
 
   private static Optional<TurnAway> asClone(Claimant claimant, SwitchBinding binding) {

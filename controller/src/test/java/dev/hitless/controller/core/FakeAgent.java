@@ -56,6 +56,7 @@ final class FakeAgent {
   FakeAgent(SwitchId id) {
     long hash = SwitchIdentity.hashOf(id);
     claim = Claim.newBuilder().setSwitch(id.value()).setDatapathId(hash).setInstance(1);
+    claim.setLevel(FormatLevel.SUPPORTED);
   }
 
   Report hello() {

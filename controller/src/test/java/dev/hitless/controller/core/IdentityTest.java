@@ -59,6 +59,19 @@ class IdentityTest extends ThreeSwitches {
   }
 
   @Test
+  void anAgentOfTheReleaseBeforeIsNotAdmittedToOustTheServingOne() {
+    var older = new FakeAgent(CORE);
+    older.claim.clearLevel().setConnectionId(2);
+    older.claim.setClusterId(bench.ledger().clusterId().value());
+    older.claim.setNameHash(SwitchIdentity.hashOf(CORE));
+
+    claim(older, List.of(C1, C3));
+
+    assertTurnedAway(older, Reason.OLDER_RELEASE);
+    assertCommitsReach(bench.agent(CORE));
+  }
+
+  @Test
   void aBlankCloneIsFoundOutByAControllerThatDoesNotReachTheOriginal() {
     bench.disconnect(CORE);
     bench.connect(bench.agent(CORE), bench.agent(CORE).hello(), List.of(C1));

@@ -192,6 +192,7 @@ final class SwitchConnection {
         case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> site.replaceEpoch(stray, next);
         case Effect.StoreGeneration(long generation) -> site.storeGeneration(agent, generation);
         case Effect.StoreCluster(var served) -> site.store(served);
+        case Effect.HideCluster(var served) -> site.store(served);
         case Effect.StoreEpoch(Epoch epoch) -> site.store(epoch, 0);
       };
     } catch (OpenFlowException refusal) {
