@@ -34,11 +34,18 @@ number of rules. The filling lost nothing, but the two replacements lost 948 and
 the successor's included. Packets were late before the kill, while the script counted, and a higher priority for the switch didn't help. When it counted with `dump-tables` instead, a filling and a replacement with
 the agent killed in each lost none, and the longest delay was 49 ms, in one run.
 
+**Rules that somebody else has deleted or altered** were at first put back in one bundle, since rows name them and packets see every step. They now come back from the highest priority down, and wrong ones then go from the lowest up
+(`ByPriority`). So no allow comes back before its deny, and each packet meets what it did before until it meets its right rule. Such a mend has pauses too, so a stranger's rule stays that much longer.
+`ByPriorityTest` checks every packet after each bundle, and `OpenVswitchTest.rulesThatAStrangerDeletedArePutBackInSmallBundles` fails without it.
+
+**A large write behind a small one of the same tenant** shared its bundle, and was not split. A tester read that, and `OrdersTest.aLargeWriteIsStagedThough...` showed it. A tenant's second write now waits for the next bundle.
+
 **What is left.** These still take one bundle:
 
-- Rules that somebody else has deleted or altered, while rows name them. Packets would see every step, and an allow must not come back before its deny.
+- A mend that changes more than rules, or follows an entry that the agent can't read. A packet could meet the right rules under a wrong row. That includes a slice that somebody has deleted with its rows, which could be split,
+  but looks like the refill after a restart, where pauses would keep the whole switch down for longer. `OpenVswitchTest` has a test of it that is expected to fail.
 - A write whose old and new rules don't fit the table together, and a slice's attachments, whose ingress entries name no generation.
-- The second try of a write that the switch has [refused in stages](overfull-table.md).
+- The second try of a write or a mend that the switch has [refused in stages](overfull-table.md).
 - The tables that an agent puts back from memory after a restart. The bridge's ports are shut then, so that stalls only other bridges.
 
 **A second reader** replaced 3,000 to 4,500 rules at a time on two bridges under traffic, while agents were killed, paused and replaced, and controllers and switches killed, also with nearly full tables and with agents of `9aeba45` in between.

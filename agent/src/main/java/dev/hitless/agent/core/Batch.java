@@ -4,6 +4,7 @@ import dev.hitless.agent.pipeline.Fixtures;
 import dev.hitless.agent.pipeline.FlowDiff;
 import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.agent.pipeline.Placement;
+import dev.hitless.agent.pipeline.Splitter;
 import dev.hitless.agent.pipeline.Staging;
 import dev.hitless.agent.tables.Holding;
 import dev.hitless.agent.tables.Part;
@@ -21,6 +22,7 @@ import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Write;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,7 +38,7 @@ final class Batch {
    * Bounds how long a commit that arrives next can wait. One write alone may be larger, and one
    * that is staged is the last.
    */
-  private static final int FULL_FLOW_MODS = Staging.MIN_CHANGES;
+  private static final int FULL_FLOW_MODS = Splitter.MIN_CHANGES;
 
   private static final int FULL_ORDERS = 1_000;
 
@@ -52,8 +54,9 @@ final class Batch {
   private final List<Taken> taken = new ArrayList<>();
   private final List<FlowMod> bundle = new ArrayList<>();
   private final List<Replaced> replaced = new ArrayList<>();
+  private final Set<Integer> written = new HashSet<>();
   private final Tally tally = new Tally();
-  private Optional<Staging> staging = Optional.empty();
+  private Optional<Splitter> staging = Optional.empty();
   private int peakRules;
 
   Batch(Tables tables, Upkeep upkeep, Epoch epoch) {
@@ -75,7 +78,7 @@ final class Batch {
     return all;
   }
 
-  Optional<Staging> staging() {
+  Optional<Splitter> staging() {
     return staging;
   }
 
@@ -90,11 +93,14 @@ final class Batch {
     return tally.facts(epoch);
   }
 
-  boolean isFull() {
-    return bundle.size() >= FULL_FLOW_MODS || taken.size() >= FULL_ORDERS;
+  /** A tenant's second write waits for the next bundle, or it could not be staged. */
+  boolean hasRoomFor(Order order) {
+    return bundle.size() < FULL_FLOW_MODS
+        && taken.size() < FULL_ORDERS
+        && !(order.hasWrite() && written.contains(order.getWrite().getTenant()));
   }
 
-  /** Takes the inbox's next order, whose epoch must not be newer than this batch's. */
+  /** Takes the inbox's next order, which must have room, and no newer epoch than this batch. */
   void takeFrom(Inbox inbox) {
     Order order = inbox.take();
     Report.Builder answer;
@@ -150,8 +156,7 @@ final class Batch {
     FlowDiff diff = held.changesFor(tenant, placement);
     diff.addTo(bundle);
     peakRules = Math.max(peakRules, tables.usage().rules());
-    if (diff.size() >= Staging.MIN_CHANGES
-        && replaced.stream().map(Replaced::tenant).noneMatch(tenant::equals)) {
+    if (diff.size() >= Splitter.MIN_CHANGES) {
       int room = Math.max(0, upkeep.ruleLimit() - peakRules);
       staging =
           Optional.of(new Staging(tenant, diff, held.generationBits(), placement.bits(), room));
@@ -177,6 +182,7 @@ final class Batch {
 
   private void replace(TenantNumber tenant, Holding held, Holding next, Settings settings) {
     replaced.add(new Replaced(tenant, held));
+    written.add(tenant.value());
     if (Set.copyOf(held.claims()).equals(Set.copyOf(next.claims()))) {
       tables.put(tenant, next);
       return;

@@ -1,6 +1,6 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.agent.pipeline.Staging;
+import dev.hitless.agent.pipeline.Splitter;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.ForeignFlow;
@@ -41,7 +41,7 @@ public sealed interface Effect {
       List<FlowMod> bundle,
       List<ForeignFlow> foreign,
       Set<Integer> paged,
-      Optional<Staging> staging)
+      Optional<Splitter> staging)
       implements Request {
     public Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, Set<Integer> paged) {
       this(bundle, foreign, paged, Optional.empty());

@@ -1,6 +1,6 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.agent.pipeline.Staging;
+import dev.hitless.agent.pipeline.Splitter;
 import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
@@ -131,8 +131,8 @@ final class Fence {
       return batch;
     }
     for (Inbox inbox : inboxes) {
-      while (!batch.isFull()
-          && !inbox.isEmpty()
+      while (!inbox.isEmpty()
+          && batch.hasRoomFor(inbox.peek())
           && !inbox.peek().hasRelease()
           && !raisesEpoch(inbox.peek())
           && !bringsSettings(inbox.peek())) {
@@ -147,7 +147,7 @@ final class Fence {
     if (bundle.isEmpty()) {
       outbox.confirmMaster(() -> answer(batch));
     } else {
-      Optional<Staging> staging = batch.staging().filter(_ -> !stagesWereRefused);
+      Optional<Splitter> staging = batch.staging().filter(_ -> !stagesWereRefused);
       var apply = new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle), staging);
       outbox.apply(apply, () -> answer(batch), error -> takeBack(batch, error));
     }

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.pipeline.ByPriority;
 import dev.hitless.agent.pipeline.Fixtures;
 import dev.hitless.agent.pipeline.FlowDiff;
 import dev.hitless.agent.pipeline.Layout;
@@ -293,12 +294,16 @@ final class Upkeep {
           onRead.accept(reading);
           List<Reading> readings = withPostponed(reading);
           var bundle = new ArrayList<FlowMod>();
-          compare(readings).addTo(bundle);
+          FlowDiff diff = compare(readings);
+          diff.addTo(bundle);
           var foreign = readings.stream().flatMap(each -> each.foreign().stream()).toList();
           int entries = bundle.size() + foreign.size();
           if (entries > 0) {
+            // One bundle deletes before it adds, so a second try may get through a full table.
+            boolean maySplit = foreign.isEmpty() && !refused.get(part.index());
             outbox.apply(
-                new Effect.Apply(bundle, foreign, pagedIn(bundle)),
+                new Effect.Apply(
+                    bundle, foreign, pagedIn(bundle), ByPriority.of(diff).filter(_ -> maySplit)),
                 () -> onMended.accept(entries),
                 error -> onRefusal.accept(reading, error));
           }

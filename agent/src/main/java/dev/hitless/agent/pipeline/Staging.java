@@ -25,12 +25,8 @@ import java.util.stream.Stream;
  * @param newBits those that they name afterwards
  * @param room how many more rules the table takes
  */
-public record Staging(TenantNumber tenant, FlowDiff diff, int oldBits, int newBits, int room) {
-  /** Changes of entries, from which on a write is worth spreading. */
-  public static final int MIN_CHANGES = 2_000;
-
-  private static final int CHANGES_PER_BUNDLE = 1_000;
-
+public record Staging(TenantNumber tenant, FlowDiff diff, int oldBits, int newBits, int room)
+    implements Splitter {
   private record Place(int priority, Match packets) {
     Place(Flow flow) {
       this(flow.priority(), flow.match().with(Field.METADATA, 0, 0));
@@ -44,6 +40,7 @@ public record Staging(TenantNumber tenant, FlowDiff diff, int oldBits, int newBi
    * The bundles that have the effect of this one, which holds the diff and no other change of the
    * tenant. It stays as it is if the table has no room for old and new rules together.
    */
+  @Override
   public List<List<FlowMod>> split(List<FlowMod> whole) {
     var plan = new Plan();
     whole.stream().filter(mod -> !isOwnRule(mod)).forEach(plan.atOnce::add);

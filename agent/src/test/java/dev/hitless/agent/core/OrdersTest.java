@@ -45,6 +45,25 @@ class OrdersTest {
   }
 
   @Test
+  void aLargeWriteIsStagedThoughItFollowsASmallOneOfItsTenant() {
+    Order.Builder roomy = survey(1, 5_000);
+    roomy.getSurveyBuilder().setRevision(2);
+    rig.tables.setLimit(Layout.RULES, 5_000);
+    agent.ask(roomy);
+    agent.keepBusy();
+    agent.send(1, write(1, 7, settled(1, forwarding(0, 1))));
+    agent.send(1, write(1, 7, settled(2, forwarding(0, 3_000))));
+    agent.runUntil(next -> next instanceof Effect.Apply apply && apply.bundle().size() > 2_000);
+
+    assertThat(agent.pending)
+        .isInstanceOfSatisfying(
+            Effect.Apply.class,
+            apply ->
+                assertThat(apply.staging().map(staging -> staging.split(apply.bundle())))
+                    .hasValueSatisfying(bundles -> assertThat(bundles).hasSizeGreaterThan(2)));
+  }
+
+  @Test
   void whenTheSwitchRefusesABundleOnlyTheWriteToBlameFails() {
     rig.tables.setLimit(Layout.RULES, 10);
     agent.keepBusy();

@@ -315,18 +315,28 @@ class OpenVswitchTest {
 
   @Test
   void rulesThatAStrangerDeletedArePutBackInSmallBundles() throws Exception {
-    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
-    site.startAgent(tap.endpoint());
-    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5_000)))).join();
-    ofctl("del-flows", "table=5");
-    await()
-        .atMost(Site.PATIENCE)
-        .until(() -> ofctl("dump-aggregate", "table=5").contains("flow_count=5000"));
+    assertThat(largestBundleAfterDeleting("table=5")).isLessThan(2_000);
+  }
+
+  @Test
+  void rulesThatAStrangerDeletedWithTheirRowsArePutBackInSmallBundles() throws Exception {
+    int largest = largestBundleAfterDeleting("cookie=7/0xffffffff");
 
     KnownBug.shows(
         "S3",
         "entries in one bundle",
-        () -> assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000));
+        () -> assertThat(largest).as("entries in one bundle").isLessThan(2_000));
+  }
+
+  private int largestBundleAfterDeleting(String flows) throws Exception {
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    site.startAgent(tap.endpoint());
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5_000)))).join();
+    ofctl("del-flows", flows);
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ofctl("dump-aggregate", "table=5").contains("flow_count=5000"));
+    return tap.largestBundle();
   }
 
   @Test

@@ -1,0 +1,15 @@
+package dev.hitless.agent.pipeline;
+
+import dev.hitless.openflow.flow.FlowMod;
+import java.util.List;
+
+/** A way to apply a large bundle in parts, so that each packet sees all of it or none. */
+public interface Splitter {
+  /** Changes of entries, from which on a write is worth spreading. */
+  int MIN_CHANGES = 2_000;
+
+  int CHANGES_PER_BUNDLE = 1_000;
+
+  /** The bundles that have the effect of this one. */
+  List<List<FlowMod>> split(List<FlowMod> whole);
+}
