@@ -169,6 +169,7 @@ a commit of this repository. Read the first two entries first.
 - [A large write stopped Open vSwitch's forwarding (S3)](large-bundles.md)
 - [A large write could no longer free an overfull table](overfull-table.md)
 - [A switch behind a slow control path was never refilled (S4)](slow-control-path.md)
+- [A backlog of orders ended a stream that was making progress](backlog-ended-a-stream.md)
 - [A rebooted switch is not always back in 5 s (U7, open)](slow-reboots.md)
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](saved-flows.md)
 - [A replaced agent put older rules over saved flows (T3)](older-rules-over-saved-flows.md)

@@ -38,9 +38,6 @@ public final class AgentLink implements StreamObserver<BytesValue> {
   /** Orders from here up are the API's own questions, and their answers bypass the core. */
   private static final long FIRST_QUESTION = 1L << 62;
 
-  /** Many times what it takes to fill a switch. */
-  private static final long MOST_QUEUED_BYTES = 32 << 20;
-
   /** Of reports that wait for the deciding thread. */
   private static final long MAX_WAITING_BYTES = 16 << 20;
 
@@ -85,7 +82,7 @@ public final class AgentLink implements StreamObserver<BytesValue> {
     switchId = new SwitchId(caller.name());
     stream.setOnCancelHandler(() -> end(Status.CANCELLED));
     inflow = new Inflow(stream, port.decider());
-    outflow = new Outflow<>(stream, MOST_QUEUED_BYTES);
+    outflow = Outflow.paced(stream, () -> port.maxQueuedBytes(switchId));
     outflow.send(Orders.getDefaultInstance());
   }
 

@@ -5,6 +5,8 @@ import dev.hitless.controller.event.Effect;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.event.StreamId;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -51,6 +53,14 @@ public final class AgentPort implements AutoCloseable {
 
   private static final int BATCH_BYTES = 1 << 20;
 
+  private static final long SPARE_QUEUED_BYTES = 32 << 20;
+
+  /** A place in each table: for a rule and an attachment, each of which may go and come. */
+  private static final long QUEUED_BYTES_PER_CAPACITY = 4L * Slice.ENTRY_BYTES;
+
+  /** As much as an agent lets wait. */
+  private static final long MAX_QUEUED_BYTES = 256 << 20;
+
   private final Decider decider;
   private final Revocations revocations;
   private final MeterRegistry meters;
@@ -64,6 +74,7 @@ public final class AgentPort implements AutoCloseable {
   private volatile @Nullable MembersPort port;
   private volatile Orders signOfLife = Orders.getDefaultInstance();
   private volatile RevocationNews revoked = RevocationNews.NONE;
+  private volatile Fabric fabric = Fabric.EMPTY;
   private long checkedParts;
 
   // Confined to the deciding thread.
@@ -137,6 +148,16 @@ public final class AgentPort implements AutoCloseable {
 
   RevocationNews revoked() {
     return revoked;
+  }
+
+  public void follow(Fabric newer) {
+    fabric = newer;
+  }
+
+  /** A slice has one write on its way at most, so the switch's size bounds an honest backlog. */
+  long maxQueuedBytes(SwitchId switchId) {
+    long capacity = fabric.find(switchId).map(Fabric.Switch::capacity).orElse(0);
+    return Math.min(MAX_QUEUED_BYTES, SPARE_QUEUED_BYTES + capacity * QUEUED_BYTES_PER_CAPACITY);
   }
 
   boolean allowsClaim(SwitchId switchId) {

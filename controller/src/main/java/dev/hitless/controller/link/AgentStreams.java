@@ -2,6 +2,7 @@ package dev.hitless.controller.link;
 
 import com.google.protobuf.BytesValue;
 import dev.hitless.controller.reach.Routes;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Orders;
@@ -120,7 +121,9 @@ public final class AgentStreams {
           stream, Status.UNAVAILABLE.withDescription("that controller can't be reached from here"));
     }
     header.addVia(now.self().value()).setAddedAt(peers.ownAddedAt());
-    return StreamRelay.open(stream, header.build(), onwards.get());
+    var switchId = new SwitchId(header.getSwitch());
+    return StreamRelay.open(
+        stream, header.build(), onwards.get(), () -> agents.maxQueuedBytes(switchId));
   }
 
   private static BindableService service(

@@ -4,18 +4,46 @@ import com.google.protobuf.Message;
 import dev.hitless.protocol.OrderPieces;
 import dev.hitless.wire.agent.Orders;
 import io.grpc.stub.CallStreamObserver;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** What goes out on one stream. gRPC would queue any amount for a slow reader; this won't. */
 final class Outflow<T extends Message> {
+  private static final long PACED_BYTES = 1 << 20;
+
   private final CallStreamObserver<T> stream;
-  private final long mostQueuedBytes;
-  private long queuedBytes;
+  private final LongSupplier mostQueuedBytes;
+  private final long mostHandedBytes;
+  private final Deque<T> held = new ArrayDeque<>();
+  private long heldBytes;
+
+  /** Given to gRPC since it last had none waiting. It doesn't say how many have left. */
+  private long handedBytes;
+
   private boolean ended;
 
   Outflow(CallStreamObserver<T> stream, long mostQueuedBytes) {
+    this(stream, () -> mostQueuedBytes, Long.MAX_VALUE);
+  }
+
+  private Outflow(
+      CallStreamObserver<T> stream, LongSupplier mostQueuedBytes, long mostHandedBytes) {
     this.stream = stream;
     this.mostQueuedBytes = mostQueuedBytes;
+    this.mostHandedBytes = mostHandedBytes;
+  }
+
+  /**
+   * For a reader that may be behind for long. It keeps the backlog itself, so that what has left
+   * stops counting. The call must not have begun.
+   */
+  static <T extends Message> Outflow<T> paced(
+      CallStreamObserver<T> stream, LongSupplier mostQueuedBytes) {
+    var outflow = new Outflow<>(stream, mostQueuedBytes, PACED_BYTES);
+    stream.setOnReadyHandler(outflow::handOn);
+    return outflow;
   }
 
   /** Sends them with nothing in between, and is false as {@link #send} is. */
@@ -29,20 +57,35 @@ final class Outflow<T extends Message> {
    */
   synchronized boolean send(T message) {
     if (stream.isReady()) {
-      queuedBytes = 0;
+      handedBytes = 0;
     }
     boolean begun = message instanceof Orders orders && OrderPieces.continuesBatch(orders);
-    if (ended || (queuedBytes > mostQueuedBytes && !begun)) {
+    if (ended || (handedBytes + heldBytes > mostQueuedBytes.getAsLong() && !begun)) {
       return false;
     }
-    queuedBytes += message.getSerializedSize();
-    stream.onNext(message);
+    held.add(message);
+    heldBytes += message.getSerializedSize();
+    handOn();
     return true;
+  }
+
+  private synchronized void handOn() {
+    while (!held.isEmpty()) {
+      if (stream.isReady()) {
+        handedBytes = 0;
+      } else if (handedBytes >= mostHandedBytes) {
+        return;
+      }
+      T message = held.remove();
+      heldBytes -= message.getSerializedSize();
+      handedBytes += message.getSerializedSize();
+      stream.onNext(message);
+    }
   }
 
   /** For a sign of life, which is of no use behind other messages. */
   synchronized void sendUnlessBehind(T sign) {
-    if (!ended && stream.isReady()) {
+    if (!ended && held.isEmpty() && stream.isReady()) {
       stream.onNext(sign);
     }
   }
@@ -50,6 +93,7 @@ final class Outflow<T extends Message> {
   synchronized void end(Throwable why) {
     if (!ended) {
       ended = true;
+      held.clear();
       stream.onError(why);
     }
   }

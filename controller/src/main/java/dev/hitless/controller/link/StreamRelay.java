@@ -14,6 +14,7 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.function.LongSupplier;
 
 /**
  * Passes an agent's stream on to another controller, in order and unread. Whatever can't be passed
@@ -21,8 +22,6 @@ import io.grpc.stub.StreamObserver;
  * never hears of it.
  */
 final class StreamRelay {
-  private static final long MAX_QUEUED_BYTES = 32 << 20;
-
   /** As much as may wait on a direct stream. */
   private static final long MAX_QUEUED_REPORT_BYTES = 16 << 20;
 
@@ -30,8 +29,11 @@ final class StreamRelay {
 
   /** Returns where the agent's reports are to go. */
   static StreamObserver<BytesValue> open(
-      ServerCallStreamObserver<Orders> toAgent, Relay header, Channel onwards) {
-    var orders = new Outflow<>(toAgent, MAX_QUEUED_BYTES);
+      ServerCallStreamObserver<Orders> toAgent,
+      Relay header,
+      Channel onwards,
+      LongSupplier maxQueuedBytes) {
+    var orders = Outflow.paced(toAgent, maxQueuedBytes);
     // The onward call is cancelled with this one, whose context it is made in.
     toAgent.setOnCancelHandler(() -> {});
     StreamObserver<BytesValue> toController =

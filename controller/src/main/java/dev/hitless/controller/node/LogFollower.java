@@ -112,6 +112,7 @@ final class LogFollower implements ReplicatedState {
     Ledger ledger = decider.core().ledger();
     adminRevision = ledger.adminRevision();
     level = ledger.ownership().level();
+    agents.follow(ledger.fabric());
     var revoked =
         new RevocationList(adminRevision, RevokedCertificates.serialsIn(ledger.settings()));
     revocations.consider(revoked);

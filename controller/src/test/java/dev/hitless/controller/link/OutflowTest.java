@@ -44,6 +44,24 @@ class OutflowTest {
     assertThat(reader.got).hasSizeGreaterThan(1).isEqualTo(pieces);
   }
 
+  @Test
+  void readerThatIsAlwaysBehindButNeverFarTakesAnyAmountInOrder() {
+    Outflow<Orders> paced = Outflow.paced(reader, () -> 4 << 20);
+    var sent = new ArrayList<Orders>();
+    reader.keepsUp = false;
+    for (int number = 0; number < 10; number++) {
+      sent.add(Orders.newBuilder().addControllers(("" + number).repeat(1 << 20)).build());
+      assertThat(paced.send(sent.getLast())).as("message %d", number).isTrue();
+      if (number >= 2) {
+        reader.finishOne();
+      }
+    }
+    reader.finishOne();
+
+    assertThat(reader.got.equals(sent)).as("all came, in order").isTrue();
+    assertThat(paced.sendAll(sent)).as("once it stalls").isFalse();
+  }
+
   private long accepted(int messages) {
     return IntStream.range(0, messages).filter(_ -> outflow.send(HUNDRED_BYTES)).count();
   }
@@ -51,10 +69,19 @@ class OutflowTest {
   private static final class Reader extends CallStreamObserver<Orders> {
     final List<Orders> got = new ArrayList<>();
     boolean keepsUp = true;
+    private Runnable onReady = () -> {};
+    private int finished = -1;
+
+    void finishOne() {
+      finished = Math.max(0, finished) + 1;
+      if (isReady()) {
+        onReady.run();
+      }
+    }
 
     @Override
     public boolean isReady() {
-      return keepsUp;
+      return keepsUp || finished == got.size();
     }
 
     @Override
@@ -63,7 +90,9 @@ class OutflowTest {
     }
 
     @Override
-    public void setOnReadyHandler(Runnable handler) {}
+    public void setOnReadyHandler(Runnable handler) {
+      onReady = handler;
+    }
 
     @Override
     public void disableAutoInboundFlowControl() {}

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.hitless.controller.link.AgentLink;
 import dev.hitless.controller.rehearsal.StandIn;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.RelayHeader;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Relay;
+import dev.hitless.wire.agent.Survey;
 import dev.hitless.wire.agent.Write;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -24,6 +29,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -136,6 +142,53 @@ class RelayTest {
                   .isPresent();
               assertThat(largest.get()).isLessThan(20_000);
             });
+  }
+
+  @Test
+  void anOrderWaitsBehindAWriteThatFillsALargeSwitch() {
+    await()
+        .atMost(TestCluster.PATIENCE)
+        .until(() -> cluster.node(1).parts.health().routes().reachable().contains(C1));
+    String fabric = "{'switches': [{'id': 'spare', 'capacity': 2000000}]}";
+    cluster.api(0).send("PUT", "/v1/fabric", fabric).ok();
+    var attach = MetadataUtils.newAttachHeadersInterceptor(RelayHeader.write(header("c2", "1")));
+    Channel toRelay =
+        ClientInterceptors.intercept(
+            cluster.dial(cluster.listening(1).agents(), Identity.agent("spare")), attach);
+    var write = Write.newBuilder();
+    write
+        .addDerivationsBuilder()
+        .setPut(ByteString.copyFrom(new byte[2_000_000 * Slice.ENTRY_BYTES]));
+    var stream = new AtomicReference<>(StandIn.play("spare", toRelay));
+    var ends = new ArrayList<Status.Code>();
+
+    // The stream may be lost on a loaded machine, but not for its backlog.
+    await()
+        .atMost(TestCluster.PATIENCE)
+        .until(
+            () -> {
+              if (stream.get().isDone()) {
+                ends.add(stream.getAndSet(StandIn.play("spare", toRelay)).join().getCode());
+              }
+              return ends.contains(Status.Code.RESOURCE_EXHAUSTED)
+                  || cluster
+                      .node(0)
+                      .parts
+                      .agents()
+                      .find(new SwitchId("spare"))
+                      .filter(link -> answersAnEchoBehind(write, link))
+                      .isPresent();
+            });
+    assertThat(ends).doesNotContain(Status.Code.RESOURCE_EXHAUSTED);
+  }
+
+  /** A stream takes pieces once it has been surveyed. */
+  private static boolean answersAnEchoBehind(Write.Builder write, AgentLink link) {
+    var survey = Survey.newBuilder().setLevel(FormatLevel.SUPPORTED);
+    var _ = link.ask(Order.newBuilder().setSurvey(survey), TestCluster.PATIENCE);
+    var _ = link.ask(Order.newBuilder().setWrite(write), TestCluster.PATIENCE);
+    var echo = Order.newBuilder().setEcho(Echo.getDefaultInstance());
+    return link.ask(echo, TestCluster.PATIENCE).join().isPresent();
   }
 
   private static ClientInterceptor noting(AtomicInteger largestMessage) {
