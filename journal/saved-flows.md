@@ -17,7 +17,7 @@ in case a paused agent shuts them late. A second bit tells them from ports that 
 none until the next one serves, and one of the release before never opens them: run `ovs-ofctl mod-port BRIDGE PORT receive`.
 
 **What is left.** It is a race against the restoring script, which an agent that is down or starved loses. A new agent shuts nothing, since no controller tells it
-when its switch is reconciled, and it must forward without one. Open vSwitch has no setting that outlasts a restart and is harmless until then.
+when its switch is reconciled, and it must forward without one.
 
 **A second reader** found two ways to ports that stayed shut. Another bridge at the same address was shut, though no controller might ever admit it: now only the remembered
 datapath is. And an agent that had been demoted couldn't open the ports for a successor of the release before, since a slave may change nothing: it now takes a new connection.
@@ -37,3 +37,14 @@ The tests are `SuccessorTest.itMendsSavedFlows...`, of which the two with those 
 
 Two other ways were not built: ports that stay shut until a controller has repaired the switch would forward nothing without one, and a serving agent that claimed a new generation could outbid a successor.
 That mend let [a replaced agent put older rules over saved flows](older-rules-over-saved-flows.md), until a successor left word for it.
+
+**A third attempt** looked for something that a restart loses without making the restore fail. Two such latches work, each tried by hand on a dummy bridge of version 3.1 with the real `ovs-save`. In both the packet passed
+before the restart, also once a port had been added. Afterwards the restore succeeded, and the packet was dropped.
+
+| the latch | what it takes |
+|---|---|
+| Table 0 has no entry for the packet, and is set to continue on a miss | Only OpenFlow 1.1 and 1.2 can set that, and a bridge is set up for 1.4 alone. The links' entries would move to table 1, which the capacity bounds |
+| The packet goes to a failover group that watches a port with BFD and no peer, which `bfd/set-forwarding` holds up | A port of the agent's own on every bridge, since `ovs-ofctl` refuses to watch the bridge's own. And groups, which neither the agent nor the built-in switch knows |
+
+So **a fix is possible, and is not built.** Either latch changes how bridges are set up and the path of every packet. An agent that finds the latch closed and remembers nothing would also have to delete all slices before it opens it,
+since it can't tell stale ones from right ones. `ovs-ctl restart` without a running agent would then be a plain restart, with no forwarding until the controllers have refilled the switch.
