@@ -159,7 +159,7 @@ class RelayTest {
     write
         .addDerivationsBuilder()
         .setPut(ByteString.copyFrom(new byte[2_000_000 * Slice.ENTRY_BYTES]));
-    var stream = new AtomicReference<>(StandIn.play("spare", toRelay));
+    var streams = new ArrayList<>(List.of(StandIn.play("spare", toRelay)));
     var ends = new ArrayList<Status.Code>();
 
     // The stream may be lost on a loaded machine, but not for its backlog.
@@ -167,8 +167,9 @@ class RelayTest {
         .atMost(TestCluster.PATIENCE)
         .until(
             () -> {
-              if (stream.get().isDone()) {
-                ends.add(stream.getAndSet(StandIn.play("spare", toRelay)).join().getCode());
+              if (streams.getLast().isDone()) {
+                ends.add(streams.getLast().join().getCode());
+                streams.add(StandIn.play("spare", toRelay));
               }
               return ends.contains(Status.Code.RESOURCE_EXHAUSTED)
                   || cluster
