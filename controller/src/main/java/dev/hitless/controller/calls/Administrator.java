@@ -11,6 +11,7 @@ import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -44,6 +45,7 @@ public final class Administrator {
   private final Surroundings around;
   private final Deque<Queued> queue = new ArrayDeque<>();
   private final SortedSet<SwitchId> heard = new TreeSet<>();
+  private final RecentDigests recent;
   private Replica.@Nullable Proposal proposal;
   private long heardAtRevision;
   private long nextSurveyMs;
@@ -51,6 +53,7 @@ public final class Administrator {
 
   public Administrator(Surroundings around) {
     this.around = around;
+    recent = new RecentDigests(around);
   }
 
   public void take(CallId id, AdminRecord change) {
@@ -81,21 +84,31 @@ public final class Administrator {
   public void onFindings(Surveys.Findings findings) {
     Ledger ledger = around.ledger();
     SwitchId id = findings.switchId();
-    if (findings.revision() != ledger.surveyRevision()
-        || !(ledger.unready().contains(id)
-            || ledger.evicted().contains(id)
-            || ledger.cutOffs().closing().contains(id))) {
+    if (findings.revision() != ledger.surveyRevision() || !isAwaited(id)) {
       return;
     }
     if (heardAtRevision != findings.revision()) {
       heardAtRevision = findings.revision();
       heard.clear();
+      recent.clear();
     }
+    boolean reconciled = recent.include(findings);
     // A switch may answer surveys and yet take no write. Its eviction lasts until it has caught up.
-    if ((!ledger.distrusts(id) || findings.areAsIn(ledger))
-        && (ledger.isUnready(id) || !isPinned(id))) {
+    if ((!ledger.distrusts(id) || reconciled)
+        && (ledger.isUnready(id) || reconciled || !isPinned(id))) {
       heard.add(id);
     }
+  }
+
+  private boolean isAwaited(SwitchId id) {
+    Ledger ledger = around.ledger();
+    return ledger.isUnready(id)
+        || ledger.evicted().contains(id)
+        || ledger.cutOffs().closing().contains(id);
+  }
+
+  public void onAdvanced(TenantId tenant) {
+    recent.onAdvanced(tenant);
   }
 
   private boolean isPinned(SwitchId id) {
@@ -146,6 +159,7 @@ public final class Administrator {
     }
     if (around.nowMs() >= nextSurveyMs) {
       nextSurveyMs = around.nowMs() + RESURVEY_MS;
+      recent.keepOnly(id -> isAwaited(id) && around.switches().reaches(id));
       around.ledger().unready().forEach(around.switches()::surveyAgain);
       around.ledger().evicted().forEach(around.switches()::surveyAgain);
       around.ledger().cutOffs().closing().forEach(around.switches()::surveyAgain);
@@ -227,6 +241,7 @@ public final class Administrator {
       reply(queue.remove().id(), Answers.undecided("this controller had fallen behind the ledger"));
     }
     abandon();
+    recent.clear();
   }
 
   private void abandon() {

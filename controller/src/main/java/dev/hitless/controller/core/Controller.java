@@ -177,7 +177,10 @@ public final class Controller {
 
   private void onApplied(Applied applied) {
     switch (applied) {
-      case Applied.Advanced advanced -> rollouts.onAdvanced(advanced);
+      case Applied.Advanced advanced -> {
+        rollouts.onAdvanced(advanced);
+        administrator.onAdvanced(advanced.tenant());
+      }
       case Applied.Reassigned _ -> {
         seenEpoch = ledger().ownership().epoch();
         seenRestoring = ledger().quarantines().isRestoring();

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Tells each switch of a new epoch or fabric, and asks it for its digests. It asks again now and
@@ -35,13 +34,7 @@ public final class Surveys {
   private static final long ROUTINE_GAP_MS = 10;
 
   /** A switch's digests by shard, as they were when it accepted a survey of that revision. */
-  public record Findings(SwitchId switchId, long revision, List<Long> digests) {
-    /** Whether the switch is reconciled: in every shard, whoever owns it. */
-    public boolean areAsIn(Ledger ledger) {
-      return IntStream.range(0, digests.size())
-          .allMatch(shard -> digests.get(shard) == ledger.digest(switchId, shard));
-    }
-  }
+  public record Findings(SwitchId switchId, long revision, List<Long> digests) {}
 
   interface Sender {
     void send(Line line, Order.Builder order, Consumer<Optional<Report>> then);

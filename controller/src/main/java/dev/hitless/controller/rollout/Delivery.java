@@ -282,6 +282,11 @@ final class Delivery {
     return find(id).flatMap(Target::lastDecline).isPresent();
   }
 
+  /** Whether it declines a write while it is known to lack the tenant's committed slice. */
+  boolean isDecliningRepair(SwitchId id) {
+    return isDeclining(id) && find(id).filter(Target::needsWhole).isPresent();
+  }
+
   /** The switch stamps nothing older than this. */
   Version stampOf(SwitchId id) {
     Target target = targets.get(id);

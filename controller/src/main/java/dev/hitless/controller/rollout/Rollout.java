@@ -371,10 +371,15 @@ final class Rollout {
       record.setCommit(Commit.getDefaultInstance());
     } else if (timer.reached(phaseBeganMs + YIELD_MS)
         && unprepared(wave).stream().anyMatch(this::isStuck)
-        && (wave.steps().size() > 1 || holdsOthersUp(wave))) {
+        && (wave.steps().size() > 1 || holdsOthersUp(wave) || holdsARepairUp(wave))) {
       record.setAbort(Abort.getDefaultInstance());
       unprepared(wave).stream().filter(delivery::isDeclining).forEach(id -> setBack(wave, id));
     }
+  }
+
+  /** The committed slice may fit without the wave's, and is cleared only while none is open. */
+  private boolean holdsARepairUp(Wave wave) {
+    return unprepared(wave).stream().anyMatch(delivery::isDecliningRepair);
   }
 
   private boolean isStuck(SwitchId id) {

@@ -76,6 +76,7 @@ final class Bench {
   private final Map<ControllerId, HealthMonitor> monitors = new HashMap<>();
   private final Map<FakeAgent, Long> pausedUntilMs = new HashMap<>();
   private final Map<FakeAgent, Long> writeDelaysMs = new HashMap<>();
+  private final Map<FakeAgent, Long> delaysMs = new HashMap<>();
   private final Tuning tuning;
   private long nowMs = 1_800_000_000_000L;
   private long lastId;
@@ -194,6 +195,11 @@ final class Bench {
     writeDelaysMs.put(agent(id), byMs);
   }
 
+  /** From now on each order gets to that switch so much later. */
+  void slowDown(SwitchId id, long delayMs) {
+    delaysMs.put(agent(id), delayMs);
+  }
+
   void kill(ControllerId id) {
     controllers.remove(id);
     monitors.remove(id);
@@ -295,8 +301,13 @@ final class Bench {
                   new Event.WallClockRead(nowMs + clockErrorsMs.getOrDefault(id, 0L)), nowMs));
       controllers.forEach(
           (id, controller) ->
-              controller.flush(nowMs).forEach(effect -> inFlight.add(() -> carryOut(id, effect))));
+              controller.flush(nowMs).forEach(effect -> inFlight.add(delivery(id, effect))));
     }
+  }
+
+  private Runnable delivery(ControllerId from, Effect effect) {
+    long sentMs = nowMs;
+    return () -> carryOut(from, effect, sentMs);
   }
 
   private void beat(ControllerId id, Controller controller) {
@@ -337,12 +348,12 @@ final class Bench {
         .sum();
   }
 
-  private void carryOut(ControllerId from, Effect effect) {
+  private void carryOut(ControllerId from, Effect effect, long sentMs) {
     switch (effect) {
       case Effect.Append _ when nowMs < recordsHeldUntilMs ->
-          inFlight.add(() -> carryOut(from, effect));
+          inFlight.add(() -> carryOut(from, effect, sentMs));
       case Effect.ReadLedger _ when nowMs < readsHeldUntilMs ->
-          inFlight.add(() -> carryOut(from, effect));
+          inFlight.add(() -> carryOut(from, effect, sentMs));
       case Effect.Append(LedgerRecord proposed) -> {
         LedgerRecord record = atLevel(proposed);
         records.add(record);
@@ -356,8 +367,9 @@ final class Bench {
                 : agent(Objects.requireNonNull(streams.get(stream)));
         if (order.hasAdmit() || order.hasTurnAway()) {
           agent.verdicts.add(order);
-        } else if (nowMs < pausedUntilMs.getOrDefault(agent, 0L)) {
-          inFlight.add(() -> carryOut(from, effect));
+        } else if (nowMs < pausedUntilMs.getOrDefault(agent, 0L)
+            || nowMs < sentMs + delaysMs.getOrDefault(agent, 0L)) {
+          inFlight.add(() -> carryOut(from, effect, sentMs));
         } else if (agent.connected) {
           long delayMs = order.hasWrite() ? writeDelaysMs.getOrDefault(agent, 0L) : 0;
           at(nowMs + delayMs, () -> tell(from, new Event.AgentSaid(stream, agent.answer(order))));

@@ -2,6 +2,7 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.controller.event.CallId;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -10,6 +11,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +27,36 @@ class StaleRoomTest {
 
   private final Bench bench =
       new Bench(new Fabric.Builder().add(Bench.LEAF, CAPACITY, false).build());
+  private final FakeAgent agent = bench.agent(Bench.LEAF);
   private int requests;
 
   @Test
   void staleSlicesThatEachNeedTheOthersRoomAreRepaired() {
-    FakeAgent agent = bench.agent(Bench.LEAF);
+    Map<Integer, LiveSlice> right = goBackWhileAway();
+    bench.connect(Bench.LEAF);
+    bench.run(120_000);
+
+    assertThat(agent.writes).isNotEmpty();
+    assertThat(agent.slices.equals(right)).as("repaired").isTrue();
+  }
+
+  @Test
+  void theirRepairDoesNotWaitForCommitsThatAreUnderWay() {
+    goBackWhileAway();
+    var calls = new ArrayList<CallId>();
+    for (TenantId tenant : List.of(ACME, BOLT)) {
+      Change change = new Change.Builder().put(Bench.LEAF, ThreeSwitches.rule(99)).build(false);
+      Call.Builder call = Bench.commitOf(tenant, "more", change, Stage.IN_FORCE);
+      calls.add(bench.call(bench.controllers.firstKey(), call.setTimeoutMs(60_000)));
+    }
+    bench.connect(Bench.LEAF);
+    bench.run(10_000);
+
+    assertThat(calls).allMatch(bench::isAnswered).allMatch(id -> bench.await(id).hasCommitted());
+  }
+
+  /** Gives the slices that the switch should have. */
+  private Map<Integer, LiveSlice> goBackWhileAway() {
     become(ACME, OVER_HALF, 0);
     become(BOLT, 0, OVER_HALF);
     Map<Integer, LiveSlice> saved = Map.copyOf(agent.slices);
@@ -47,11 +74,7 @@ class StaleRoomTest {
     bench.disconnect(Bench.LEAF);
     agent.slices.putAll(saved);
     agent.writes.clear();
-    bench.connect(Bench.LEAF);
-    bench.run(120_000);
-
-    assertThat(agent.writes).isNotEmpty();
-    assertThat(agent.slices.equals(right)).as("repaired").isTrue();
+    return right;
   }
 
   private void become(TenantId tenant, int rules, int attachments) {
