@@ -2,8 +2,12 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.FormatLevel;
@@ -11,6 +15,8 @@ import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +95,39 @@ class RestoredLinksTest extends ThreeSwitches {
     first.startWithoutAgents();
 
     first.aRestoreOpensNoLinkThatTheLostHistoryHasClosed();
+  }
+
+  @Test
+  void aLinkThatIsGoneCanBeRemovedThoughTheRestoredTenantsUseIt() {
+    List.of(WEST, CORE, EAST).forEach(this::connect);
+    var overTheLink = new Rule(5, Match.ALL, new Action.Output(49, 0, Action.Output.KEEP_DSCP));
+    commit(new Change.Builder().put(WEST, overTheLink), Stage.COLLECTED);
+    assertThat(removeWestsLink().hasRefused()).isTrue();
+    bench.startFrom(bench.copyLedger());
+    bench.run(15_000);
+    List.of(WEST, CORE, EAST).forEach(this::returnAhead);
+
+    assertThat(removeWestsLink().hasDone()).isTrue();
+    confirm();
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
+
+    assertThat(bench.agent(WEST).openLinks).isEmpty();
+    assertThat(
+            commit(new Change.Builder().delete(WEST, overTheLink), Stage.COLLECTED).hasCommitted())
+        .isTrue();
+    assertSettles();
+  }
+
+  private Answer removeWestsLink() {
+    Fabric fabric =
+        new Fabric.Builder()
+            .add(WEST, 100, false)
+            .add(CORE, 100, false)
+            .add(EAST, 100, false)
+            .link(new Port(EAST, 49), new Port(CORE, 2), false)
+            .build();
+    var put = PutFabric.newBuilder().setFabric(FabricSpecs.write(fabric));
+    return bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put)));
   }
 
   private void confirm() {

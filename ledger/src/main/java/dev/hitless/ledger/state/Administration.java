@@ -305,8 +305,11 @@ final class Administration {
             ? put.getPatch()
             : FabricPatches.between(fabric, FabricSpecs.read(put.getFabric()));
     var change = FabricChange.of(fabric, patch, tenants);
-    Optional<Obstacle> obstacle = change.obstacle();
-    if (level >= FormatLevel.SECOND_RELEASE) {
+    // The lost history may have removed a link, and no tenant can be moved off it until the
+    // restore.
+    boolean mayCut = level >= FormatLevel.SECOND_RELEASE && quarantines.mayHaveLostRecords();
+    Optional<Obstacle> obstacle = change.obstacle(mayCut);
+    if (level >= FormatLevel.SECOND_RELEASE && !mayCut) {
       obstacle = obstacle.or(change::obstacleOfRollbacks);
     }
     if (obstacle.isEmpty()) {

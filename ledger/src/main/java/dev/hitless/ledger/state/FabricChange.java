@@ -78,14 +78,18 @@ record FabricChange(
         .toList();
   }
 
-  Optional<Obstacle> obstacle() {
+  /**
+   * @param mayCut whether a link may go although tenants send over it. Their packets are then
+   *     dropped
+   */
+  Optional<Obstacle> obstacle(boolean mayCut) {
     return before.switches().stream()
-        .flatMap(old -> problem(old).stream())
+        .flatMap(old -> problem(old, mayCut).stream())
         .findFirst()
         .map(message -> Obstacle.lasting(Refusal.Reason.CONFLICT, message));
   }
 
-  private Optional<String> problem(Fabric.Switch old) {
+  private Optional<String> problem(Fabric.Switch old, boolean mayCut) {
     SwitchId id = old.id();
     int fullest = tenants.on(id).room.fullest();
     Fabric.Switch next = after.find(id).orElse(null);
@@ -111,6 +115,7 @@ record FabricChange(
               + ". Move tenants off it first");
     }
     Set<Integer> changed = changedPorts(old, next);
+    changed.removeIf(port -> mayCut && !next.links().containsKey(port));
     Set<Integer> linked = linked(old);
     Holdings held = tenants.on(id);
     if (changed.stream().noneMatch(held::sendsTo)
