@@ -11,3 +11,5 @@ A commit whose id has `..` as a path segment gets a 400, which speaks for that r
 **Tests.** `CommitApiTest.aDiffToAVersionBeyondAnyIsNotFound` and `aRequestIdIsTakenOnlyIfAPathCanNameIt`. The review had no script. The cost is those few ids.
 
 **A second reader** tried about 290 odd ids, and versions up to 2^32. No version got a 503, and no id was taken for another. But ids with `..` beside a backslash or before a semicolon, such as `..;a`, committed and could not be named in a path.
+
+**A hole, found by a tester.** The server also takes `..;` and `..` between backslashes for such a segment. Those ids are now refused too, and the test has them.

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OperatorIT {
   private static final Duration LONG = Duration.ofMinutes(2);
+  private static final int NOT_SENT = 1;
   private static final int REFUSED = 3;
   private static final int UNKNOWN = 4;
   private static final int DROPPED = 5;
@@ -338,6 +339,20 @@ class OperatorIT {
         .isEqualTo("a:\n\tb\\u001b[2J\\u009b\\u000dc\n");
     assertThat(lab.run("get loud -o json").succeeded()).doesNotContain("\u009b");
     assertThat(lab.json("get loud").get("source").asText()).isEqualTo("a:\n\tb\u001b[2J\u009b\rc");
+  }
+
+  @Test
+  void aSourceThatIsReadBackIsAppliedAsItWasOrRefused() throws IOException {
+    String braces =
+        "{tenant: again, endpoints: {a: {switch: leaf-1, port: 1, vlan: 77, address: 10.0.0.1}}}";
+    lab.run("apply -f " + lab.write("no-ending", braces) + PATIENTLY).succeeded();
+    Path plan = scratch.resolve("again.plan");
+    lab.run("plan -f " + lab.write("again.yaml", "# odd\r" + braces) + " --save " + plan)
+        .succeeded();
+    lab.run("apply -f " + plan + PATIENTLY).succeeded();
+
+    Path printed = lab.write("printed.yaml", lab.run("get again --source").succeeded());
+    assertThat(lab.run("apply -f " + printed).exitedWith(NOT_SENT)).contains("odd line break");
   }
 
   private static int shardsOf(String controller) {

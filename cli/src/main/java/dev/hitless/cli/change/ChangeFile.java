@@ -16,10 +16,14 @@ import dev.hitless.wire.api.PingRequest;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
 /** The file that plan and apply take. */
 final class ChangeFile {
+  private static final Pattern ESCAPED_LINE_BREAK = Pattern.compile("\\\\u00(0d|85)");
+  private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");
+
   @Option(
       names = {"-f", "--file"},
       required = true,
@@ -34,11 +38,19 @@ final class ChangeFile {
     return compiled;
   }
 
+  /** A network can be written in braces too, but no change has endpoints. */
+  private static boolean isChange(String text) {
+    return text.stripLeading().startsWith("{")
+        && !QUOTED
+            .matcher(text)
+            .replaceAll(found -> found.group().equals("\"endpoints\"") ? "endpoints:" : "")
+            .contains("endpoints:");
+  }
+
   /** Mistakes that show without the fabric are reported without a cluster. */
   CommitRequest.Builder read(Supplier<Session> session, PrintWriter warnings) {
     String text = TextFiles.read(file);
-    boolean json = !file.toString().matches(".*\\.ya?ml") && text.stripLeading().startsWith("{");
-    if (json) {
+    if (!file.toString().matches(".*\\.ya?ml") && isChange(text)) {
       CommitRequest.Builder change = TextFiles.parseJson(file, text, CommitRequest.newBuilder());
       if (change.getTenant().isEmpty()) {
         throw CommandFailure.notSent(file + " names no tenant. Add \"tenant\": \"NAME\"");
@@ -46,6 +58,11 @@ final class ChangeFile {
       return change;
     }
     compiled = true;
+    if (ESCAPED_LINE_BREAK.matcher(text).find()) {
+      throw CommandFailure.notSent(
+          file
+              + " has an odd line break that was printed as an escape, which can hide a rule in a comment. Put a line break in the place of each \\u000d and \\u0085");
+    }
     Network network = NetworkReader.read(file.toString(), text);
     Fabric fabric = session.get().fabric();
     boolean seesOpenings =

@@ -18,6 +18,7 @@ import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Puts an operator's commit in the form that the core takes. */
@@ -28,6 +29,9 @@ final class CommitCalls {
   private static final int LONGEST_REQUEST_ID = 256;
   private static final int LONGEST_COMMENT = 4096;
   private static final int LONGEST_SOURCE = 1 << 20;
+
+  /** What the HTTP server takes for one. */
+  private static final Pattern PARENT_SEGMENT = Pattern.compile("(^|[/\\\\])\\.\\.($|[/\\\\;])");
 
   private CommitCalls() {}
 
@@ -41,7 +45,7 @@ final class CommitCalls {
     if (Rollback.isReserved(requestId)) {
       throw ProblemException.invalid(
           "a requestId that begins unconfirmed-VERSION- is for automatic rollbacks. Use another");
-    } else if (("/" + requestId + "/").contains("/../")) {
+    } else if (PARENT_SEGMENT.matcher(requestId).find()) {
       throw ProblemException.invalid(
           "a requestId with .. as a path segment couldn't be looked up or cancelled. Use another");
     }

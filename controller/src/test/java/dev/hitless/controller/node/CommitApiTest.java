@@ -53,7 +53,7 @@ class CommitApiTest {
 
   @Test
   void aRequestIdIsTakenOnlyIfAPathCanNameIt() {
-    for (String id : List.of("..", "a/../b", "../b", "a/..")) {
+    for (String id : List.of("..", "a/../b", "../b", "a/..", "..;a", "a\\\\..\\\\b")) {
       one.commit("dots", "{'requestId': '%s'}".formatted(id)).problem(400, "INVALID");
     }
     for (String id : List.of(".", "...", "a..b", "a/./b", "a/..b", "a//b", "/")) {
