@@ -759,8 +759,56 @@ class OpenVswitchTest {
     ofctl("add-flow", "table=20,in_port=1,actions=output:2");
     ofctl("add-flow", "table=21,cookie=5,actions=group:1000");
     ofctl("add-flow", "table=0,ip,actions=ct(table=20,zone=1)");
+
+    setUpAsDocumented();
+
+    assertThat(ovs.vsctl("get-controller", PrivateOvs.BRIDGE)).isBlank();
+    assertThat(ofctl("dump-flows", "table=20")).contains("output:2");
+    assertThat(ofctl("dump-flows", "table=21")).contains("group:1000");
+    assertThat(ofctl("dump-flows", "table=0")).doesNotContain("ct(");
+  }
+
+  @Test
+  void theDocumentedSetUpMakesAMissDropAgain() throws Exception {
+    goOnAfterEveryMiss();
+    setUpAsDocumented();
+
+    assertThat(fateOfAForgedFrame()).endsWith("Datapath actions: drop");
+  }
+
+  @Test
+  void aHostForgesNoTenantThoughAStrangerHasChangedWhatAMissDoes() throws Exception {
+    goOnAfterEveryMiss();
+    String fate = fateOfAForgedFrame();
+
+    KnownBug.shows("T4", "to end with", () -> assertThat(fate).endsWith("Datapath actions: drop"));
+  }
+
+  private void goOnAfterEveryMiss() throws Exception {
+    shell(
+        """
+        ovs-vsctl add bridge br0 protocols OpenFlow11
+        ovs-ofctl -O OpenFlow11 mod-table br0 all continue
+        ovs-vsctl set bridge br0 protocols=OpenFlow14
+        """);
+  }
+
+  /** It comes in where nobody has an attachment, with tenant 7's tag. */
+  private String fateOfAForgedFrame() throws Exception {
+    ovs.addPorts(List.of(1, 2, LINK), Map.of());
+    site.startAgent(ovs.openflow());
+    Slice slice = forwarding(0, 1).with(Slice.of(attachment(1, 20)));
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, slice))).join();
+    String frame = "in_port=2,dl_dst=02:00:00:00:00:07,icmp,nw_ttl=64,nw_dst=10.0.0.0";
+    return ovs.appctl("ofproto/trace", PrivateOvs.BRIDGE, frame).strip();
+  }
+
+  private void setUpAsDocumented() throws Exception {
     String page = Files.readString(Path.of("../docs/agent.md"));
-    String commands = page.substring(page.indexOf("2. Set the bridge up")).split("```", 3)[1];
+    shell(page.substring(page.indexOf("2. Set the bridge up")).split("```", 3)[1]);
+  }
+
+  private void shell(String commands) throws Exception {
     var shell =
         new ProcessBuilder("sh", "-ec", commands)
             .directory(folder.toFile())
@@ -769,11 +817,6 @@ class OpenVswitchTest {
     Process run = shell.start();
     String output = new String(run.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(run.waitFor()).as(output).isZero();
-
-    assertThat(ovs.vsctl("get-controller", PrivateOvs.BRIDGE)).isBlank();
-    assertThat(ofctl("dump-flows", "table=20")).contains("output:2");
-    assertThat(ofctl("dump-flows", "table=21")).contains("group:1000");
-    assertThat(ofctl("dump-flows", "table=0")).doesNotContain("ct(");
   }
 
   @Test
