@@ -488,7 +488,7 @@ class Corners:
 
         # The addresses that a frame of version 1, which had no deny, or of the present one has on a link.
         for version in 1, await self.version(tenant):
-            forged = bytes([2, 0]) + made["tenantNumber"].to_bytes(4, "big") + bytes([2, version]) + version.to_bytes(4, "big")
+            forged = bytes([2, 0]) + made["tenantNumber"].to_bytes(4, "big") + bytes([2 | (version >> 8 & 0x3F) << 2, version & 0xFF]) + version.to_bytes(4, "big")
             for what, *how in (("no tag", vlan, OPEN, lambda f: forged + f[16:]), ("another VLAN", 4000, OPEN, lambda f: forged + f[12:]),
                                ("a denied port", vlan, DENIED, lambda f: forged + f[12:])):
                 self.expect(not await self.passes(*how[:2], alter=how[2]), "forged-frame", f"a frame with the addresses of version {version} and {what} got through")
