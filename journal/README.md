@@ -147,6 +147,7 @@ a commit of this repository. Read the first two entries first.
 - [A restore reopened a link that was gone](restore-reopened-a-link.md)
 - [A source that was read back lost a rule](source-read-back.md)
 - [A miss went on to the next table (T4)](miss-went-on.md)
+- [A rollback that a switch declined was given up](declined-rollback-given-up.md)
 - [A reply could open a TCP connection (K8)](replies-opened-connections.md)
 - [A late snapshot chunk gave two leaders (L1)](late-chunk.md)
 - [A refilled founder elected itself, and a name that returned exited (L2, L9)](founder-elects-itself.md)

@@ -255,8 +255,9 @@ final class Delivery {
     for (SwitchId id : unprepared) {
       Optional<Declined> declined = find(id).flatMap(Target::lastDecline);
       if (declined.isPresent()) {
+        // A full table would end an automatic rollback for good, and a switch's may pass.
         var reason =
-            declined.get().getCause() == Declined.Cause.FULL
+            declined.get().getCause() == Declined.Cause.FULL && !ConfirmTimer.isRollingBack(tenant)
                 ? Refusal.Reason.TABLE_FULL
                 : Refusal.Reason.TIMED_OUT;
         return Obstacle.lasting(

@@ -227,6 +227,22 @@ class RollbackTest extends Unconfirmed {
   }
 
   @Test
+  void aRollbackThatASwitchDeclinesIsNotGivenUpForACommitThatFails() {
+    dropRulesUnconfirmed();
+    bench.agent(CORE).fits = _ -> false;
+    bench.agent(WEST).fits = _ -> false;
+    bench.run(15_000);
+
+    var elsewhere = new Change.Builder().put(WEST, rule(20));
+    assertThat(commit(elsewhere, Stage.COMMITTED).hasRefused()).isTrue();
+    bench.agent(CORE).fits = _ -> true;
+    bench.agent(WEST).fits = _ -> true;
+
+    assertSettles();
+    assertThat(acme().committed().sliceOn(CORE).ruleCount()).isEqualTo(11);
+  }
+
+  @Test
   void aRollbackTakesNoOtherCommitIntoItsWave() {
     dropRulesUnconfirmed();
     bench.holdsJobs = true;
