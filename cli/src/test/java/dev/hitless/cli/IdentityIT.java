@@ -64,13 +64,14 @@ class IdentityIT {
 
   @Test
   void aSpareGetsNothingUntilTheCommandThatItsRefusalNames() throws IOException {
-    startAgent("spare-agent", "spine-1", startSwitch("spine-1"));
+    startAgent("spare-agent", "spine-1", startSwitch("spare"));
 
     String shown = awaitOutput("switch show spine-1", "WRONG_DATAPATH");
     assertThat(lab.rules("spine-1", commitOn("spine-1"))).hasSize(1);
 
     Matcher advice = Pattern.compile("hitless (switch replace .* (\\w{16}))").matcher(shown);
     assertThat(advice.find()).isTrue();
+    moveCablesOfSpine1ToTheSpare();
     lab.run(advice.group(1)).succeeded();
     assertThat(lab.rules("spine-1", commitOn("spine-1"))).as("the old hardware").isEmpty();
     awaitOutput("switch show spine-1", "is bound to " + advice.group(2));
@@ -109,6 +110,20 @@ class IdentityIT {
 
     assertThat(lab.run("certificate revoke " + datapathId).exitedWith(0))
         .contains("warning: no connected agent uses that certificate");
+  }
+
+  private void moveCablesOfSpine1ToTheSpare() {
+    String leaves = lab.parts().switches().frames("leaf-1");
+    String spare = "unix:" + dir.socket("spare.frames");
+    for (int leaf = 1; leaf <= 2; leaf++) {
+      link(leaves, "leaf-%d 49 spare %d".formatted(leaf, leaf), spare);
+      link(spare, "spare %d leaf-%d 49".formatted(leaf, leaf), leaves);
+    }
+  }
+
+  private static void link(String process, String ends, String farProcess) {
+    String command = "switch admin %s link %s %s".formatted(process, ends, farProcess);
+    Finished.inProcess(command.split(" ")).succeeded();
   }
 
   private void restartC3() {

@@ -45,8 +45,8 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Open bugs that show when the hardware is not as the fabric says, judged by real frames. Each test
- * spoils a part of the lab that the later ones don't use.
+ * Hardware that is not as the fabric says, judged by real frames, with the bugs that are still
+ * open. Each test spoils a part of the lab that the later ones don't use.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -64,6 +64,7 @@ class KnownCablingBugsIT implements PlaneListener {
   private Endpoint switchProcess;
   private PlaneClient plane;
   private long probes;
+  private int refusedTenant;
 
   @BeforeAll
   void start(@TempDir Path folder) throws IOException {
@@ -91,25 +92,26 @@ class KnownCablingBugsIT implements PlaneListener {
     eventually().until(() -> send("leaf-1", 10).equals("spine-1 vlan 10"));
     commit("other", delivering(sendingUp("leaf-1", 50, 9), "spine-2", 9));
     eventually().until(() -> send("leaf-1", 9).equals("spine-2 vlan 9"));
+    refusedTenant = commit("refused", delivering(sendingUp("leaf-1", 49, 16), "spine-1", 16));
 
     cable("leaf-1", 49, "spine-2", 1);
     cable("leaf-1", 50, "spine-1", 1);
-    commit("bank", Items.newBuilder());
 
-    KnownBug.shows(
-        "K4", "spine-2 vlan 10", () -> assertThat(send("leaf-1", 10)).isEqualTo(NOWHERE));
+    awaitAlarm("leaf-1:49 leads to spine-2:1, and the fabric says spine-1:1");
+    assertThat(send("leaf-1", 10)).isEqualTo(NOWHERE);
+    assertThat(tryToCommit("bank", Items.newBuilder())).isFalse();
+    assertThat(lab.run("switch show leaf-1").out()).contains("closed: leads to spine-2:1");
   }
 
   /** The cables are still swapped. */
   @Test
   @Order(2)
   void swappedCablesPutNoRefusedCommitIntoEffect() {
-    int tenant = commit("refused", delivering(sendingUp("leaf-1", 49, 16), "spine-1", 16));
     Items.Builder doomed = delivering(Items.newBuilder(), "spine-2", 17);
     doomed.addRulesBuilder().setSwitch("leaf-2").setPriority(1).getActionBuilder().setDrop(true);
     parts.switches().pause(List.of("leaf-2"));
     var outcome = lab.client().commit(request("refused", doomed).setTimeoutMs(5_000).build());
-    eventually().until(() -> outcome.isDone() || !lab.rules("spine-2", tenant).isEmpty());
+    eventually().until(() -> outcome.isDone() || !lab.rules("spine-2", refusedTenant).isEmpty());
     parts.agents().kill(List.of("spine-2"));
     assertThat(outcome.join()).isInstanceOf(Outcome.Refused.class);
     parts.switches().resume(List.of("leaf-2"));
@@ -118,11 +120,23 @@ class KnownCablingBugsIT implements PlaneListener {
     String arrival = send("leaf-1", 16);
 
     lab.revive("spine-2");
-    KnownBug.mayShow("K4", "spine-2 vlan 17", () -> assertThat(arrival).isEqualTo(NOWHERE));
+    assertThat(arrival).isEqualTo(NOWHERE);
   }
 
   @Test
   @Order(3)
+  void linksOpenByThemselvesOnceTheCablesAreRight() {
+    cable("leaf-1", 49, "spine-1", 1);
+    cable("leaf-1", 50, "spine-2", 1);
+
+    commit("bank", Items.newBuilder());
+    eventually().until(() -> send("leaf-1", 10).equals("spine-1 vlan 10"));
+    eventually()
+        .until(() -> lab.alarmsOfEach().noneMatch(alarms -> alarms.contains("fabric says")));
+  }
+
+  @Test
+  @Order(4)
   void aHostOnThePortOfALinkCannotForgeATenantsTag() {
     int tenant = commit("shop", delivering(Items.newBuilder(), "spine-1", 11));
     plane.execute(new Command.OnPort(Command.PortVerb.UNLINK, "spine-1", 1)).join();
@@ -137,7 +151,7 @@ class KnownCablingBugsIT implements PlaneListener {
   }
 
   @Test
-  @Order(4)
+  @Order(5)
   void traceClaimsNoDeliveryOverADeadLink() {
     commit("cut", delivering(sendingUp("leaf-2", 49, 12), "spine-1", 12));
     eventually().until(() -> send("leaf-2", 12).equals("spine-1 vlan 12"));
@@ -148,10 +162,14 @@ class KnownCablingBugsIT implements PlaneListener {
 
     assertThat(trace.out()).contains("leaf-2");
     assertThat(trace.out().lines()).noneMatch(line -> line.startsWith("Delivered"));
+    awaitAlarm("nothing answers between spine-1:2 and leaf-2:49");
+    assertThat(lab.run("switch show leaf-2").out()).containsPattern("spine-1:2 .* silent");
+    parts.switches().restore("leaf-2", 49);
+    assertThat(send("leaf-2", 12)).isEqualTo("spine-1 vlan 12");
   }
 
   @Test
-  @Order(5)
+  @Order(6)
   void aPacketThatWaitsInALinkForTwoSecondsIsNotDroppedByACommit() throws InterruptedException {
     commit("slow", delivering(sendingUp("leaf-2", 50, 15), "spine-2", 15));
     eventually().until(() -> send("leaf-2", 15).equals("spine-2 vlan 15"));
@@ -172,7 +190,7 @@ class KnownCablingBugsIT implements PlaneListener {
   }
 
   @Test
-  @Order(6)
+  @Order(7)
   void swappedAgentsOfNewSwitchesGiveNoPacketToAnotherTenant() throws IOException {
     for (String tenant : List.of("bank", "other", "slow")) {
       lab.committed(request(tenant, Items.newBuilder()).setReplace(true));
@@ -196,20 +214,19 @@ class KnownCablingBugsIT implements PlaneListener {
     startAgent("spine-2", "spine-3");
     startAgent("spine-3", "spine-2");
 
-    // Either commit may be refused, once such agents are found out.
+    awaitAlarm("nothing is written to spine-2");
+    awaitAlarm("nothing is written to spine-3");
+
     tryToCommit(
         "red", delivering(attaching(Items.newBuilder(), "spine-2", HOSTS, 13), "spine-2", 21));
     tryToCommit(
         "blue", delivering(attaching(Items.newBuilder(), "spine-3", HOSTS, 13), "spine-3", 22));
 
-    KnownBug.mayShow(
-        "K4",
-        "vlan 22",
-        () -> assertThat(send("spine-2", 13)).as("red's packet").doesNotEndWith("vlan 22"));
+    assertThat(send("spine-2", 13)).as("red's packet").isEqualTo(NOWHERE);
   }
 
   @Test
-  @Order(7)
+  @Order(8)
   void aDenyIsNotInForceWhileOnlyABlankCloneHasIt() throws IOException {
     commit("acme", delivering(attaching(Items.newBuilder(), "leaf-2", HOSTS, 14), "leaf-2", 14));
     assertThat(send("leaf-2", 14)).isEqualTo("leaf-2 vlan 14");
@@ -225,15 +242,13 @@ class KnownCablingBugsIT implements PlaneListener {
           .execute(new Command.AddSwitch("leaf-2", SpineLab.CAPACITY, Endpoint.parse(address)))
           .join();
       parts.agents().revive(leaf);
+      awaitAlarm("not to the machine whose agent serves as leaf-2");
       var deny = Items.newBuilder();
       deny.addRulesBuilder().setSwitch("leaf-2").setPriority(9).getActionBuilder().setDrop(true);
       boolean inForce = tryToCommit("acme", deny);
 
       assertThat(send("leaf-2", 14)).isEqualTo("leaf-2 vlan 14");
-      KnownBug.mayShow(
-          "K5",
-          "said to be in force",
-          () -> assertThat(inForce).as("said to be in force").isFalse());
+      assertThat(inForce).as("said to be in force").isFalse();
     }
   }
 
@@ -271,6 +286,10 @@ class KnownCablingBugsIT implements PlaneListener {
     return trace.orTimeout(2, TimeUnit.MINUTES).join();
   }
 
+  private void awaitAlarm(String text) {
+    eventually().until(() -> lab.alarmsOfEach().allMatch(alarms -> alarms.contains(text)));
+  }
+
   private void cable(String a, int aPort, String b, int bPort) {
     plane.execute(new Command.Link(a, aPort, b, bPort, switchProcess)).join();
     plane.execute(new Command.Link(b, bPort, a, aPort, switchProcess)).join();
@@ -291,7 +310,7 @@ class KnownCablingBugsIT implements PlaneListener {
   }
 
   private boolean tryToCommit(String tenant, Items.Builder put) {
-    Outcome outcome = lab.client().commit(request(tenant, put).setTimeoutMs(20_000).build()).join();
+    Outcome outcome = lab.client().commit(request(tenant, put).setTimeoutMs(2_000).build()).join();
     return outcome instanceof Outcome.Committed(var status)
         && status.getState() != CommitState.COMMITTED;
   }

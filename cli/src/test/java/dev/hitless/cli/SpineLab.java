@@ -17,6 +17,7 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.GetSwitchRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Problem;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
@@ -129,6 +131,14 @@ final class SpineLab implements AutoCloseable {
                       .join()
                       .getReachable());
     }
+  }
+
+  /** Of each controller, as one text. */
+  Stream<String> alarmsOfEach() {
+    var request = GetClusterRequest.getDefaultInstance();
+    return eachController.stream()
+        .map(one -> one.call(OperatorGrpc.getGetClusterMethod(), request, PATIENCE).join())
+        .map(status -> String.join("\n", status.getAlarmsList()));
   }
 
   void revive(String id) {

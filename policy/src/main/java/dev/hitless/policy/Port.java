@@ -8,6 +8,14 @@ public record Port(SwitchId switchId, int number) {
     InvalidPolicyException.requireRange("a port of " + switchId, number, 1, HIGHEST);
   }
 
+  /**
+   * The Ethernet address, local and unicast, from which it answers over a link. Its low 16 bits are
+   * the number. Releases compare these, so this must never change.
+   */
+  public long address() {
+    return (SwitchIdentity.hashOf(switchId) & 0xfcff_ffff_0000L) | 0x0200_0000_0000L | number;
+  }
+
   @Override
   public String toString() {
     return switchId + ":" + number;

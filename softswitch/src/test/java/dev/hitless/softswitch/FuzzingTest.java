@@ -60,7 +60,7 @@ final class FuzzingTest {
     List<Integer> answers = new ArrayList<>();
     var session =
         new Session(
-            new Datapath("s", 1, tables, _ -> {}),
+            new Datapath("s", 1, tables, _ -> {}, _ -> {}),
             writer -> {
               ByteBuf out = Unpooled.buffer();
               writer.accept(out);

@@ -3,6 +3,7 @@ package dev.hitless.agent.core;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.FlowUpdate;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Order;
@@ -31,6 +32,7 @@ public final class Agent {
   private final Streams streams = new Streams(outbox, suspicion);
   private final ProgressCheck progress = new ProgressCheck(outbox, streams);
   private final Identification identification;
+  private final LinkProofs proofs;
   private final Upkeep upkeep;
   private final Takeover takeover;
   private @Nullable Fence fence;
@@ -47,7 +49,8 @@ public final class Agent {
       SwitchId id, Tenure tenure, @Nullable Memory memory, Identification.@Nullable Served served) {
     this.id = id;
     identification = new Identification(id, outbox, streams, served);
-    upkeep = new Upkeep(outbox, tables, streams, suspicion, identification);
+    proofs = new LinkProofs(id, outbox, streams, identification);
+    upkeep = new Upkeep(outbox, tables, streams, suspicion, identification, proofs);
     this.takeover =
         new Takeover(outbox, tables, suspicion, identification, tenure, memory, this::beginServing);
   }
@@ -89,7 +92,7 @@ public final class Agent {
       case Event.StreamOpened(long stream, String controller) -> streams.open(stream, controller);
       case Event.StreamEnded(long stream) -> streams.end(stream);
       case Event.Received(long stream, List<Order> orders) ->
-          streams.receive(stream, identification.hear(orders));
+          streams.receive(stream, proofs.hear(identification.hear(orders)));
       case Event.RereadDue _ -> {
         upkeep.advanceCycle();
         identification.lookAgain();
@@ -102,7 +105,12 @@ public final class Agent {
         }
         identification.lookAgain();
       }
-      case Event.Checked(boolean switchWasHeard) -> progress.check(switchWasHeard);
+      case Event.Checked(boolean switchWasHeard) -> {
+        progress.check(switchWasHeard);
+        proofs.onCheck();
+      }
+      case Event.PassesFrames(long secret) -> proofs.enable(secret);
+      case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);
       case Event.PortsShut _ -> portsShut = true;
       case Event.Demoted _ -> outbox.stopAsReplaced();
       case Event.Reply reply -> outbox.resume(reply);
@@ -124,8 +132,13 @@ public final class Agent {
     outbox.emit(serving);
   }
 
-  /** From when it learns of a foreign write until that is mended, the agent does nothing else. */
+  /** From when it learns of a foreign write until that is mended, the agent serves no order. */
   private void takeTurn(Fence fence) {
+    if (proofs.takeStale()) {
+      upkeep.rewriteFixtures();
+      return;
+    }
+    proofs.speak();
     if (portsShut && (!suspicion.exists() || ++mendsWithPortsShut > MAX_MENDS_WITH_PORTS_SHUT)) {
       outbox.ask(new Effect.OpenPorts(), Event.Applied.class, _ -> portsShut = false);
     } else if (suspicion.exists()) {

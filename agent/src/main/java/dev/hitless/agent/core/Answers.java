@@ -37,6 +37,7 @@ final class Answers {
             .setClaim(claim)
             .setEpoch(epoch.value())
             .setMark(tables.mark());
+    upkeep.proofs().told().ifPresent(hello::setCabling);
     return Report.newBuilder()
         .setHello(hello.setLevel(FormatLevel.SUPPORTED).setRelease(Release.NAME))
         .build();

@@ -17,6 +17,7 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
+import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -123,19 +124,27 @@ final class Batch {
       return Answers.fenced(epoch, tables.mark());
     }
     return switch (order.getKindCase()) {
-      case ECHO ->
-          Answers.echoed(
-              epoch,
-              tables.mark(),
-              tables.usage().rules(),
-              upkeep.ruleLimit(),
-              upkeep.settings().isEmpty());
+      case ECHO -> echo(order.getEcho());
       case SURVEY -> Answers.surveyed(order.getSurvey(), tables);
       case LIST_SLICES -> Answers.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite(), order.getMark());
-      case RELEASE, ADMIT, TURN_AWAY, KIND_NOT_SET ->
+      case RELEASE, ADMIT, TURN_AWAY, NEIGHBOUR, KIND_NOT_SET ->
           throw new InvalidPolicyException("this agent doesn't know the order");
     };
+  }
+
+  private Report.Builder echo(Echo echo) {
+    Report.Builder answer =
+        Answers.echoed(
+            epoch,
+            tables.mark(),
+            tables.usage().rules(),
+            upkeep.ruleLimit(),
+            upkeep.settings().isEmpty());
+    if (echo.getWithLinks()) {
+      upkeep.proofs().all().ifPresent(answer.getEchoedBuilder()::setCabling);
+    }
+    return answer;
   }
 
   private Report.Builder write(Write write, Mark mark) {

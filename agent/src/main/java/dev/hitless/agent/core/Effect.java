@@ -5,6 +5,7 @@ import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.ForeignFlow;
 import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.Report;
@@ -93,6 +94,9 @@ public sealed interface Effect {
 
   record Send(long stream, List<Report> reports) implements Effect {}
 
+  /** Out of the switch's ports. They may be lost. */
+  record SendFrames(List<PortFrame> frames) implements Effect {}
+
   record EndStream(long stream, String why) implements Effect {}
 
   /** For the log: the streams end because the switch or the disk has stopped. */
@@ -109,6 +113,9 @@ public sealed interface Effect {
 
   /** A controller sends it no orders, and says why. */
   record TurnedAway(String why) implements Fact {}
+
+  /** An answer has closed that port's link, or opened it again. */
+  record LinkJudged(int port, boolean wrong) implements Fact {}
 
   record EpochAccepted(Epoch epoch) implements Fact {}
 

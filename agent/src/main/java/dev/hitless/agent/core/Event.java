@@ -3,6 +3,7 @@ package dev.hitless.agent.core;
 import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
@@ -38,6 +39,15 @@ public sealed interface Event {
 
   /** Some ports take no packets, because an agent has shut them for a restart of the switch. */
   record PortsShut() implements Event {}
+
+  /**
+   * The switch has packet-out and packet-in. If so, this comes before {@link Agent#start}.
+   *
+   * @param secret random, and known to nobody else
+   */
+  record PassesFrames(long secret) implements Event {}
+
+  record FrameArrived(PortFrame frame) implements Event {}
 
   /** The switch has another master. May come at any time, also in place of a {@link Reply}. */
   record Demoted() implements Event {}

@@ -5,22 +5,32 @@ import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Port;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.wire.agent.Survey;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** A switch's part of the fabric. */
 record Settings(
-    long revision, SortedSet<Integer> linkPorts, int capacity, DigestKey key, int level) {
+    long revision,
+    SortedSet<Integer> linkPorts,
+    SortedMap<Integer, Long> farEnds,
+    int capacity,
+    DigestKey key,
+    int level) {
   private static final int MOST_SHARDS = 1 << 16;
 
   Settings unrevised() {
-    return new Settings(-1, linkPorts, capacity, key, level);
+    return new Settings(-1, linkPorts, farEnds, capacity, key, level);
   }
 
   static Settings of(Survey survey) {
+    var farEnds = new TreeMap<Integer, Long>();
+    survey.getCablesList().forEach(cable -> farEnds.put(cable.getPort(), cable.getFarEnd()));
     return new Settings(
         survey.getRevision(),
         new TreeSet<>(survey.getLinkPortsList()),
+        farEnds,
         survey.getCapacity(),
         DigestKeys.read(survey.getDigestKey()),
         survey.getLevel());
@@ -30,7 +40,12 @@ record Settings(
     return isShardCount(survey.getShardCount())
         && survey.getCapacity() >= 0
         && DigestKeys.isKey(survey.getDigestKey())
-        && survey.getLinkPortsList().stream().allMatch(port -> port >= 1 && port <= Port.HIGHEST);
+        && survey.getLinkPortsList().stream().allMatch(Settings::isPort)
+        && survey.getCablesList().stream().allMatch(cable -> isPort(cable.getPort()));
+  }
+
+  static boolean isPort(int number) {
+    return number >= 1 && number <= Port.HIGHEST;
   }
 
   static boolean isShardCount(int count) {

@@ -45,6 +45,7 @@ final class Upkeep {
   private final Streams streams;
   private final Suspicion suspicion;
   private final Identification identification;
+  private final LinkProofs proofs;
   private final BitSet due = new BitSet();
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
@@ -67,7 +68,9 @@ final class Upkeep {
       Tables tables,
       Streams streams,
       Suspicion suspicion,
-      Identification identification) {
+      Identification identification,
+      LinkProofs proofs) {
+    this.proofs = proofs;
     this.identification = identification;
     this.outbox = outbox;
     this.tables = tables;
@@ -82,6 +85,10 @@ final class Upkeep {
 
   List<Integer> linkPorts() {
     return Fixtures.linkPortsAmong(fixtures());
+  }
+
+  LinkProofs proofs() {
+    return proofs;
   }
 
   int ruleLimit() {
@@ -112,6 +119,7 @@ final class Upkeep {
   /** These are the fixtures until the first survey. */
   void keep(List<Flow> fixtures) {
     keptFixtures = fixtures;
+    proofs.recall(fixtures);
   }
 
   /** Empty until a controller has been heard: what was only found is not worth putting back. */
@@ -136,7 +144,7 @@ final class Upkeep {
         settings()
             .map(known -> Fixtures.of(known.linkPorts(), known.portsInUse(tables)))
             .orElse(keptFixtures);
-    return identification.addTo(MarkEntry.addTo(fixtures, tables.mark()));
+    return identification.addTo(MarkEntry.addTo(proofs.addTo(fixtures), tables.mark()));
   }
 
   boolean isNews(Settings offered) {
@@ -152,6 +160,7 @@ final class Upkeep {
     settings = newer;
     capacity = newer.capacity();
     level = newer.level();
+    proofs.adopt(newer.farEnds());
     setLimits(
         () ->
             reread(
@@ -162,6 +171,11 @@ final class Upkeep {
                   settings = older;
                   onRefusal.accept(error);
                 }));
+  }
+
+  /** For a change that the agent has decided on, and that is no drift. */
+  void rewriteFixtures() {
+    reread(Part.FIXTURES, _ -> {}, _ -> {}, (_, _) -> suspicion.add(Part.FIXTURES));
   }
 
   private void setLimits(Runnable then) {

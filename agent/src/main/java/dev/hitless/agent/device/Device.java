@@ -11,6 +11,7 @@ import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.DatapathId;
 import io.netty.channel.EventLoopGroup;
@@ -42,6 +43,7 @@ public final class Device implements AutoCloseable {
   private final Mastership mastership;
   private final CookieCensus census;
   private final Consumer<String> giveUp;
+  private final boolean passesFrames;
   private volatile boolean mayCheckFragmentMode;
 
   /** Read beforehand, because Open vSwitch is slow to describe its tables. */
@@ -52,7 +54,9 @@ public final class Device implements AutoCloseable {
       Vendor vendor,
       DatapathId datapath,
       Map<Integer, Integer> limits,
+      boolean passesFrames,
       Consumer<String> giveUp) {
+    this.passesFrames = passesFrames;
     this.datapath = datapath;
     this.client = client;
     this.giveUp = giveUp;
@@ -109,9 +113,14 @@ public final class Device implements AutoCloseable {
         .thenCompose(
             vendor -> {
               client.closed().thenRun(vendor::close);
+              var passesFrames = client.tryPacketOut().handle((_, refusal) -> refusal == null);
               return client
                   .tableLimits()
-                  .thenCombine(datapath, (all, id) -> new Device(client, vendor, id, all, giveUp));
+                  .thenCompose(
+                      all ->
+                          datapath.thenCombine(
+                              passesFrames,
+                              (id, passes) -> new Device(client, vendor, id, all, passes, giveUp)));
             });
   }
 
@@ -128,6 +137,20 @@ public final class Device implements AutoCloseable {
 
   public DatapathId datapath() {
     return datapath;
+  }
+
+  /** The built-in switch of the release before has neither packet-out nor packet-in. */
+  public boolean passesFrames() {
+    return passesFrames;
+  }
+
+  /** The listener is called on the connection's thread. */
+  public void onFrame(Consumer<PortFrame> listener) {
+    client.onFrame(listener);
+  }
+
+  public void send(List<PortFrame> frames) {
+    client.sendFrames(frames);
   }
 
   /** Whether any connection has taken the master's role since the switch started. */

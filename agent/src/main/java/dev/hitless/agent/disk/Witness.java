@@ -60,6 +60,7 @@ public final class Witness implements AutoCloseable {
 
       case Effect.ReadBack read -> words("readback", read.rules());
       case Effect.Listed listed -> words("listed", listed.digests());
+      case Effect.LinkJudged link -> words(link.wrong() ? "closed" : "opened", link.port());
       case Effect.Replaced _ -> "demoted";
     };
   }

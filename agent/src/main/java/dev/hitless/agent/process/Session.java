@@ -10,6 +10,7 @@ import dev.hitless.agent.link.Links;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.frame.WallClock;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,6 +36,7 @@ final class Session {
   private static final Logger log = LoggerFactory.getLogger(Session.class);
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int BROKEN_INVARIANT_EXIT_CODE = 70;
+  private static final int MAX_WAITING_FRAMES = 1_024;
 
   /** Counts the events that a loop has handled, for whichever of its agents. */
   private static final ThreadLocal<AtomicLong> HANDLED = ThreadLocal.withInitial(AtomicLong::new);
@@ -63,6 +66,7 @@ final class Session {
   private final CompletableFuture<Void> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> waiting = new CompletableFuture<>();
   private final CompletableFuture<End> ended = new CompletableFuture<>();
+  private final Semaphore waitingFrames = new Semaphore(MAX_WAITING_FRAMES);
   private long lastRequestNanos;
   private long replyCount;
   private boolean mayLookAtPorts = true;
@@ -137,8 +141,23 @@ final class Session {
   /** Completes when the agent serves, has to wait for a controller, or never will serve. */
   CompletableFuture<Void> takeOver() {
     lookAtPorts();
+    if (device.passesFrames()) {
+      handle(new Event.PassesFrames(RANDOM.nextLong()));
+      device.onFrame(this::onFrame);
+    }
     decide(() -> agent.start(device.datapath(), RANDOM.nextLong()));
     return CompletableFuture.anyOf(serving, waiting).thenAccept(_ -> {});
+  }
+
+  /** Whoever is at the far end of a link can send any number. */
+  private void onFrame(PortFrame frame) {
+    if (waitingFrames.tryAcquire()) {
+      loop.execute(
+          () -> {
+            waitingFrames.release();
+            handle(new Event.FrameArrived(frame));
+          });
+    }
   }
 
   /** The question about the fragment mode also keeps an idle switch talking. */
@@ -189,6 +208,7 @@ final class Session {
         start(request).whenCompleteAsync(this::finish, loop);
       }
       case Effect.Send(long stream, List<Report> reports) -> links.send(stream, reports);
+      case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
       case Effect.EndStream(long stream, String why) -> {
         log.debug("{} ends a stream: {}", assignment.id(), why);
         links.end(stream);
@@ -261,6 +281,14 @@ final class Session {
       case Effect.AwaitingAdmission _ -> waiting.complete(null);
       case Effect.TurnedAway(String why) ->
           log.warn("The agent of {} is turned away: {}", assignment.id(), why);
+      case Effect.LinkJudged(int port, boolean wrong) ->
+          log.warn(
+              "Port {} of {} {}",
+              port,
+              assignment.id(),
+              wrong
+                  ? "is closed, since it leads elsewhere than the fabric says. See: hitless cluster status"
+                  : "leads where the fabric says again, and is open");
       case Effect.Replaced _ -> end(new End.Replaced());
       case Effect.Repaired(int entries) -> repairs.add(entries);
       case Effect.EpochAccepted _,

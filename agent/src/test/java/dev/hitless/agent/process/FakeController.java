@@ -136,7 +136,7 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
           send(Orders.newBuilder().addOrders(Order.newBuilder().setAdmit(admit)).build());
         } else if (report.hasDrifted()) {
           drifted.complete(null);
-        } else {
+        } else if (!report.hasCabling()) {
           Objects.requireNonNull(unanswered.remove(report.getId())).complete(report);
         }
       }

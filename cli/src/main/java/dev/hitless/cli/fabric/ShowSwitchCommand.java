@@ -43,7 +43,7 @@ final class ShowSwitchCommand extends OperatorCommand implements Runnable {
                     status.getTopTenantsList(),
                     use -> List.of(use.getTenant(), use.getRuleCount()))
                 + "\n"
-                + links(session().fabric().require(new SwitchId(id)))
+                + links(session().fabric().require(new SwitchId(id)), status)
                 + turnedAway());
   }
 
@@ -63,12 +63,15 @@ final class ShowSwitchCommand extends OperatorCommand implements Runnable {
     return list.getAgentsCount() == 0 ? "" : "\n" + TurnedAwayCommand.text(list);
   }
 
-  private static Table links(Fabric.Switch of) {
+  private static Table links(Fabric.Switch of, SwitchStatus status) {
     return Table.of(
-        "PORT PEER STATE",
+        "PORT PEER STATE CABLE",
         List.copyOf(of.links().entrySet()),
         link ->
             List.of(
-                link.getKey(), link.getValue().peer(), Words.draining(link.getValue().draining())));
+                link.getKey(),
+                link.getValue().peer(),
+                Words.draining(link.getValue().draining()),
+                status.getLinksOrDefault(link.getKey(), "unknown")));
   }
 }

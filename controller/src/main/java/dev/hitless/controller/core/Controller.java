@@ -140,6 +140,7 @@ public final class Controller {
       return List.of();
     }
     batches++;
+    switches.judgeLinks();
     observations.flush(steward.members());
     steward.flush();
     ticker.flush();
@@ -188,7 +189,10 @@ public final class Controller {
         rollouts.onOwnershipChanged();
         reception.onOwnershipChanged();
       }
-      case Applied.Rebound(List<SwitchId> changed) -> changed.forEach(claimants::judgeAgain);
+      case Applied.Rebound(List<SwitchId> changed) -> {
+        switches.onRebound(changed);
+        changed.forEach(claimants::judgeAgain);
+      }
       case Applied.Administered _ -> {
         claimants.onAdministered();
         switches.surveyAll();
@@ -302,6 +306,11 @@ public final class Controller {
   /** The switches that may have seen commits which this controller's ledger started without. */
   public List<SwitchId> neverHeardSwitches() {
     return switches.neverHeard();
+  }
+
+  /** For operators: the links that are not as the fabric says. */
+  public List<String> linkAlarms() {
+    return switches.linkAlarms();
   }
 
   /** The tenants that it owns and that have something under way. */

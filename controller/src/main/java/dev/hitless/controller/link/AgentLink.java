@@ -222,7 +222,7 @@ public final class AgentLink implements StreamObserver<BytesValue> {
   /** An order has one answer, and saying anything else twice in a row adds nothing. */
   private boolean isNews(Report report, Set<Report.KindCase> sinceAnswer) {
     if (report.getId() == 0) {
-      return report.hasClaim() || sinceAnswer.add(report.getKindCase());
+      return report.hasClaim() || report.hasCabling() || sinceAnswer.add(report.getKindCase());
     }
     boolean isDue = unanswered.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
     if (isDue) {

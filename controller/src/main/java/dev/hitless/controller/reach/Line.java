@@ -32,6 +32,10 @@ final class Line {
   boolean helloIsOld;
 
   boolean open;
+
+  /** It would be open, were its switch not misplaced. */
+  boolean withheld;
+
   Epoch surveyedEpoch = Epoch.NONE;
   long surveyedRevision;
 

@@ -3,8 +3,11 @@ package dev.hitless.controller.reach;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.DigestKeys;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.Cable;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Survey;
@@ -69,9 +72,27 @@ public final class Surveys {
                 .filter(link -> !ledger.distrusts(link.getValue().peer().switchId()))
                 .map(Map.Entry::getKey)
                 .toList())
+        .addAllCables(
+            provesLinks(ledger)
+                ? spec.links().entrySet().stream()
+                    .map(link -> cable(link.getKey(), link.getValue().peer(), ledger))
+                    .toList()
+                : List.of())
         .setLevel(ledger.ownership().level())
         .setCapacity(spec.capacity())
         .setDigestKey(DigestKeys.write(ledger.digestKey(switchId)));
+  }
+
+  static boolean provesLinks(Ledger ledger) {
+    return ledger.ownership().level() >= FormatLevel.SECOND_RELEASE;
+  }
+
+  static Cable cable(int port, Port farEnd, Ledger ledger) {
+    return Cable.newBuilder()
+        .setPort(port)
+        .setFarEnd(farEnd.address())
+        .setInstance(ledger.bindings().of(farEnd.switchId()).instance())
+        .build();
   }
 
   int dueCount() {

@@ -7,11 +7,14 @@ import dev.hitless.controller.event.StreamId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Fenced;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Neighbour;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Release;
 import dev.hitless.wire.agent.Report;
@@ -43,6 +46,7 @@ public final class Switchboard {
   private final Outbox out;
   private final Surveys surveys;
   private final Doubts doubts;
+  private final LinkFindings links;
   private final AnswerTimes answerTimes = new AnswerTimes();
   private final Map<SwitchId, Line> lines = new LinkedHashMap<>();
   private final Map<StreamId, Line> byStream = new HashMap<>();
@@ -65,6 +69,7 @@ public final class Switchboard {
     this.out = out;
     quarantines = new QuarantineKeeper(replica);
     doubts = new Doubts(replica, this::reaches);
+    links = new LinkFindings(replica);
     surveys = new Surveys(replica, this::send, onFindings);
   }
 
@@ -172,6 +177,14 @@ public final class Switchboard {
     return doubts;
   }
 
+  public LinkFindings links() {
+    return links;
+  }
+
+  public List<String> linkAlarms() {
+    return links.alarms(this::reaches);
+  }
+
   public AnswerTimes answerTimes() {
     return answerTimes;
   }
@@ -214,6 +227,8 @@ public final class Switchboard {
       out.count(Counters.Name.DRIFTS_REPORTED);
       doubts.onDrift(line.switchId);
       surveys.repeat(line);
+    } else if (report.hasCabling()) {
+      onCabling(line.switchId, report.getCabling());
     } else {
       Consumer<Optional<Report>> then = line.awaited.remove(report.getId());
       if (report.hasFenced()) {
@@ -240,6 +255,54 @@ public final class Switchboard {
     lines.put(line.switchId, line);
     byStream.put(stream, line);
     readBeforeWriting(line, hello);
+    onCabling(line.switchId, hello.getCabling());
+  }
+
+  private void onCabling(SwitchId switchId, Cabling cabling) {
+    changes += links.onReport(switchId, cabling) ? 1 : 0;
+  }
+
+  /** Before anything is decided, so that no answer counts that came after a finding. */
+  public void judgeLinks() {
+    if (links.judge()) {
+      changes++;
+      List.copyOf(lines.values()).stream()
+          .filter(line -> line.withheld != isMisplaced(line.switchId))
+          .forEach(this::admit);
+    }
+  }
+
+  /** A restore must get to every switch that it hears, and the fabric can't be corrected in one. */
+  private boolean isMisplaced(SwitchId switchId) {
+    return links.isMisplaced(switchId) && !replica.ledger().quarantines().isHeld();
+  }
+
+  /** Has their neighbours ask whether the instances that are now bound are the cabled ones. */
+  public void onRebound(List<SwitchId> rebound) {
+    Ledger ledger = replica.ledger();
+    links.onLedgerChanged();
+    if (!Surveys.provesLinks(ledger)) {
+      return;
+    }
+    var news = new LinkedHashMap<Line, Neighbour.Builder>();
+    for (SwitchId id : rebound) {
+      ledger
+          .fabric()
+          .require(id)
+          .links()
+          .forEach(
+              (number, link) -> {
+                Line line = lines.get(link.peer().switchId());
+                if (line != null && line.open) {
+                  news.computeIfAbsent(line, _ -> Neighbour.newBuilder())
+                      .addCables(Surveys.cable(link.peer().number(), new Port(id, number), ledger));
+                }
+              });
+    }
+    Order.Builder order = Order.newBuilder().setMark(ledger.markForSwitches());
+    news.forEach(
+        (line, cables) ->
+            out.emit(new Effect.TellAgent(line.stream, order.setNeighbour(cables).build())));
   }
 
   /** Either this replica lags, or it is a zombie; the ledger will say which. */
@@ -269,7 +332,9 @@ public final class Switchboard {
       if (doubted > 0 && !doubtsLedger()) {
         doubt = new HelloBarrier(doubted + quarantines.count());
       }
-      lines.values().stream().filter(line -> line.open).forEach(this::askAgain);
+      lines.values().stream()
+          .filter(line -> line.open || (line.withheld && line.checksAwaited == 0))
+          .forEach(this::askAgain);
     }
     lastLedgerNewsMs = out.nowMs();
   }
@@ -297,6 +362,7 @@ public final class Switchboard {
     if (line != null) {
       lines.remove(line.switchId);
       setOpen(line, false);
+      links.onLost(line.switchId);
       answerTimes.onStreamLost(line.switchId, out.nowMs());
       line.awaited.values().forEach(then -> then.accept(Optional.empty()));
     }
@@ -318,7 +384,7 @@ public final class Switchboard {
           if (line.checksAwaited == 0 && byStream.get(line.stream) == line) {
             line.finding = HelloCheck.examine(line.hello, replica.ledger());
             admit(line);
-            if (line.open && line.helloIsOld) {
+            if ((line.open || line.withheld) && line.helloIsOld) {
               askAgain(line);
             } else {
               surveyIfStale(line);
@@ -336,7 +402,8 @@ public final class Switchboard {
         replica.ledger().fabric().find(line.switchId).isPresent()
             ? quarantines.accessTo(line.switchId, line.finding)
             : QuarantineKeeper.Access.NONE;
-    setOpen(line, access == QuarantineKeeper.Access.ALL);
+    line.withheld = access == QuarantineKeeper.Access.ALL && isMisplaced(line.switchId);
+    setOpen(line, access == QuarantineKeeper.Access.ALL && !line.withheld);
     if (access == QuarantineKeeper.Access.RELEASE && !quarantines.isHeld() && !line.releaseSent) {
       release(line);
     }
@@ -368,6 +435,7 @@ public final class Switchboard {
     boolean wasHeld = quarantines.isHeld();
     quarantines.follow();
     doubts.follow();
+    links.onLedgerChanged();
     lines.values().forEach(this::admit);
     changes += wasHeld == quarantines.isHeld() ? 0 : 1;
   }

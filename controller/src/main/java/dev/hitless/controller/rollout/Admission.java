@@ -245,6 +245,16 @@ final class Admission {
               + QuarantineText.of(quarantine.get())
               + wayOut);
     }
+    List<SwitchId> misplaced =
+        switches.stream().filter(around.switches().links()::isMisplaced).toList();
+    if (!misplaced.isEmpty()) {
+      return Obstacle.passing(
+          Refusal.Reason.SWITCH_UNREACHABLE,
+          "this change needs "
+              + named(misplaced)
+              + ", whose agent has a switch that is not cabled as the fabric says. See: hitless cluster status"
+              + wayOut);
+    }
     return Obstacle.passing(
         Refusal.Reason.SWITCH_UNREACHABLE,
         "this change needs "

@@ -242,7 +242,10 @@ final class Delivery {
 
   boolean hasPrepared(SwitchId id, Wave wave) {
     Target target = targets.get(id);
-    return target != null && target.proven().attempt() == wave.attempt();
+    return target != null
+        && target.proven().attempt() == wave.attempt()
+        && !around.switches().links().awaitsProof(id)
+        && !around.switches().links().isMisplaced(id);
   }
 
   /** For a wave whose deadline has passed. */
@@ -319,7 +322,11 @@ final class Delivery {
   }
 
   private List<SwitchId> inDoubt() {
-    return Stream.concat(around.switches().doubts().awaitedFor(tenant), tenant.unclosed().stream())
+    return Stream.of(
+            around.switches().doubts().awaitedFor(tenant).toList(),
+            around.switches().links().about(tenant.committed()),
+            tenant.unclosed())
+        .<SwitchId>flatMap(Collection::stream)
         .toList();
   }
 

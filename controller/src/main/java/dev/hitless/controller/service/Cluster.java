@@ -60,7 +60,8 @@ final class Cluster {
             .setTerm((int) log.term())
             .addAllAlarms(parts.health().alarms(reader))
             .addAllAlarms(new AgentCertificates(parts.agents()).alarms())
-            .addAllAlarms(parts.own().turnedAway().alarms());
+            .addAllAlarms(parts.own().turnedAway().alarms())
+            .addAllAlarms(parts.desk().peek(Controller::linkAlarms));
     parts
         .desk()
         .peek(core -> core.ledger().quarantines().hold())

@@ -7,6 +7,7 @@ import dev.hitless.controller.api.SharedRun;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.AgentLink;
 import dev.hitless.controller.link.AgentPort;
+import dev.hitless.controller.reach.LinkFindings;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Epoch;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,7 +71,16 @@ final class Switches {
   SwitchStatus get(Principal caller, String name) {
     var id = new SwitchId(name);
     SwitchStatus.Builder status = recorded(id);
-    observed(status, caughtUp(echo(agents.find(id).stream().toList())));
+    Echo withLinks = Echo.newBuilder().setWithLinks(true).build();
+    Map<SwitchId, Echoed> echoes = caughtUp(echo(agents.find(id).stream().toList(), withLinks));
+    observed(status, echoes);
+    Fabric fabric = desk.peek(core -> core.ledger().fabric());
+    var ports = new HashSet<Integer>();
+    fabric.find(id).ifPresent(spec -> ports.addAll(spec.links().keySet()));
+    echoes.values().stream()
+        .flatMap(echoed -> echoed.getCabling().getLinksList().stream())
+        .filter(link -> ports.remove(link.getPort()))
+        .forEach(link -> status.putLinks(link.getPort(), LinkFindings.describe(link, fabric)));
     Paging.tenantsOn(desk, id)
         .filter(tenant -> tenant.committed().sliceOn(id).ruleCount() > 0)
         .filter(tenant -> caller.sees(tenant.id().value()))
@@ -206,9 +217,13 @@ final class Switches {
 
   /** A round trip to each switch, all at once. Those that don't answer are left out. */
   static Map<SwitchId, Echoed> echo(List<AgentLink> links) {
+    return echo(links, Echo.getDefaultInstance());
+  }
+
+  private static Map<SwitchId, Echoed> echo(List<AgentLink> links, Echo echo) {
     var asked = new HashMap<SwitchId, CompletableFuture<Optional<Report>>>();
     for (AgentLink link : links) {
-      Order.Builder order = Order.newBuilder().setEcho(Echo.getDefaultInstance());
+      Order.Builder order = Order.newBuilder().setEcho(echo);
       asked.put(link.switchId(), link.ask(order, ECHO_PATIENCE));
     }
     CompletableFuture.allOf(asked.values().toArray(CompletableFuture<?>[]::new)).join();

@@ -367,6 +367,8 @@ final class Bench {
                 : agent(Objects.requireNonNull(streams.get(stream)));
         if (order.hasAdmit() || order.hasTurnAway()) {
           agent.verdicts.add(order);
+        } else if (order.hasNeighbour()) {
+          agent.neighbours.addAll(order.getNeighbour().getCablesList());
         } else if (nowMs < pausedUntilMs.getOrDefault(agent, 0L)
             || nowMs < sentMs + delaysMs.getOrDefault(agent, 0L)) {
           inFlight.add(() -> carryOut(from, effect, sentMs));

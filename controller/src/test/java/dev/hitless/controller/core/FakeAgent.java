@@ -8,6 +8,7 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.SliceWrites;
+import dev.hitless.wire.agent.Cable;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Echoed;
@@ -51,6 +52,7 @@ final class FakeAgent {
   Predicate<Collection<LiveSlice>> fits = _ -> true;
 
   final List<Order> verdicts = new ArrayList<>();
+  final List<Cable> neighbours = new ArrayList<>();
   final Claim.Builder claim;
 
   FakeAgent(SwitchId id) {

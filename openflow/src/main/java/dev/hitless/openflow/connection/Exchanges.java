@@ -4,8 +4,10 @@ import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.wire.FlowMonitorCodec;
 import dev.hitless.openflow.wire.Messages;
+import dev.hitless.openflow.wire.PacketCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -40,6 +42,7 @@ final class Exchanges extends OpenFlowHandler {
   final CompletableFuture<RoleState> demoted = new CompletableFuture<>();
   final CompletableFuture<Void> closed = new CompletableFuture<>();
   volatile Consumer<List<FlowUpdate>> monitor = _ -> {};
+  volatile Consumer<PortFrame> frames = _ -> {};
 
   final AtomicBoolean heard = new AtomicBoolean();
   private final Endpoint peer;
@@ -71,6 +74,10 @@ final class Exchanges extends OpenFlowHandler {
 
   @Override
   protected void onMessage(ChannelHandlerContext context, ByteBuf message) {
+    if (Messages.type(message) == Messages.PACKET_IN) {
+      Messages.read(message, PacketCodec::readIn).ifPresent(frames);
+      return;
+    }
     heard.set(true);
     if (Messages.type(message) == Messages.ROLE_STATUS) {
       OFRoleStatus status = Messages.parse(message, OFRoleStatus.class);

@@ -12,12 +12,15 @@ import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.flow.PortState;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.openflow.wire.FlowModCodec;
 import dev.hitless.openflow.wire.FlowMonitorCodec;
 import dev.hitless.openflow.wire.FlowStatsCodec;
 import dev.hitless.openflow.wire.Messages;
 import dev.hitless.openflow.wire.Multipart;
+import dev.hitless.openflow.wire.PacketCodec;
 import dev.hitless.openflow.wire.PortCodec;
 import dev.hitless.openflow.wire.SwitchConfigCodec;
 import dev.hitless.openflow.wire.TableFeaturesCodec;
@@ -121,6 +124,25 @@ public final class SwitchClient implements AutoCloseable {
 
   public CompletableFuture<Void> deleteForeign(ForeignFlow flow) {
     return confirm((out, xid) -> FlowModCodec.writeDelete(out, xid, flow));
+  }
+
+  /** Sends each frame out of its port, past the tables. */
+  public CompletableFuture<Void> sendFrames(List<PortFrame> frames) {
+    return confirm(
+        (out, xid) ->
+            frames.forEach(
+                frame -> PacketCodec.writeOut(out, xid, List.of(frame.port()), frame.bytes())));
+  }
+
+  /** Fails if the switch knows no packet-out. It sends nothing anywhere. */
+  public CompletableFuture<Void> tryPacketOut() {
+    return confirm(
+        (out, xid) -> PacketCodec.writeOut(out, xid, List.of(), new byte[Headers.ETHERNET_BYTES]));
+  }
+
+  /** A master that has set the fragment mode gets the packet-ins, on the connection's thread. */
+  public void onFrame(Consumer<PortFrame> listener) {
+    exchanges.frames = listener;
   }
 
   public CompletableFuture<Void> barrier() {

@@ -9,11 +9,16 @@ public sealed interface Action {
   /** Does nothing if the port is the one the packet came in by: that takes {@link #IN_PORT}. */
   record Output(int port) implements Action {
     public static final int IN_PORT = 0xfffffff8;
+    public static final int CONTROLLER = 0xfffffffd;
     public static final int MAX_PORT = 0xfeff;
 
     @Override
     public String toString() {
-      return port == IN_PORT ? "in_port" : "output:" + port;
+      return switch (port) {
+        case IN_PORT -> "in_port";
+        case CONTROLLER -> "controller";
+        default -> "output:" + port;
+      };
     }
   }
 

@@ -20,6 +20,8 @@ final class ActionCodec {
   static final int DECREMENT_TTL = 24;
   static final int SET_FIELD = 25;
 
+  private static final int WHOLE_FRAME = 0xffff;
+
   private ActionCodec() {}
 
   static void write(ByteBuf out, List<Action> actions) {
@@ -75,10 +77,13 @@ final class ActionCodec {
     return action instanceof Action.WriteMetadata || action instanceof Action.GotoTable;
   }
 
-  private static void write(ByteBuf out, Action action) {
+  static void write(ByteBuf out, Action action) {
     int start = out.writerIndex();
     switch (action) {
-      case Action.Output(int port) -> out.writeInt(OUTPUT << 16).writeInt(port).writeShort(0);
+      case Action.Output(int port) ->
+          out.writeInt(OUTPUT << 16)
+              .writeInt(port)
+              .writeShort(port == Action.Output.CONTROLLER ? WHOLE_FRAME : 0);
       case Action.PushVlan _ -> out.writeInt(PUSH_VLAN << 16).writeShort(Headers.ETH_TYPE_VLAN);
       case Action.PopVlan _ -> out.writeInt(POP_VLAN << 16);
       case Action.DecrementTtl _ -> out.writeInt(DECREMENT_TTL << 16);
@@ -94,7 +99,7 @@ final class ActionCodec {
     Structures.end(out, start);
   }
 
-  private static Action readAction(ByteBuf in) {
+  static Action readAction(ByteBuf in) {
     return switch (in.readInt() >>> 16) {
       case OUTPUT -> new Action.Output(in.readInt());
       case PUSH_VLAN -> {

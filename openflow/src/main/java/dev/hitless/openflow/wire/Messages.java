@@ -25,6 +25,8 @@ public final class Messages {
   public static final int GET_CONFIG_REQUEST = 7;
   public static final int GET_CONFIG_REPLY = 8;
   public static final int SET_CONFIG = 9;
+  public static final int PACKET_IN = 10;
+  public static final int PACKET_OUT = 13;
   public static final int FLOW_MOD = 14;
   public static final int MULTIPART_REQUEST = 18;
   public static final int MULTIPART_REPLY = 19;

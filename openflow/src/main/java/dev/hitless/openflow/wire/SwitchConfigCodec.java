@@ -12,7 +12,8 @@ public final class SwitchConfigCodec {
   /** Writes a {@link Messages#SET_CONFIG} or a {@link Messages#GET_CONFIG_REPLY}. */
   public static void write(ByteBuf out, int type, int xid, FragmentMode mode) {
     int start = Messages.begin(out, type, xid);
-    int bytesOfMissedPackets = 0;
+    // Open vSwitch sends no packet-in at all over its management socket while this is 0.
+    int bytesOfMissedPackets = 128;
     out.writeShort(mode.ordinal()).writeShort(bytesOfMissedPackets);
     Structures.end(out, start);
   }

@@ -79,15 +79,26 @@ final class Flows {
 
   /** Whether a fixture lets a link's frames in at that port, or sends frames out of it. */
   static boolean usesPort(Flow fixture, int port) {
-    return (fixture.table() == PORTS && field(fixture, Field.IN_PORT) == port)
+    return (fixture.table() == PORTS
+            && field(fixture, Field.IN_PORT) == port
+            && !provesLink(fixture))
         || fixture.actions().contains(new Output(port));
+  }
+
+  /** It takes only frames of a type that no tenant's packet has. */
+  static boolean provesLink(Flow fixture) {
+    return field(fixture, Field.ETH_TYPE) == 0x88b5;
   }
 
   /** The port that a fixture accepts from, sends to or turns back to. */
   static Optional<Integer> linkPortOf(Flow fixture) {
     return fixture.actions().stream()
         .flatMap(action -> action instanceof Output(int port) ? Stream.of(port) : Stream.empty())
-        .map(port -> port == Output.IN_PORT ? field(fixture, Field.IN_PORT) : port)
+        .map(
+            port ->
+                port == Output.IN_PORT || port == Output.CONTROLLER
+                    ? field(fixture, Field.IN_PORT)
+                    : port)
         .findFirst()
         .or(() -> Optional.of(field(fixture, Field.IN_PORT)).filter(_ -> fixture.table() == PORTS))
         .filter(port -> port > Scenario.LINK_PORTS_ABOVE);

@@ -4,6 +4,8 @@ import dev.hitless.agent.pipeline.IdentityEntry;
 import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.openflow.flow.Action;
+import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
@@ -92,9 +94,11 @@ public final class Rest {
 
   /** A switch's tables in a form that doesn't depend on how they came about. */
   public static List<String> canonical(List<Flow> flows) {
+    long instance = IdentityEntry.among(flows).map(SwitchIdentity::instance).orElse(0L);
     return flows.stream()
         .filter(flow -> !MarkEntry.isAt(flow))
         .map(Rest::withoutInstance)
+        .map(flow -> Flows.provesLink(flow) ? withoutAnswer(flow, instance) : flow)
         .map(Flows::withoutGeneration)
         .sorted()
         .toList();
@@ -104,6 +108,15 @@ public final class Rest {
     return IdentityEntry.among(List.of(flow))
         .map(entry -> IdentityEntry.of(new SwitchIdentity(entry.cluster(), entry.nameHash(), 1)))
         .orElse(flow);
+  }
+
+  /** An entry that answers with another instance than the identity entry's stays as it is. */
+  private static Flow withoutAnswer(Flow flow, long instance) {
+    var answer = new Action.SetField(Field.ETH_DST, (instance & 0xffff) << 32);
+    return flow.withActions(
+        flow.actions().stream()
+            .map(action -> action.equals(answer) ? new Action.SetField(Field.ETH_DST, 1) : action)
+            .toList());
   }
 
   void recorded(LedgerRecord record) {

@@ -103,6 +103,7 @@ public final class AgentProcess {
   }
 
   private void startCore() {
+    perform(core.on(new Event.PassesFrames(engine.nowMicros())), engine.nowMicros());
     perform(core.start(site.datapath(), engine.dice().anyLong()), engine.nowMicros());
   }
 
@@ -256,6 +257,7 @@ public final class AgentProcess {
         }
         find(id).ifPresent(stream -> reports.forEach(each -> stream.report(each, decidedMicros)));
       }
+      case Effect.SendFrames(var frames) -> connection.sendFrames(frames);
       case Effect.EndStream(long id, _) -> find(id).ifPresent(this::end);
       case Effect.Replaced() -> {
         engine.reach(RarePath.AGENT_DEMOTED);

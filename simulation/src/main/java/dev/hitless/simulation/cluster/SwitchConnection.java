@@ -3,9 +3,11 @@ package dev.hitless.simulation.cluster;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.pipeline.Layout;
+import dev.hitless.openflow.flow.Action;
 import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.Epoch;
 import dev.hitless.simulation.cluster.Tripwire.Moment;
@@ -15,6 +17,7 @@ import dev.hitless.simulation.engine.Pipe;
 import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.simulation.engine.Trouble;
 import dev.hitless.softswitch.control.Roles;
+import dev.hitless.softswitch.pipeline.Verdict.Departure;
 import java.util.List;
 
 /**
@@ -23,6 +26,7 @@ import java.util.List;
  */
 final class SwitchConnection {
   private static final long MAX_MONITOR_PAUSE_MICROS = 200 * Engine.MILLISECOND;
+  private static final long ROUND_TRIP_MICROS = 200;
 
   private final Cluster cluster;
   private final Engine engine;
@@ -118,6 +122,29 @@ final class SwitchConnection {
 
   private void send(List<FlowUpdate> updates) {
     toAgent.send(() -> agent.deliver(new Event.TablesChanged(updates), engine.nowMicros()));
+  }
+
+  /** A question is lost if anything on its way is held up, or if its switch has no cables. */
+  void sendFrames(List<PortFrame> frames) {
+    if (cluster.site(site.id()) == site && isUp() && isAnswering()) {
+      engine.after(ROUND_TRIP_MICROS, () -> frames.forEach(this::carry));
+    }
+  }
+
+  private void carry(PortFrame question) {
+    var link = cluster.scenario().cabling().require(site.id()).links().get(question.port());
+    if (link == null || cluster.site(link.peer().switchId()).frozen().isOn()) {
+      return;
+    }
+    SwitchNode far = cluster.site(link.peer().switchId());
+    for (Departure answer : far.forward(link.peer().number(), question.bytes()).departures()) {
+      for (Departure handed : site.forward(question.port(), answer.frame()).departures()) {
+        if (!closed && isUp() && isUnhindered() && handed.port() == Action.Output.CONTROLLER) {
+          var frame = new PortFrame(question.port(), handed.frame());
+          agent.deliver(new Event.FrameArrived(frame), engine.nowMicros());
+        }
+      }
+    }
   }
 
   void request(Effect.Request request) {

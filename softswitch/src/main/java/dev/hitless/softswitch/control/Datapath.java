@@ -1,5 +1,7 @@
 package dev.hitless.softswitch.control;
 
+import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.softswitch.table.FlowTables;
 import dev.hitless.softswitch.table.TableChange;
 import java.util.function.Consumer;
@@ -8,14 +10,28 @@ import java.util.function.Consumer;
  * All that a switch knows between power-on and power-off, which its sessions share.
  *
  * @param witness told of each change before the change is acknowledged
+ * @param sender takes the frames of packet-outs
  */
 public record Datapath(
     String id,
     long datapathId,
     FlowTables tables,
     Roles<Session> roles,
-    Consumer<TableChange> witness) {
-  public Datapath(String id, long datapathId, FlowTables tables, Consumer<TableChange> witness) {
-    this(id, datapathId, tables, new Roles<>(), witness);
+    Consumer<TableChange> witness,
+    Consumer<PortFrame> sender) {
+  public Datapath(
+      String id,
+      long datapathId,
+      FlowTables tables,
+      Consumer<TableChange> witness,
+      Consumer<PortFrame> sender) {
+    this(id, datapathId, tables, new Roles<>(), witness, sender);
+  }
+
+  /** Does nothing if there is no master. */
+  public void handToMaster(int table, PortFrame frame) {
+    roles.connections().stream()
+        .filter(session -> roles.state(session).role() == Role.MASTER)
+        .forEach(master -> master.hand(table, frame));
   }
 }

@@ -7,9 +7,11 @@ import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.wire.FlowModCodec;
 import dev.hitless.openflow.wire.FlowMonitorCodec;
 import dev.hitless.openflow.wire.Messages;
+import dev.hitless.openflow.wire.PacketCodec;
 import dev.hitless.openflow.wire.SwitchConfigCodec;
 import dev.hitless.softswitch.table.TableChange;
 import dev.hitless.softswitch.table.TableFullException;
@@ -74,6 +76,10 @@ public final class Session implements AutoCloseable {
         Validation.check(mod);
         bundles.add(FlowModCodec.bundleOf(message), Messages.xid(message), mod);
       }
+      case Messages.PACKET_OUT -> {
+        datapath.roles().checkMayWrite(this);
+        Messages.read(message, PacketCodec::readOut).forEach(datapath.sender());
+      }
       case Messages.BUNDLE_CONTROL -> controlBundle(message);
       case Messages.ROLE_REQUEST -> requestRole(message);
       case Messages.BARRIER_REQUEST -> reply(message, FACTORY.buildBarrierReply());
@@ -87,6 +93,12 @@ public final class Session implements AutoCloseable {
       case Messages.HELLO, Messages.ERROR, Messages.ECHO_REPLY -> {}
       case Messages.EXPERIMENTER -> throw OpenFlowError.BAD_EXPERIMENTER.exception();
       default -> throw OpenFlowError.BAD_TYPE.exception();
+    }
+  }
+
+  void hand(int table, PortFrame frame) {
+    if (frame.bytes().length <= PacketCodec.MAX_FRAME_BYTES) {
+      outbox.offer(out -> PacketCodec.writeIn(out, table, frame));
     }
   }
 

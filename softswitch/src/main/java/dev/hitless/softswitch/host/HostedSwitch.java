@@ -3,6 +3,7 @@ package dev.hitless.softswitch.host;
 import dev.hitless.openflow.flow.OpenFlowException;
 import dev.hitless.openflow.frame.Ending;
 import dev.hitless.openflow.plane.Command;
+import dev.hitless.openflow.plane.Journey;
 import dev.hitless.openflow.plane.PlaneMessage.Frame;
 import dev.hitless.softswitch.control.Datapath;
 import dev.hitless.softswitch.table.FlowTables;
@@ -97,7 +98,7 @@ final class HostedSwitch {
       if (datapath == null) {
         process.feeds.ended(frame, Ending.SWITCH_DOWN, 0);
       } else {
-        ports.forward(datapath.tables(), frame);
+        ports.forward(datapath, frame);
       }
     } catch (RuntimeException | Error broken) {
       process.fail(broken);
@@ -152,7 +153,9 @@ final class HostedSwitch {
             settings.id(),
             datapathId(),
             tables,
-            change -> process.feeds.changed(settings.id(), change));
+            change -> process.feeds.changed(settings.id(), change),
+            frame ->
+                ports.send(new Frame(settings.id(), frame.port(), frame.bytes(), Journey.NONE), 0));
     datapath = fresh;
     listener =
         settings.openflow().listen(loop, channel -> accept(channel, fresh)).thenApply(c -> c);

@@ -88,6 +88,13 @@ final class OpenFlowConnection extends OpenFlowHandler implements Outbox {
   }
 
   @Override
+  public void offer(Consumer<ByteBuf> writer) {
+    if (channel.bytesBeforeUnwritable() > channel.config().getWriteBufferLowWaterMark()) {
+      send(writer);
+    }
+  }
+
+  @Override
   public void send(Consumer<ByteBuf> writer) {
     ByteBuf out = channel.alloc().ioBuffer();
     try {

@@ -1,16 +1,18 @@
 package dev.hitless.softswitch.host;
 
+import dev.hitless.openflow.flow.Action;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.Ending;
 import dev.hitless.openflow.frame.Hop;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.frame.WallClock;
 import dev.hitless.openflow.plane.Command;
 import dev.hitless.openflow.plane.Journey;
 import dev.hitless.openflow.plane.PlaneMessage.Frame;
+import dev.hitless.softswitch.control.Datapath;
 import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.softswitch.pipeline.Verdict;
-import dev.hitless.softswitch.table.FlowTables;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
@@ -60,7 +62,7 @@ final class Ports {
     }
   }
 
-  void forward(FlowTables tables, Frame arrived) {
+  void forward(Datapath datapath, Frame arrived) {
     if (cut.get(arrived.port())) {
       process.feeds.ended(arrived, Ending.LINK_DOWN, 0);
       return;
@@ -71,7 +73,7 @@ final class Ports {
     }
     boolean traced = Probe.idOf(arrived.bytes()).isPresent();
     long timeNanos = traced ? WallClock.nanos() : 0;
-    Verdict verdict = Pipeline.process(tables, arrived.port(), arrived.bytes());
+    Verdict verdict = Pipeline.process(datapath.tables(), arrived.port(), arrived.bytes());
     Journey journey =
         traced ? arrived.journey().plus(hop(arrived, timeNanos, verdict)) : Journey.NONE;
     String id = arrived.switchId();
@@ -80,7 +82,16 @@ final class Ports {
       process.feeds.ended(dropped, verdict.drop(), verdict.lastTable());
     }
     for (Verdict.Departure departure : verdict.departures()) {
-      send(new Frame(id, departure.port(), departure.frame(), journey), verdict.lastTable());
+      if (departure.port() == Action.Output.CONTROLLER) {
+        datapath.handToMaster(
+            verdict.lastTable(), new PortFrame(arrived.port(), departure.frame()));
+        process.feeds.ended(
+            new Frame(id, arrived.port(), departure.frame(), journey),
+            Ending.DROPPED,
+            verdict.lastTable());
+      } else {
+        send(new Frame(id, departure.port(), departure.frame(), journey), verdict.lastTable());
+      }
     }
   }
 
@@ -91,7 +102,7 @@ final class Ports {
     return new Hop(arrived.switchId(), arrived.port(), timeNanos, hits);
   }
 
-  private void send(Frame leaving, int lastTable) {
+  void send(Frame leaving, int lastTable) {
     Command.Link link = links.get(leaving.port());
     if (leaving.bytes().length > MAX_FRAME_BYTES) {
       process.feeds.ended(leaving, Ending.MALFORMED, lastTable);

@@ -50,7 +50,9 @@ public final class Validation {
       switch (actions.get(i)) {
         case Action.Output(int port) ->
             OpenFlowError.BAD_OUT_PORT.unless(
-                port == Action.Output.IN_PORT || (port >= 1 && port <= Action.Output.MAX_PORT));
+                port == Action.Output.IN_PORT
+                    || port == Action.Output.CONTROLLER
+                    || (port >= 1 && port <= Action.Output.MAX_PORT));
         case Action.PushVlan _ -> tags++;
         case Action.PopVlan _ -> OpenFlowError.MATCH_INCONSISTENT.unless(tags-- > 0);
         case Action.DecrementTtl _ ->

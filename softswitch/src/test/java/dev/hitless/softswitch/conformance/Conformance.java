@@ -29,6 +29,7 @@ import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.softswitch.conformance.Specimen.Seen;
 import io.netty.channel.EventLoopGroup;
@@ -84,6 +85,25 @@ abstract class Conformance {
     client.barrier().join();
 
     assertThat(updates).isEqualTo(Stream.of(TWO, ONE, TWO).map(FlowUpdate.Changed::of).toList());
+  }
+
+  @Test
+  void aMasterIsHandedWholeFramesAndCanSendFramesPastTheTables() throws Exception {
+    var handed = new LinkedBlockingQueue<PortFrame>();
+    client.onFrame(handed::add);
+    client.requestRole(Role.MASTER, 1).join();
+    client.setFragmentMode(FragmentMode.NX_MATCH).join();
+    client.tryPacketOut().join();
+    install(flow(0, 1, inPort(1), output(Action.Output.CONTROLLER)));
+    byte[] frame = new byte[1_000];
+    Headers.write(frame, Headers.TYPE_AT, 2, 0x88b6);
+
+    client.sendFrames(List.of(new PortFrame(3, frame))).join();
+
+    assertThat(specimen.send(1, frame)).containsExactly(new Specimen.Seen(3, frame));
+    PortFrame arrived = handed.take();
+    assertThat(arrived.port()).isEqualTo(1);
+    assertThat(arrived.bytes()).isEqualTo(frame);
   }
 
   @Test

@@ -1,0 +1,218 @@
+package dev.hitless.agent.core;
+
+import dev.hitless.agent.pipeline.LinkEntries;
+import dev.hitless.agent.pipeline.LinkFrames;
+import dev.hitless.agent.tables.Tables;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.frame.PortFrame;
+import dev.hitless.policy.DigestKey;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchIdentity;
+import dev.hitless.wire.agent.Cable;
+import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.agent.Claim;
+import dev.hitless.wire.agent.LinkFinding.State;
+import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks over each link which port is at its far end, closes a link at which another than the
+ * fabric's answers, and tells the controllers. The tables hold what is expected and what is closed,
+ * so the next agent carries on without a controller.
+ */
+final class LinkProofs {
+  /** Time enough for this agent's neighbours to ask too, and to tell the controllers. */
+  private static final int EARLY_CHECKS = 3;
+
+  private record Bound(Cable cable, Mark since) {}
+
+  private final SwitchId id;
+  private final Outbox outbox;
+  private final Streams streams;
+  private final Identification identification;
+  private final SortedMap<Integer, LinkProof> byPort = new TreeMap<>();
+  private final Map<Integer, Bound> instances = new HashMap<>();
+
+  /** Null if the switch passes no frames between its ports and its agent. It still answers. */
+  private @Nullable DigestKey nonces;
+
+  private long questions;
+  private boolean surveyed;
+  private int checksSinceSurvey;
+  private boolean entriesAreStale;
+  private boolean hasNews;
+  private Optional<Cabling> told = Optional.empty();
+
+  LinkProofs(SwitchId id, Outbox outbox, Streams streams, Identification identification) {
+    this.id = id;
+    this.outbox = outbox;
+    this.streams = streams;
+    this.identification = identification;
+  }
+
+  void enable(long secret) {
+    nonces = new DigestKey(secret, secret);
+  }
+
+  /** Goes on from where those fixtures' author was. */
+  void recall(List<Flow> fixtures) {
+    expect(LinkEntries.expectedAmong(fixtures), LinkEntries.wrongAmong(fixtures));
+  }
+
+  /** The fixtures are about to be written for this survey. */
+  void adopt(Map<Integer, Long> farEnds) {
+    surveyed |= !farEnds.isEmpty();
+    var wrong = new HashMap<Integer, Long>();
+    byPort.forEach((port, link) -> wrong.put(port, link.wrongFarEnd()));
+    expect(farEnds, wrong);
+  }
+
+  private void expect(Map<Integer, Long> farEnds, Map<Integer, Long> wrong) {
+    byPort.values().removeIf(link -> farEnds.getOrDefault(link.port, 0L) != link.expected);
+    farEnds.forEach(
+        (port, farEnd) ->
+            byPort.computeIfAbsent(
+                port, _ -> new LinkProof(port, farEnd, wrong.getOrDefault(port, 0L))));
+    hasNews = true;
+  }
+
+  /** Notes which instances are bound, and returns the orders that are to be answered. */
+  List<Order> hear(List<Order> orders) {
+    for (Order order : orders) {
+      order.getSurvey().getCablesList().forEach(cable -> note(cable, order.getMark()));
+      order.getNeighbour().getCablesList().forEach(cable -> note(cable, order.getMark()));
+    }
+    return orders.stream().filter(order -> !order.hasNeighbour()).toList();
+  }
+
+  /** Controllers lag differently. */
+  private void note(Cable cable, Mark mark) {
+    Bound known = instances.get(cable.getPort());
+    if (Settings.isPort(cable.getPort())
+        && (known == null || !Tables.isNewer(known.since(), mark))) {
+      instances.put(cable.getPort(), new Bound(cable, mark));
+      hasNews = true;
+    }
+  }
+
+  /** Those fixtures, with the links' entries as they should be. */
+  List<Flow> addTo(List<Flow> fixtures) {
+    var all = new ArrayList<>(fixtures);
+    all.removeIf(LinkEntries::isAt);
+    long instance = identification.claim().getInstance();
+    for (LinkProof link : byPort.values()) {
+      all.add(LinkEntries.answering(new Port(id, link.port), instance, link.expected));
+      if (nonces != null) {
+        all.add(LinkEntries.listening(link.port));
+      }
+      if (link.wrongFarEnd() != 0) {
+        all.addAll(LinkEntries.closing(link.port, link.wrongFarEnd()));
+      }
+    }
+    return all;
+  }
+
+  void onCheck() {
+    byPort.values().forEach(LinkProof::onCheck);
+    checksSinceSurvey += surveyed && checksSinceSurvey < EARLY_CHECKS ? 1 : 0;
+    hasNews = true;
+  }
+
+  void onFrame(PortFrame frame) {
+    LinkProof link = byPort.get(frame.port());
+    if (link != null) {
+      long wrongBefore = link.wrongFarEnd();
+      State before = link.state();
+      if (LinkFrames.answerIn(frame.bytes()).filter(link::take).isPresent()) {
+        if (link.wrongFarEnd() != wrongBefore) {
+          entriesAreStale = true;
+          outbox.emit(new Effect.LinkJudged(link.port, link.wrongFarEnd() != 0));
+        }
+        hasNews |= entriesAreStale || link.state() != before;
+      }
+    }
+  }
+
+  /** Whether a link is to be closed or opened, which the caller must then do. */
+  boolean takeStale() {
+    boolean stale = entriesAreStale;
+    entriesAreStale = false;
+    return stale;
+  }
+
+  /** Asks what is due, and tells what has changed. The fixtures must be up to date. */
+  void speak() {
+    if (hasNews && nonces != null) {
+      hasNews = false;
+      ask(nonces);
+      Optional<Cabling> now = cabling(false);
+      if (!now.equals(told)) {
+        told = now;
+        var report = Report.newBuilder().setCabling(now.orElse(Cabling.getDefaultInstance()));
+        streams
+            .where(Inbox::isGreeted)
+            .forEach(each -> streams.send(each, List.of(report.build())));
+      }
+    }
+  }
+
+  private void ask(DigestKey key) {
+    var frames = new ArrayList<PortFrame>();
+    for (LinkProof link : byPort.values()) {
+      Bound bound = instances.get(link.port);
+      Cable cable = bound == null ? Cable.getDefaultInstance() : bound.cable();
+      link.expectInstance(cable.getFarEnd() == link.expected ? cable.getInstance() : 0);
+      if (link.isDue()) {
+        long nonce = key.seal(link.port, ++questions, 0);
+        link.onAsked(nonce);
+        frames.add(new PortFrame(link.port, LinkFrames.question(nonce)));
+      }
+    }
+    if (!frames.isEmpty()) {
+      outbox.emit(new Effect.SendFrames(frames));
+    }
+  }
+
+  /** For a hello: what the other streams were told last. */
+  Optional<Cabling> told() {
+    return told;
+  }
+
+  /** For an operator. */
+  Optional<Cabling> all() {
+    return cabling(true);
+  }
+
+  private Optional<Cabling> cabling(boolean all) {
+    if (byPort.isEmpty() || nonces == null) {
+      return Optional.empty();
+    }
+    var cabling = Cabling.newBuilder();
+    for (LinkProof link : byPort.values()) {
+      State state = link.state();
+      if (state == State.RIGHT || state == State.OTHER_INSTANCE) {
+        cabling.setAnswered(true);
+      }
+      if (all || (state != State.RIGHT && state != State.UNKNOWN)) {
+        cabling.addLinks(link.finding());
+      }
+    }
+    Claim claim = identification.claim();
+    return Optional.of(
+        cabling
+            .setEarly(checksSinceSurvey < EARLY_CHECKS)
+            .setWasBlank(
+                claim.getInstance() == SwitchIdentity.instanceFrom(claim.getConnectionId()))
+            .build());
+  }
+}

@@ -1,0 +1,259 @@
+package dev.hitless.agent.core;
+
+import static dev.hitless.agent.Examples.LINK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.agent.Examples;
+import dev.hitless.agent.pipeline.LinkEntries;
+import dev.hitless.openflow.flow.Action;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.frame.PortFrame;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.softswitch.pipeline.Pipeline;
+import dev.hitless.softswitch.pipeline.Verdict.Departure;
+import dev.hitless.softswitch.table.FlowTables;
+import dev.hitless.wire.agent.Cable;
+import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.agent.LinkFinding;
+import dev.hitless.wire.agent.LinkFinding.State;
+import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Neighbour;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Host 1 is over the link, and host 2 is at port 1. */
+class LinkProofsTest {
+  private static final Port RIGHT = new Port(new SwitchId("spine-1"), 1);
+  private static final Port WRONG = new Port(new SwitchId("spine-1"), 2);
+  private static final long INSTANCE = 5;
+
+  private final Rig rig = new Rig();
+  private Rig.Running agent = passingFrames(rig.starting());
+
+  @BeforeEach
+  void fillTheSwitch() {
+    agent.ask(survey(1, RIGHT));
+    Slice slice =
+        Slice.of(Examples.attachment(1, 20), Examples.forward(1), Examples.deliver(2, 1, 20));
+    agent.ask(Examples.write(1, 7, Examples.settled(1, slice)));
+  }
+
+  @Test
+  void aWrongAnswerClosesTheLinkBothWaysAndTheRightOneOpensIt() {
+    answerFrom(WRONG, INSTANCE);
+
+    assertClosed();
+    assertThat(told().getLinksList())
+        .extracting(LinkFinding::getFarEnd)
+        .containsExactly(WRONG.address());
+
+    pass(1);
+    answerFrom(RIGHT, INSTANCE);
+
+    assertOpen();
+    assertThat(told().getLinksList()).isEmpty();
+    assertThat(told().getAnswered()).isTrue();
+    assertThat(agent.reports).noneMatch(Report::hasDrifted);
+  }
+
+  @Test
+  void silenceIsToldAndNeitherClosesALinkNorOpensOne() {
+    pass(30);
+
+    assertOpen();
+    assertThat(states()).containsExactly(State.SILENT);
+    assertThat(told().getEarly()).isFalse();
+
+    answerFrom(WRONG, INSTANCE);
+    pass(30);
+
+    assertClosed();
+    assertThat(states()).containsExactly(State.WRONG);
+  }
+
+  @Test
+  void anAnswerCountsOnlyOnceAndOnlyToTheLastQuestion() {
+    byte[] earlier = answerOf(WRONG, INSTANCE);
+    pass(1);
+    byte[] second = answerOf(WRONG, INSTANCE);
+
+    arrive(earlier);
+    assertOpen();
+
+    answerFrom(RIGHT, INSTANCE);
+    arrive(second);
+    assertOpen();
+  }
+
+  @Test
+  void aHostCanNeitherAskNorAnswer() {
+    assertThat(departures(1, questions().getLast().bytes())).isEmpty();
+    assertThat(departures(1, answerOf(WRONG, INSTANCE))).isEmpty();
+  }
+
+  @Test
+  void aProvenLinkIsAskedSeldomAndCostsNoWriteOrReport() {
+    pass(3);
+    answerFrom(RIGHT, INSTANCE);
+    pass(1);
+    answerFrom(RIGHT, INSTANCE);
+    int bundles = rig.bundles;
+    agent.seen.clear();
+
+    for (int round = 0; round < 10; round++) {
+      pass(3);
+      answerFrom(RIGHT, INSTANCE);
+    }
+
+    assertThat(questions()).hasSize(10).allMatch(frame -> frame.port() == LINK);
+    assertThat(agent.seen).noneMatch(Effect.Send.class::isInstance);
+    assertThat(rig.bundles).isEqualTo(bundles);
+  }
+
+  @Test
+  void aSuccessorWritesNothingAndOpensAClosedLinkWithNoController() {
+    answerFrom(WRONG, INSTANCE);
+    Set<Flow> before = rig.flows();
+    agent.die();
+
+    agent = passingFrames(rig.starting());
+    agent.settle();
+
+    assertThat(rig.flows()).isEqualTo(before);
+    assertThat(agent.reports.getLast().getHello().getCabling().getLinksCount()).isOne();
+
+    answerFrom(RIGHT, INSTANCE);
+    assertOpen();
+  }
+
+  @Test
+  void aClosedLinkStaysClosedWhenItsSwitchRestartsUnderTheAgent() {
+    answerFrom(WRONG, INSTANCE);
+    rig.reboot();
+
+    agent = passingFrames(agent.reconnected());
+    agent.settle();
+
+    assertClosed();
+  }
+
+  @Test
+  void aFabricThatIsCorrectedOpensTheLinkAndANewOneClosesNoneByAnOldAnswer() {
+    answerFrom(WRONG, INSTANCE);
+    agent.ask(survey(2, WRONG));
+    assertOpen();
+
+    byte[] onItsWay = answerOf(WRONG, INSTANCE);
+    agent.ask(survey(3, RIGHT));
+    arrive(onItsWay);
+    assertOpen();
+  }
+
+  @Test
+  void anotherInstanceIsToldOfOnlyIfItAnswersAfterTheNewsOfTheBinding() {
+    byte[] beforeTheReboot = answerOf(RIGHT, INSTANCE);
+    var news = Neighbour.newBuilder().addCables(cable(RIGHT).setInstance(INSTANCE + 1));
+    agent.send(1, Order.newBuilder().setNeighbour(news).setMark(Mark.newBuilder().setPosition(9)));
+    agent.ask(survey(1, RIGHT));
+
+    arrive(beforeTheReboot);
+    assertThat(states()).isEmpty();
+
+    answerFrom(RIGHT, INSTANCE);
+    assertThat(states()).containsExactly(State.OTHER_INSTANCE);
+    assertThat(told().getLinks(0).getExpectedInstance()).isEqualTo(INSTANCE + 1);
+    assertOpen();
+  }
+
+  @Test
+  void aSwitchThatPassesNoFramesIsGivenNoEntryThatItWouldRefuse() {
+    var older = new Rig();
+    Rig.Running its = older.starting();
+    its.ask(survey(1, RIGHT));
+
+    assertThat(older.flows())
+        .noneMatch(flow -> flow.actions().contains(new Action.Output(Action.Output.CONTROLLER)));
+    assertThat(its.reports).noneMatch(Report::hasCabling);
+    assertThat(Pipeline.process(older.tables, LINK, questions().getLast().bytes()).departures())
+        .hasSize(1);
+  }
+
+  private static Rig.Running passingFrames(Rig.Running starting) {
+    starting.tell(new Event.PassesFrames(42));
+    return starting;
+  }
+
+  private static Cable.Builder cable(Port farEnd) {
+    return Cable.newBuilder().setPort(LINK).setFarEnd(farEnd.address()).setInstance(INSTANCE);
+  }
+
+  private static Order.Builder survey(long revision, Port farEnd) {
+    Order.Builder order = Examples.survey(1, Rig.CAPACITY);
+    order.getSurveyBuilder().setRevision(revision).addCables(cable(farEnd));
+    return order;
+  }
+
+  private void pass(int checks) {
+    for (int i = 0; i < checks; i++) {
+      agent.tell(new Event.Checked(true));
+      agent.settle();
+    }
+  }
+
+  private List<PortFrame> questions() {
+    return agent.seen.stream()
+        .filter(Effect.SendFrames.class::isInstance)
+        .flatMap(effect -> ((Effect.SendFrames) effect).frames().stream())
+        .toList();
+  }
+
+  /** To the last question. */
+  private byte[] answerOf(Port farEnd, long instance) {
+    var far = new FlowTables(1);
+    far.apply(List.of(FlowMod.add(LinkEntries.answering(farEnd, instance, 1))));
+    byte[] question = questions().getLast().bytes();
+    return Pipeline.process(far, farEnd.number(), question).departures().getFirst().frame();
+  }
+
+  private void answerFrom(Port farEnd, long instance) {
+    arrive(answerOf(farEnd, instance));
+  }
+
+  private void arrive(byte[] frame) {
+    assertThat(departures(LINK, frame)).containsExactly(Action.Output.CONTROLLER);
+    agent.tell(new Event.FrameArrived(new PortFrame(LINK, frame)));
+    agent.settle();
+  }
+
+  private List<Integer> departures(int inPort, byte[] frame) {
+    return Pipeline.process(rig.tables, inPort, frame).departures().stream()
+        .map(Departure::port)
+        .toList();
+  }
+
+  private void assertOpen() {
+    assertThat(departures(1, Examples.frame(20, 1))).containsExactly(LINK);
+    assertThat(departures(LINK, Examples.tagged(1, 2))).containsExactly(1);
+  }
+
+  private void assertClosed() {
+    assertThat(departures(1, Examples.frame(20, 1))).isEmpty();
+    assertThat(departures(LINK, Examples.tagged(1, 2))).isEmpty();
+    assertThat(departures(1, Examples.frame(20, 2))).containsExactly(1);
+  }
+
+  private Cabling told() {
+    return agent.reports.stream().filter(Report::hasCabling).toList().getLast().getCabling();
+  }
+
+  private List<State> states() {
+    return told().getLinksList().stream().map(LinkFinding::getState).toList();
+  }
+}

@@ -1,0 +1,217 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Event;
+import dev.hitless.knownbug.KnownBug;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.agent.Cable;
+import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.agent.LinkFinding;
+import dev.hitless.wire.agent.LinkFinding.State;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Stage;
+import dev.hitless.wire.peer.Standing;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Port 49 of west and of east go to ports 1 and 2 of the core. */
+class WrongLinkTest extends ThreeSwitches {
+  private static final Port TO_WEST = new Port(CORE, 1);
+  private static final Port TO_EAST = new Port(CORE, 2);
+  private static final Rule UP =
+      new Rule(5, Match.ALL, new Action.Output(49, Action.Output.NO_VLAN, Action.Output.KEEP_DSCP));
+
+  private int denies = 10;
+
+  @BeforeEach
+  void cable() {
+    putFabric(TO_WEST, TO_EAST);
+    List.of(WEST, CORE, EAST).forEach(id -> say(id, answered()));
+  }
+
+  @Test
+  void nothingIsInForceOverAWrongLinkUntilItIsMended() {
+    commit(new Change.Builder().put(WEST, UP), Stage.COLLECTED);
+    say(CORE, answered().addLinks(wrong(1, new Port(EAST, 49))));
+
+    Standing held = deny(EAST).getCommitted();
+
+    assertThat(held.getStage()).isEqualTo(Stage.COMMITTED);
+    assertThat(held.getPendingSwitchesList()).containsExactly("west");
+    assertThat(alarms()).singleElement().asString().contains("core:1", "east:49", "west:49");
+
+    say(CORE, answered());
+    assertSettles();
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void aTenantCanCommitOnAndOnOverAWrongLinkAndIsInForceOnceItHasLeftIt() {
+    commit(new Change.Builder().put(WEST, UP), Stage.COLLECTED);
+    say(CORE, answered().addLinks(wrong(1, new Port(EAST, 49))));
+    for (int i = 0; i < 40; i++) {
+      assertThat(
+              commit(new Change.Builder().put(EAST, rule(++denies)), Stage.COMMITTED)
+                  .hasCommitted())
+          .isTrue();
+    }
+
+    Answer moved = commit(new Change.Builder().put(WEST, rule(5)), Stage.IN_FORCE);
+
+    assertThat(moved.getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
+  }
+
+  @Test
+  void aSwitchThatNoLinkPlacesIsNotWrittenToUntilTheFabricIsCorrected() {
+    say(WEST, Cabling.newBuilder().addLinks(wrong(49, TO_EAST)));
+
+    assertRefused(deny(WEST));
+    assertThat(bench.agent(WEST).writes).isEmpty();
+
+    putFabric(TO_EAST, TO_WEST);
+    assertThat(deny(WEST).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
+  }
+
+  @Test
+  void aSilentLinkHoldsNothingUpAndIsAnAlarmOnceBothEndsTellOfIt() {
+    say(WEST, Cabling.newBuilder().addLinks(silent(49)));
+    assertThat(alarms()).isEmpty();
+    say(CORE, answered().addLinks(silent(1)));
+
+    Answer answer = commit(new Change.Builder().put(WEST, UP), Stage.COLLECTED);
+
+    assertThat(answer.getCommitted().getStage()).isEqualTo(Stage.COLLECTED);
+    assertThat(alarms()).singleElement().asString().contains("west:49", "core:1");
+  }
+
+  @Test
+  void aBlankCloneConfirmsNothingBeforeItsNeighbourHasFoundItOutNorAfterwards() {
+    comeBlank(WEST);
+    assertThat(bench.agent(CORE).neighbours).extracting(Cable::getInstance).containsOnly(2L);
+    CallId waiting = submit(call(new Change.Builder().put(WEST, rule(2)), Stage.IN_FORCE));
+    bench.run(1_000);
+
+    say(CORE, answered().addLinks(otherInstance(1, 2)));
+    say(WEST, Cabling.newBuilder().setWasBlank(true));
+
+    assertRefused(bench.await(waiting));
+    assertThat(deny(EAST).getCommitted().getPendingSwitchesList()).containsExactly("west");
+    assertThat(alarms()).singleElement().asString().contains("core:1", "west:49", "clone");
+  }
+
+  @Test
+  void theWitnessOfACloneMayRestart() {
+    comeBlank(WEST);
+    say(CORE, answered().addLinks(otherInstance(1, 2)));
+    say(WEST, Cabling.newBuilder().setWasBlank(true));
+
+    bench.disconnect(CORE);
+    Report.Builder hello = bench.agent(CORE).hello().toBuilder();
+    hello.getHelloBuilder().getCablingBuilder().setEarly(true);
+    bench.connect(CORE, hello.build());
+
+    assertRefused(deny(WEST));
+  }
+
+  @Test
+  void aRebootedSwitchIsRefilledAtOnceAndCountsAsSoonAsALinkAnswers() {
+    comeBlank(WEST);
+    bench.runUntil(() -> !bench.agent(WEST).slices.isEmpty());
+    say(CORE, answered().addLinks(otherInstance(1, 1)));
+
+    say(WEST, answered().setWasBlank(true).setEarly(true));
+
+    assertThat(deny(WEST).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void oneAgentCannotPutANeighbourOutOfReachThatAnotherLinkPlaces() {
+    say(WEST, answered().addLinks(otherInstance(49, 1)));
+
+    assertThat(deny(CORE).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
+  }
+
+  @Test
+  void aBlankCloneConfirmsNothingWhileAllItsNeighboursAgentsAreDown() {
+    bench.disconnect(CORE);
+    comeBlank(WEST);
+    say(WEST, Cabling.newBuilder().setWasBlank(true));
+
+    Stage stage = deny(WEST).getCommitted().getStage();
+
+    KnownBug.shows("K5", "IN_FORCE", () -> assertThat(stage).isNotEqualTo(Stage.IN_FORCE));
+  }
+
+  private void putFabric(Port ofWest, Port ofEast) {
+    Fabric.Builder fabric = new Fabric.Builder();
+    List.of(WEST, CORE, EAST).forEach(id -> fabric.add(id, 100, false));
+    fabric.link(new Port(WEST, 49), ofWest, false).link(new Port(EAST, 49), ofEast, false);
+    var put = PutFabric.newBuilder().setFabric(FabricSpecs.write(fabric.build()));
+    assertThat(bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put))).hasDone())
+        .isTrue();
+    bench.runUntil(() -> bench.ledger().unready().isEmpty());
+  }
+
+  /** As instance 2. */
+  private void comeBlank(SwitchId id) {
+    bench.disconnect(id);
+    bench.agent(id).slices.clear();
+    bench.agent(id).claim.setInstance(2);
+    bench.connect(id);
+    bench.runUntil(() -> bench.controllers.values().stream().allMatch(each -> each.reaches(id)));
+    say(id, Cabling.newBuilder().setWasBlank(true).setEarly(true));
+  }
+
+  private void say(SwitchId id, Cabling.Builder cabling) {
+    Report report = Report.newBuilder().setCabling(cabling).build();
+    bench.tellAll(new Event.AgentSaid(bench.streamsOf(id).getLast(), report));
+    bench.run(2);
+  }
+
+  private static Cabling.Builder answered() {
+    return Cabling.newBuilder().setAnswered(true);
+  }
+
+  private static LinkFinding.Builder wrong(int port, Port farEnd) {
+    return LinkFinding.newBuilder().setPort(port).setState(State.WRONG).setFarEnd(farEnd.address());
+  }
+
+  private static LinkFinding.Builder silent(int port) {
+    return LinkFinding.newBuilder().setPort(port).setState(State.SILENT);
+  }
+
+  private static LinkFinding.Builder otherInstance(int port, long expected) {
+    return LinkFinding.newBuilder()
+        .setPort(port)
+        .setState(State.OTHER_INSTANCE)
+        .setExpectedInstance(expected);
+  }
+
+  private Answer deny(SwitchId on) {
+    return commit(new Change.Builder().put(on, rule(++denies)), Stage.IN_FORCE);
+  }
+
+  private static void assertRefused(Answer answer) {
+    assertThat(answer.getRefused().getReason()).isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
+    assertThat(answer.getRefused().getMessage()).contains("not cabled as the fabric says");
+  }
+
+  private List<String> alarms() {
+    return bench.controllers.firstEntry().getValue().linkAlarms();
+  }
+}
