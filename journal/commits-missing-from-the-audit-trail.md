@@ -33,3 +33,6 @@ An administrator's entry goes the same way after 2 s, but that call is always an
 The call is used at level 4 too, since the release before merely declines it. Beside only such controllers, commits wait for the own disk.
 
 **Left.** Refusals don't wait, and a call that dies with its controller has no entry. `aRefusalsEntryIsSafeBeforeItsAnswer` is expected to fail.
+
+**A second reader of that fix** made one controller's file a pipe that hangs, paused a second controller halfway, and then killed all three. All 30 commits succeeded, and were in the trail.
+With all three files hanging, [the answer came too late](audit-outlasted-the-deadline.md).

@@ -17,3 +17,5 @@ A tester read that a controller which merely had never been given the file cance
 `cluster status` leaves out those that the reader may not see. `AlarmPrivacyTest` fails without that. The review's script reads no rule of the other tenant. It costs nothing.
 
 **A second reader** replaced the token while two of three controllers were paused for 14 s. Its twelve waiting commits were cancelled, while the new token's commit and an automatic rollback went through. An operator's token found no other tenant's name in any read or refusal that was tried. That was before the change to what a starting controller cancels.
+
+**A third reader** restarted a real controller that alone lacked the file three times, and then all three together, each time with six more of that token's commits waiting. None of those was cancelled.

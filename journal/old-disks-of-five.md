@@ -23,3 +23,6 @@ A newer voter that is running does call the founders, but they may be through th
 A cold start beside two dead listeners can now only be forced. A lone voter still starts without one listener that its list leaves out.
 
 **A third reader** grew a cluster of real processes to five, and started the founders from their earlier disks. They waited and said why, and had the last commit once the other two were back.
+
+**A fourth reader** killed two listeners and took them out of every list. The leader restarted unaided, and a cold start waited and said why. It passed without force once one of them answered from an empty disk.
+With one dead listener and one empty disk it passed by itself.

@@ -22,3 +22,6 @@ A note in the ledger alone was turned down: a backup with the note would hide a 
 **Tests.** `AgentsHearOfRevocationsTest.aControllerThatStartsLaterInTheHoldTellsAgentsWhatWasReinstated` and `StolenControllerTest.aHeldLedgerIsNotToldOfWhatItHasReinstatedUnlessThatWasRevokedAgain` fail without it.
 
 **Cost.** Three new fields, and up to 70 kB in the ledger. An agent that was away from before a reinstatement until after a second revocation is no witness of the second.
+
+**A second reader** restored a backup that noted a reinstatement, and the agents brought back the second revocation that it lacked. Two certificates that were reinstated during that hold stayed so,
+through a restart of all controllers and the confirmation.

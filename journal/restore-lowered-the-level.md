@@ -17,3 +17,7 @@ That doesn't wait for absent agents then, since they were checked the first time
 **What it cost.** One more command in such a restore. If no switch that is heard has a sealed mark, nothing shows the lost level.
 
 A restored hold also said that it was on since 1970. All founders must make the same record, so it has no time, and now gives none.
+
+**A second reader** restored a backup made by `9aeba45` after the upgrade, the raise and the replacement of a controller, with one agent dead. The confirmation was refused and revoked no token, the raise went through,
+and then the policies and a lost revocation came back. `9aeba45` could restore that backup too, though only with `--without-unreachable`.
+By reading, only the confirmation checks the level: releasing each switch after a start from old disks doesn't.

@@ -12,3 +12,6 @@ That was refused, since the backup's tenant used it, and no tenant can be moved 
 **The test.** `RestoredLinksTest.aLinkThatIsGoneCanBeRemovedThoughTheRestoredTenantsUseIt` fails without it.
 
 **The cost.** It needs format level 5. A link that is removed by mistake can be entered again only once no rule sends to its ports. An automatic rollback that needs that link is given up, with its alarm.
+
+**A second reader** removed such a link, confirmed, gave the port to another tenant again, and restarted the controllers and that switch's agent. No probe came out there, and each tenant could be changed, moved or emptied.
+Two rollbacks to that link were given up with an alarm, one of them of a commit made after the restore. By reading, no edit during such a hold is refused for a rollback's sake, be it of a link or of a switch.

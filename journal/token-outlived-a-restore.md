@@ -15,3 +15,5 @@ A call that makes a token is also refused if its own token is gone when its reco
 
 **What it cost.** A token that the first admin makes during the confirmation is revoked too. The answer lists only those that were there when it began.
 Tokens are kept by name, so look at who made one, and when, before you keep it.
+
+**A second reader** had a token resume, make another and hold again during a confirmation, three times on real processes. All its calls succeeded, and no token was left afterwards. That was at level 5 only.

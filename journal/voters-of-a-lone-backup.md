@@ -14,3 +14,6 @@ Before, it waited at its gate while the `add` failed. By reading, as a listener 
 **The tests.** Four cases of `LostHistoryTest`, from `theListOfALoneBackupIsNotTakenForTheVoters` on. Each failed without the fix.
 
 **What it cost.** Only refusals. No format changes.
+
+**A second reader** filled a real controller from a backup and started it with `--join`. It exited, and said why. Emptied, it was added to the restored cluster, and restarted.
+Honest restores passed the gate, one of them with other members than the backup's. The lone backup's list was not tried with real processes.

@@ -7,6 +7,7 @@ import dev.hitless.wire.peer.AuditCopy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,6 +50,9 @@ public final class AuditLog implements AutoCloseable {
   public static final long SLOW_DISK_MS = 1_000;
 
   private static final long ANY_DISK_TIMEOUT_MS = 5_000;
+
+  /** Enough to pass over one silent colleague, and less than an answer may be late. */
+  private static final long PAST_DEADLINE_MS = 1_500;
 
   private record Waiting(AuditEntry entry, CompletableFuture<Boolean> written) {}
 
@@ -107,7 +111,7 @@ public final class AuditLog implements AutoCloseable {
   }
 
   /** A change of a tenant that was made. False if no disk has taken the entry in time. */
-  public boolean made(AuditEntry.Builder entry) {
+  public boolean made(AuditEntry.Builder entry, Duration untilDeadline) {
     var copy = AuditCopy.newBuilder().setEntry(stamped(entry)).build();
     CompletableFuture<Boolean> own = writeSoon(copy);
     if (System.nanoTime() - slowUntilNanos >= 0) {
@@ -116,7 +120,8 @@ public final class AuditLog implements AutoCloseable {
       }
       slowUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(SLOW_DISK_MS);
     }
-    return await(hereOrElsewhere(own, copy), ANY_DISK_TIMEOUT_MS);
+    long patienceMs = Math.min(ANY_DISK_TIMEOUT_MS, untilDeadline.toMillis() + PAST_DEADLINE_MS);
+    return await(hereOrElsewhere(own, copy), patienceMs);
   }
 
   /** Another controller's entry. False if it is not on the disk in time. */

@@ -186,7 +186,7 @@ public final class Gateway {
       audit.attempted(entry);
     } else if (answer instanceof Problem) {
       audit.changed(entry);
-    } else if (!audit.made(entry)) {
+    } else if (!audit.made(entry, Arrival.leftOf(timeoutOf(request)))) {
       return ProblemException.askElsewhere("no controller's disk has taken its audit entry")
           .problem();
     }

@@ -12,8 +12,10 @@ import dev.hitless.wire.peer.AuditCopy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -134,6 +136,25 @@ class AuditTrailTest {
       assertThat(lone.api(0).commit("shop", commit).ok().get("version").asInt()).isOne();
       assertThat(Files.readString(file)).contains("unwritten");
     }
+  }
+
+  /** Only a disk that is too late for the commit's deadline would take the entry. */
+  @Test
+  void aCommitWaitsForNoDiskLongAfterItsDeadline(@TempDir Path folder) throws Exception {
+    try (var log = new AuditLog(folder, "c1")) {
+      log.copyTo(_ -> keepsItAfterFourSeconds());
+      synchronized (log) {
+        assertThat(log.made(AuditEntry.newBuilder().setSubject("hung"), Duration.ZERO)).isFalse();
+      }
+    }
+  }
+
+  /** In steps, so that a pause of the whole process counts as one. */
+  private static boolean keepsItAfterFourSeconds() {
+    for (int step = 0; step < 40; step++) {
+      new CompletableFuture<>().completeOnTimeout(step, 100, TimeUnit.MILLISECONDS).join();
+    }
+    return true;
   }
 
   @Test
