@@ -16,3 +16,6 @@ So is a valid one, once the rollback has made way in vain. Each open window lets
 
 **What is left.** While a switch of the attempt is silent, it still makes way for each commit that looks valid and doesn't need that switch, even if that commit then times out.
 Otherwise a dead switch would stop commits that don't change it.
+
+**A second reader** ran the tester's script of a patient commit among hasty ones. All four committed, in 3.5 to 4.1 s, though most of the hasty ones failed meanwhile.
+Reading the rollback's paths led to [one that was given up](declined-rollback-given-up.md). The bounds were only read.

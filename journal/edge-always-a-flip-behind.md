@@ -15,3 +15,6 @@ from an earlier life, and takes writes. From then on it is an edge that lags, li
 
 **The cost.** One digest is looked up for each tenant's record and each such switch. If several tenants of one shard each commit many times within a round trip, a survey can
 show a mixture that the ledger never had, and the switch waits for a later one.
+
+**A second reader** ran that script with all four busy tenants in one shard, and the switch was trusted after 0.3 s, twice. An evicted edge 100 ms away was no longer evicted 15 s after its return, three times of three, and no probe was lost.
+Reading found no way for an aborted wave to be trusted, since the ledger still admits no leftover that is cut off.

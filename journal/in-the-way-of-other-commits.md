@@ -38,3 +38,5 @@ The refusal itself stays, as a known bug. An empty row for every first prepare w
 Evicting that one ends it (`StalledSwitchTest`), and the refusal now says so.
 
 The design names three reasons to distrust a link, and an eviction is a fourth. Silence alone still closes none. But an eviction that is meant only to give up pins closes them too, unasked, if the switch is in any tenant's way.
+
+**A second reader** of the third case only read it, and found no way for packets to reach the failed rules: the links stay closed while the switch is a leftover.

@@ -63,3 +63,5 @@ a tenant that doesn't change it. If they don't, the pause has lost a packet. The
 
 **The slow link.** Every order is answered at once whether or not a packet waits in a link, so no rule of the controllers can tell the two apart, and a link can be slower than any period. This is no proof for agents that send frames across
 each link, behind the tenants' packets. That needs packet-out and packet-in in both kinds of switch, and links that keep the order, and was not tried.
+
+**A second reader** of the short pause read the change, and found no way for a version to go earlier than before. A round now takes two round trips to a distant spine, so its versions are collected later. No short pause was aimed at on real processes.

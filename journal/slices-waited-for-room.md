@@ -20,3 +20,5 @@ But while each tenant had a commit with a long `timeoutMs` open on that switch, 
 **A hole, found by a tester.** A slice was removed only while its tenant had no wave open. With a commit of each under way, a deny that was `COLLECTED` stayed open until their
 deadlines, and both were then refused. Now a wave makes way for a switch that declines it and is known to lack the committed slice. `theirRepairDoesNotWaitForCommitsThatAreUnderWay`
 fails without that. On Open vSwitch the tester's script saw the repair after 2.4 s, and every commit went through. Such a commit is begun twice.
+
+**A third reader** found that an automatic rollback makes way too, and [was then given up](declined-rollback-given-up.md) if the switch stayed full for 10 s. That is mended.

@@ -19,3 +19,9 @@
 
 **What is left.** An owner that dies within 100 ms and one append of finding the switch wrong takes that with it. This matters only if the switch falls silent just then too.
 A tenant with hosts on the evicted switch stays `COMMITTED`, as beside any evicted edge, since they can still reach each other.
+
+**A second reader** deleted a spine's rule on real processes, and froze its agent just after the report. Its tenants stayed `COMMITTED` through a restart of all controllers, the alarm came, an eviction closed the links,
+and they opened 0.4 s after the agent woke. At level 4, beside `9aeba45`, the restart still forgets the switch, and the eviction closes nothing.
+
+**A sign that was out of date**, found by that reader. A controller kept a drift's sign for others' shards that had a write on its way during its survey, until its next survey, up to a minute later. If it took such a shard over while the switch was silent,
+it held a healthy switch to be wrong. It now surveys such a switch every second, until each of those shards has matched once. `aWriteOnItsWayDuringTheSurveyLeavesTheNextOwnerNoDoubt` fails without that. Two tries on real processes didn't show it.

@@ -25,6 +25,8 @@ public final class DoubtKeeper {
   /** So that an agent that keeps reporting drift can't fill the log. */
   private static final long EVERY_MS = 100;
 
+  private static final long RESURVEY_MS = 1_000;
+
   private static final long ALARM_IF_SILENT_MS = 5_000;
 
   /** Longer than it takes to fill a switch again. */
@@ -35,6 +37,7 @@ public final class DoubtKeeper {
   private final Set<SwitchId> alarmed = new HashSet<>();
   private boolean proposing;
   private long nextMs;
+  private long nextSurveyMs;
 
   public DoubtKeeper(Surroundings around) {
     this.around = around;
@@ -55,6 +58,12 @@ public final class DoubtKeeper {
     firm.keySet().forEach(this::alarmIfLasting);
     if (!proposing && isRecording()) {
       recordChanges(firm);
+    }
+    if (around.nowMs() >= nextSurveyMs) {
+      // Or this controller would bring a sign that is long out of date to a shard that it takes
+      // over.
+      nextSurveyMs = around.nowMs() + RESURVEY_MS;
+      around.switches().doubts().firmElsewhere().forEach(around.switches()::surveyAgain);
     }
   }
 

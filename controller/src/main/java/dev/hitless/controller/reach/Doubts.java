@@ -140,14 +140,27 @@ public final class Doubts {
     var firm = new TreeMap<SwitchId, SortedSet<Integer>>();
     bySwitch.forEach(
         (id, doubt) -> {
-          var shards = new TreeSet<>(doubt.drifted);
-          doubt.wrong.forEach(tenant -> shards.add(tenant.shard(shardCount())));
+          SortedSet<Integer> shards = firmShards(doubt);
           shards.removeIf(shard -> !replica.owns(shard));
           if (!shards.isEmpty() && replica.ledger().fabric().find(id).isPresent()) {
             firm.put(id, shards);
           }
         });
     return firm;
+  }
+
+  /** The switches with firm signs in others' shards, whose repair only a survey shows here. */
+  List<SwitchId> firmElsewhere() {
+    return bySwitch.entrySet().stream()
+        .filter(each -> !firmShards(each.getValue()).stream().allMatch(replica::owns))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private SortedSet<Integer> firmShards(Doubt doubt) {
+    var shards = new TreeSet<>(doubt.drifted);
+    doubt.wrong.forEach(tenant -> shards.add(tenant.shard(shardCount())));
+    return shards;
   }
 
   /** A silent switch is waited for only on firm evidence, and only if packets may need it. */

@@ -267,7 +267,7 @@ final class Backlog {
     if (!refused.add(requestId)) {
       return;
     }
-    Refusal refusal = isForWantOfMajority(found) ? NO_MAJORITY : found;
+    Refusal refusal = isForWantOfMajority(found) ? NO_MAJORITY : asMetBy(requestId, tenant, found);
     String stays =
         tenant.version().equals(Version.NONE)
             ? ". Nothing has changed."
@@ -290,6 +290,23 @@ final class Backlog {
             .setAccount(account)
             .setRefusal(refusal.toBuilder().setMessage(why + stays)));
     around.out().count(Counters.Name.COMMITS_REFUSED);
+  }
+
+  /**
+   * A rollback is as patient with a switch that says that it is full as with the ledger's count.
+   */
+  private Refusal asMetBy(String requestId, Tenant tenant, Refusal found) {
+    return tenant
+        .rollback()
+        .filter(rollback -> rollback.isAttemptedBy(requestId))
+        .filter(_ -> found.getReason() == Refusal.Reason.TABLE_FULL)
+        .map(
+            rollback ->
+                rollback.waitingOut(
+                    Obstacle.lasting(found.getReason(), found.getMessage()),
+                    around.ledger().ageMs()))
+        .map(Obstacle::refusal)
+        .orElse(found);
   }
 
   /** Without the ledger no switch counts as reachable, and no change gets its turn. */

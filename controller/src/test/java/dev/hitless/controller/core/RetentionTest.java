@@ -46,6 +46,8 @@ class RetentionTest {
     assertThat(second.getRefused().getReason()).isEqualTo(Refusal.Reason.QUOTA);
     assertThat(commit("first").hasCommitted()).isTrue();
     assertThat(ask(nothing(new TenantId("bolt"), "first")).hasCommitted()).isTrue();
+    assertThat(ask(nothing(new TenantId("bolt"), "second")).getRefused().getReason())
+        .isEqualTo(Refusal.Reason.QUOTA);
     bench.runUntil(() -> bench.rollbacks.size() == 1);
     bench.run(20_000);
     assertThat(commit("third").hasCommitted()).isTrue();

@@ -131,6 +131,36 @@ class RollbackTest extends Unconfirmed {
     assertThat(acme().committed().sliceOn(CORE).ruleCount()).isEqualTo(11);
   }
 
+  @Test
+  void aRollbackWaitsForARebootedSwitchThatIsFullForAWhile() {
+    dropRulesUnconfirmed();
+    FakeAgent core = bench.agent(CORE);
+    bench.disconnect(CORE);
+    core.slices.clear();
+    core.fits = _ -> false;
+    bench.connect(CORE);
+    bench.run(40_000);
+    core.fits = _ -> true;
+
+    assertSettles();
+    assertThat(acme().committed().sliceOn(CORE).ruleCount()).isEqualTo(11);
+  }
+
+  @Test
+  void aRollbackThatMadeWayStillWaitsForASwitchThatIsFullForAWhile() {
+    dropRulesUnconfirmed();
+    bench.agent(CORE).fits = _ -> false;
+    bench.runUntil(() -> acme().open().isPresent());
+    bench.pause(WEST, 10_000);
+    assertThat(commit(new Change.Builder().put(WEST, rule(20)), Stage.COMMITTED).hasRefused())
+        .isTrue();
+    bench.run(40_000);
+    bench.agent(CORE).fits = _ -> true;
+
+    assertSettles();
+    assertThat(acme().committed().sliceOn(CORE).ruleCount()).isEqualTo(11);
+  }
+
   private void loseCoreDuringARollback() {
     dropRulesUnconfirmed();
     bench.pause(CORE, 8_000);

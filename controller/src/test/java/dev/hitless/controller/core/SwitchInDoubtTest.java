@@ -95,6 +95,19 @@ class SwitchInDoubtTest extends ThreeSwitches {
   }
 
   @Test
+  void aWriteOnItsWayDuringTheSurveyLeavesTheNextOwnerNoDoubt() {
+    bench.slowDown(CORE, 300);
+    reportDrift();
+    commit(new Change.Builder().put(CORE, rule(2)), Stage.COLLECTED);
+    bench.run(3_000);
+    bench.disconnect(CORE);
+    bench.kill(owner());
+    bench.run(2_000);
+
+    assertThat(changeWest().getStage()).isEqualTo(Stage.IN_FORCE);
+  }
+
+  @Test
   void aSilentSwitchThatWasFoundWrongIsStillPendingAfterAHandover() {
     loseCoreAfterItWasFoundWrong();
     Call.Builder request = call(new Change.Builder().put(WEST, rule(2)), Stage.IN_FORCE);
