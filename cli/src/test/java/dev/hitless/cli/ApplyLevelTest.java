@@ -1,0 +1,116 @@
+package dev.hitless.cli;
+
+import static dev.hitless.cli.Finished.inProcess;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.api.ClusterStatus;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitState;
+import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.FabricDescription;
+import dev.hitless.wire.api.GetClusterRequest;
+import dev.hitless.wire.api.GetFabricRequest;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.PingRequest;
+import dev.hitless.wire.api.Pong;
+import dev.hitless.wire.api.SwitchSpec;
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Pings are answered as by a controller that is starting, and all else as by one that serves. */
+class ApplyLevelTest {
+  private static final String NETWORK =
+      """
+      tenant: shop
+      endpoints:
+        web: {switch: s1, port: 1, vlan: 10, address: 10.0.1.5}
+        db: {switch: s1, port: 2, vlan: 10, address: 10.0.2.7}
+      rules:
+        - allow: {from: web, to: db, protocol: tcp, ports: 443, replies: true}
+      """;
+
+  @TempDir private Path scratch;
+
+  @Test
+  void repliesOpenNoConnectionThoughAControllerDoesNotKnowTheLevelYet() throws IOException {
+    var cluster = new Controllers(FormatLevel.SECOND_RELEASE);
+
+    Finished apply = applyAt(cluster);
+
+    assertThat(cluster.seesOpenings).as("a rule matches what opens a connection").isTrue();
+    assertThat(apply.err()).doesNotContain("format level");
+  }
+
+  @Test
+  void belowThatLevelTheFileIsAppliedWithAWarning() throws IOException {
+    var cluster = new Controllers(FormatLevel.FIRST_RELEASE);
+
+    Finished apply = applyAt(cluster);
+
+    assertThat(cluster.seesOpenings).isFalse();
+    assertThat(apply.err()).contains("below format level 5");
+  }
+
+  private Finished applyAt(Controllers cluster) throws IOException {
+    Path file = Files.writeString(scratch.resolve("net.yaml"), NETWORK);
+    Server server =
+        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+            .addService(cluster)
+            .build()
+            .start();
+    try {
+      String address = "http://127.0.0.1:" + server.getPort();
+      Finished apply = inProcess("apply", "-f", file.toString(), "--controller", address);
+      apply.succeeded();
+      return apply;
+    } finally {
+      server.shutdownNow();
+    }
+  }
+
+  private static final class Controllers extends OperatorGrpc.OperatorImplBase {
+    private final int level;
+    volatile boolean seesOpenings;
+
+    Controllers(int level) {
+      this.level = level;
+    }
+
+    @Override
+    public void ping(PingRequest request, StreamObserver<Pong> answer) {
+      reply(answer, Pong.getDefaultInstance());
+    }
+
+    @Override
+    public void getCluster(GetClusterRequest request, StreamObserver<ClusterStatus> answer) {
+      reply(answer, ClusterStatus.newBuilder().setLevel(level).build());
+    }
+
+    @Override
+    public void getFabric(GetFabricRequest request, StreamObserver<FabricDescription> answer) {
+      var only = SwitchSpec.newBuilder().setId("s1").setCapacity(100);
+      reply(answer, FabricDescription.newBuilder().addSwitches(only).build());
+    }
+
+    @Override
+    public void commit(CommitRequest request, StreamObserver<CommitStatus> answer) {
+      seesOpenings =
+          request.getPut().getRulesList().stream()
+              .anyMatch(rule -> rule.getMatch().getOpensConnection());
+      reply(answer, CommitStatus.newBuilder().setVersion(1).setState(CommitState.IN_FORCE).build());
+    }
+
+    private static <T> void reply(StreamObserver<T> answer, T message) {
+      answer.onNext(message);
+      answer.onCompleted();
+    }
+  }
+}
