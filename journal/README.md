@@ -151,6 +151,7 @@ a commit of this repository. Read the first two entries first.
 - [A miss went on to the next table (T4)](miss-went-on.md)
 - [A rollback that a switch declined was given up](declined-rollback-given-up.md)
 - [A reply could open a TCP connection (K8)](replies-opened-connections.md)
+- [`apply` took the format level from a controller that was starting](level-from-a-ping.md)
 - [A late snapshot chunk gave two leaders (L1)](late-chunk.md)
 - [A refilled founder elected itself, and a name that returned exited (L2, L9)](founder-elects-itself.md)
 - [A voter that missed a change of members refused the only candidate (L6, L7)](unlisted-candidate.md)
@@ -204,7 +205,6 @@ a commit of this repository. Read the first two entries first.
 - [A restore elected nobody if every controller still had `--join`](restore-of-joiners.md)
 - [The gate took its voters from a lone backup](voters-of-a-lone-backup.md)
 - [A restore lowered the format level, and opened closed links](restore-lowered-the-level.md)
-- [At level 5 an agent of the release before ousts the serving one (T1)](older-agent-ousts.md)
 - [At level 5 an agent of the release before ousted the serving one (T1)](older-agent-ousts.md)
 - [Two releases had one version](one-version-for-two-releases.md)
 - [A large rollback was undone because its agent was busy with it](rollback-and-a-busy-agent.md)

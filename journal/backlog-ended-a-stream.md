@@ -12,3 +12,5 @@ after 32 MiB, however short its queue was.
 **Tests.** `RelayTest.anOrderWaitsBehindAWriteThatFillsALargeSwitch` and `OutflowTest.readerThatIsAlwaysBehind...`. No real agent was sent that much.
 
 **Cost.** An agent that doesn't read can make a controller keep 96 bytes more for each rule of its capacity, which is 2 MB for 20,000, and 256 MiB in all at most.
+
+**A second reader** sent 80,000 rules to a real agent that was paused for 0.4 s in every 0.6 s, and all reached Open vSwitch. That is far below the bound, which was only read.

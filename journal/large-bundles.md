@@ -50,3 +50,5 @@ the agent killed in each lost none, and the longest delay was 49 ms, in one run.
 
 **A second reader** replaced 3,000 to 4,500 rules at a time on two bridges under traffic, while agents were killed, paused and replaced, and controllers and switches killed, also with nearly full tables and with agents of `9aeba45` in between.
 No packet met a mix or passed a deny, none was lost but while its switch restarted, and the tables came right each time. But [a write that frees an overfull table](overfull-table.md) no longer got through, which is mended.
+
+**A second reader** of `ByPriority` deleted 3,000 rules under other tenants' packets and commits. They were back within a second, and no packet was lost. The order of the steps, and a tenant's second write, were only read.

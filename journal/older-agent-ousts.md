@@ -16,3 +16,6 @@ Taking the switch back afterwards was not built. The older agent would have been
 
 **Cost.** One line and one sync for each switch, once, and a field in each claim, which the release before ignores. After a restore of a backup of level 4, an agent of the release before needs a controller for its first start.
 An agent that has not heard of level 5 yet, because no controller has reached it since, can still be replaced by an older one. It serves no commits either.
+
+**A second reader** started agents of `9aeba45` beside three serving ones at level 5, on Open vSwitch under traffic, and one with all controllers dead. None ousted anybody, and each controller raised an alarm.
+Agents of this release still took over, with the older ones waiting and with no controller, and added no second `cluster 0 to` line.

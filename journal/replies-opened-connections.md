@@ -16,3 +16,5 @@ and `OperatorIT` through the built-in switches.
 compile as before, with a warning. The priorities of a file's allows and denies have changed, so the first apply of each file rewrites those rules.
 
 **A second reader** sent 26,000 frames, whole and in fragments and with eight sets of TCP flags, through 13 random files on Open vSwitch and the built-in switch. Each arrived or was dropped as the file says. Overlapping fragments were not tried.
+
+**Another** applied a file at level 4, with no, one and all controllers of this release. It committed with the warning, and every controller refused the field itself. At level 5 that reader found [a hole](level-from-a-ping.md).

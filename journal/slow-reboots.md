@@ -36,3 +36,5 @@ In the strict `chaos` on four cores, one switch's agent took about 7 s to start 
 its agent served, while stalled controllers passed the shards round. That run's seven probes "out of order" all entered at that blank switch, and fit only an older version.
 
 **Why it stays open.** The rest is a JVM's start, which takes as long as the machine gives it. Only the agent can write to its switch, so nothing bounds that time.
+
+**A second reader** of the shorter rehearsal killed Open vSwitch and its agent together, once. With 80,000 rules to put back, on three cores, the switch forwarded again after 7.9 s. Agents that replaced a serving one still refused no commit.

@@ -9,3 +9,5 @@
 **The fix.** A network file that holds such an escape is refused. Input with the key `endpoints` is a network.
 
 **The test.** `OperatorIT.aSourceThatIsReadBackIsAppliedAsItWasOrRefused`. **The cost.** A comment can't spell out those two escapes.
+
+**A second reader** read a source back and applied it, with five kinds of line break after a comment. The two that are printed as escapes were refused, and the others kept the deny. The brace style and the odd ids were only read.
