@@ -8,6 +8,7 @@ import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.TurnAway;
@@ -30,10 +31,10 @@ final class Claimant {
   record Grounds(boolean hasFabric, SwitchBinding binding, Optional<TurnAway> refusal) {}
 
   final StreamId stream;
-  final Report report;
   final Claim claim;
   final SwitchId switchId;
   final boolean hasAnothersTables;
+  Report report;
   State state = State.WAITING;
   String lastRefusal = "";
   @Nullable Grounds judgedOn;
@@ -49,6 +50,14 @@ final class Claimant {
 
   boolean isMaster() {
     return report.hasHello();
+  }
+
+  /** Its hello may be accepted much later, or again, and must then not be out of date. */
+  void note(Cabling cabling) {
+    if (isMaster()) {
+      report =
+          report.toBuilder().setHello(report.getHello().toBuilder().setCabling(cabling)).build();
+    }
   }
 
   /** The highest format level that it understands. The first release's claims name none. */

@@ -61,6 +61,10 @@ public final class Claimants {
     } else if (Echoes.isAnswer(report)) {
       echoes.onAnswer(stream, report);
     } else {
+      Claimant claimant = byStream.get(stream);
+      if (claimant != null && report.hasCabling()) {
+        claimant.note(report.getCabling());
+      }
       around.switches().onReport(stream, report);
     }
   }

@@ -140,6 +140,20 @@ class WrongLinkTest extends ThreeSwitches {
   }
 
   @Test
+  void whatARebootedSwitchSaysOfItsLinksWhileItsHelloWaitsIsNotLost() {
+    bench.disconnect(WEST);
+    bench.agent(WEST).slices.clear();
+    bench.agent(WEST).claim.setInstance(2);
+    Report.Builder hello = bench.agent(WEST).hello().toBuilder();
+    hello.getHelloBuilder().getCablingBuilder().setWasBlank(true).setEarly(true);
+    bench.connect(WEST, hello.build());
+
+    say(WEST, answered().setWasBlank(true));
+
+    assertThat(deny(WEST).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
+  }
+
+  @Test
   void oneAgentCannotPutANeighbourOutOfReachThatAnotherLinkPlaces() {
     say(WEST, answered().addLinks(otherInstance(49, 1)));
 
