@@ -150,6 +150,8 @@ a commit of this repository. Read the first two entries first.
 - [A source that was read back lost a rule](source-read-back.md)
 - [A miss went on to the next table (T4)](miss-went-on.md)
 - [A rollback that a switch declined was given up](declined-rollback-given-up.md)
+- [A rebooted switch waited for ever for a proof that it had given](proof-lost-behind-a-hello.md)
+- [A confirmation waited behind a blocked replacement](confirmation-behind-a-replacement.md)
 - [A reply could open a TCP connection (K8)](replies-opened-connections.md)
 - [`apply` took the format level from a controller that was starting](level-from-a-ping.md)
 - [A late snapshot chunk gave two leaders (L1)](late-chunk.md)

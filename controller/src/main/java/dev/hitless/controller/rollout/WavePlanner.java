@@ -89,7 +89,9 @@ final class WavePlanner {
         }
         case Admission.Go _ when request.setback.isPresent() && begin.getStepsCount() > 0 ->
             waiting.add(request);
-        case Admission.Go go when mayOvertake(request, go, waiting) -> {
+        case Admission.Go go
+            when Admission.isConfirmation(request.call(), tenant)
+                || mayOvertake(request, go, waiting) -> {
           request.onUnblocked();
           int skipped = go.edits().result().version().value() - policy.version().value() - 1;
           Step step = stepOf(request, tenant, go.edits()).setSkipped(skipped).build();

@@ -273,6 +273,25 @@ class RollbackTest extends Unconfirmed {
   }
 
   @Test
+  void aConfirmationDoesNotWaitBehindAReplacementThatIsBlocked() {
+    commitUnconfirmed(2, 10_000);
+    bench.disconnect(EAST);
+    Change blocked = new Change.Builder().put(WEST, HOST).put(EAST, rule(9)).build(true);
+    submit(Bench.commitOf(ACME, "blocked", blocked, Stage.COMMITTED).setTimeoutMs(100_000));
+    bench.run(2_000);
+
+    Answer confirmed =
+        bench.await(
+            submit(
+                call(new Change.Builder(), Stage.COMMITTED)
+                    .setBaseVersion(2)
+                    .setTimeoutMs(60_000)));
+
+    assertThat(confirmed.hasCommitted()).as("%s", confirmed).isTrue();
+    assertThat(bench.rollbacks).isEmpty();
+  }
+
+  @Test
   void aRollbackTakesNoOtherCommitIntoItsWave() {
     dropRulesUnconfirmed();
     bench.holdsJobs = true;

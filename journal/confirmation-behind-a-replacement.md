@@ -1,0 +1,11 @@
+# A confirmation waited behind a blocked replacement
+
+**Found by** a tester.
+
+**How it showed.** A `replace` waited for a silent switch. `hitless confirm --timeout 60s`, sent early in a window of 10 s, waited behind it, and the rollback came first.
+
+**The cause.** A commit waits half of its time before it passes a `replace`, and so did the empty one that confirms.
+
+**The fix.** A confirmation passes at once. **The test.** `RollbackTest.aConfirmationDoesNotWaitBehindAReplacementThatIsBlocked` fails without it.
+
+**The cost.** A waiting commit that names its `baseVersion` is refused sooner.
