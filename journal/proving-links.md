@@ -30,7 +30,10 @@ those entries as leftovers. Other tools may read them so too, so the answer now 
 - **A clone whose neighbours' agents are all down** hears nothing, like the original after a reboot with its cables cut. Holding its commits for ever would hold those of such a switch too, so they wait 2.4 s at most.
 
 **Tests.** `LinkProofsTest`, `OpenVswitchCableTest`, `WrongLinkTest` and `KnownCablingBugsIT`. The last two keep a test of K5 and of K4 that is expected to fail.
-The simulation carries the questions through all its faults, so a link that is closed wrongly shows as a dropped packet. None of its faults moves a cable.
+The simulation carries the questions through all its faults, so a link that is closed wrongly shows as a dropped packet. None of its faults moves a cable, and an answer that is held up is lost there, never late.
 
 **Cost.** Two entries for each end of a link, and from each end a frame of 60 bytes and its answer every 2.4 s. That was not measured at full size. A blank switch's commits wait for one answer,
 or up to 2.4 s if none comes. A leaf whose only uplink is in the wrong port takes no commits.
+
+**A second reader** blanked switches twice in a row and at both ends of a link, deleted an identity entry, and restored an older backup, on both kinds of switch, and paused a built-in one.
+No link was closed, and no question reached a host. But one agent's reports could freeze the controllers, and a switch of the release before could be taken for a clone: [both are mended, but for one case](link-reports-and-false-clones.md).

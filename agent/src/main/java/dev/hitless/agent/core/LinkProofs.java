@@ -67,6 +67,8 @@ final class LinkProofs {
   /** Goes on from where those fixtures' author was. */
   void recall(List<Flow> fixtures) {
     expect(LinkEntries.expectedAmong(fixtures), LinkEntries.wrongAmong(fixtures));
+    // Answering as a former instance, it would pass for a clone, and might get no survey.
+    entriesAreStale |= !byPort.values().stream().map(this::answering).allMatch(fixtures::contains);
   }
 
   /** The fixtures are about to be written for this survey. */
@@ -109,9 +111,8 @@ final class LinkProofs {
   List<Flow> addTo(List<Flow> fixtures) {
     var all = new ArrayList<>(fixtures);
     all.removeIf(LinkEntries::isAt);
-    long instance = identification.claim().getInstance();
     for (LinkProof link : byPort.values()) {
-      all.add(LinkEntries.answering(new Port(id, link.port), instance, link.expected));
+      all.add(answering(link));
       if (nonces != null) {
         all.add(LinkEntries.listening(link.port));
       }
@@ -120,6 +121,11 @@ final class LinkProofs {
       }
     }
     return all;
+  }
+
+  private Flow answering(LinkProof link) {
+    long instance = identification.claim().getInstance();
+    return LinkEntries.answering(new Port(id, link.port), instance, link.expected);
   }
 
   void onCheck() {
@@ -143,7 +149,7 @@ final class LinkProofs {
     }
   }
 
-  /** Whether a link is to be closed or opened, which the caller must then do. */
+  /** Whether the links' entries are to be written anew, which the caller must then do. */
   boolean takeStale() {
     boolean stale = entriesAreStale;
     entriesAreStale = false;

@@ -4,6 +4,7 @@ import static dev.hitless.agent.Examples.LINK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
+import dev.hitless.agent.pipeline.IdentityEntry;
 import dev.hitless.agent.pipeline.LinkEntries;
 import dev.hitless.openflow.flow.Action;
 import dev.hitless.openflow.flow.Flow;
@@ -130,6 +131,23 @@ class LinkProofsTest {
     assertThat(agent.reports.getLast().getHello().getCabling().getLinksCount()).isOne();
 
     answerFrom(RIGHT, INSTANCE);
+    assertOpen();
+  }
+
+  /** No survey may come while its neighbours take it for a clone. */
+  @Test
+  void aSuccessorThatDrawsANewInstanceAnswersWithItBeforeAnySurvey() {
+    agent.die();
+    rig.writeAsAStranger(
+        rig.flows().stream().filter(IdentityEntry::isAt).map(FlowMod::deleteStrict).toList());
+    Port own = new Port(new SwitchId("leaf-1"), LINK);
+    rig.writeAsAStranger(List.of(FlowMod.add(LinkEntries.answering(own, 0, RIGHT.address()))));
+
+    agent = rig.starting();
+    agent.settle();
+
+    long instance = agent.reports.getLast().getHello().getClaim().getInstance();
+    assertThat(rig.flows()).contains(LinkEntries.answering(own, instance, RIGHT.address()));
     assertOpen();
   }
 

@@ -200,6 +200,10 @@ public final class AgentLink implements StreamObserver<BytesValue> {
       if (!isNews(report, sinceAnswer)) {
         continue;
       }
+      if (report.hasCabling() && !events.isEmpty() && events.getLast().report().hasCabling()) {
+        // Each replaces the one before.
+        events.removeLast();
+      }
       if (report.getId() < FIRST_QUESTION) {
         events.add(new Event.AgentSaid(id, RawReports.shortened(report)));
       } else {

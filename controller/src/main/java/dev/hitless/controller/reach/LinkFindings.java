@@ -56,9 +56,11 @@ public final class LinkFindings {
     var byPort = new TreeMap<Integer, LinkFinding>();
     List<LinkFinding> before = findings.getOrDefault(id, List.of());
     if (cabling.getEarly()) {
-      // A new agent has yet to learn which instances to expect.
+      // A new agent has yet to learn which instances to expect. Only the fabric bounds what stays.
+      Set<Integer> ports =
+          replica.ledger().fabric().find(id).map(spec -> spec.links().keySet()).orElse(Set.of());
       before.stream()
-          .filter(each -> each.getState() == State.OTHER_INSTANCE)
+          .filter(each -> each.getState() == State.OTHER_INSTANCE && ports.contains(each.getPort()))
           .forEach(each -> byPort.put(each.getPort(), each));
     }
     cabling.getLinksList().stream()

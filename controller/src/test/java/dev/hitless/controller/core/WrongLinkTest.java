@@ -127,6 +127,17 @@ class WrongLinkTest extends ThreeSwitches {
     assertRefused(deny(WEST));
   }
 
+  /** Else they would pile up without bound, and each report would cost more than the last. */
+  @Test
+  void anEarlyReportKeepsNoFindingOfAPortThatIsNoLink() {
+    say(CORE, answered().addLinks(otherInstance(7, 1)));
+    say(CORE, answered().setEarly(true));
+
+    putFabric(new Port(CORE, 7), TO_EAST);
+
+    assertThat(alarms()).isEmpty();
+  }
+
   @Test
   void aRebootedSwitchIsRefilledAtOnceAndCountsAsSoonAsALinkAnswers() {
     comeBlank(WEST);
@@ -158,6 +169,17 @@ class WrongLinkTest extends ThreeSwitches {
     say(WEST, answered().addLinks(otherInstance(49, 1)));
 
     assertThat(deny(CORE).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
+  }
+
+  @Test
+  void oneAgentCannotPutANeighbourOutOfReachThatCannotAsk() {
+    say(CORE, Cabling.newBuilder());
+    say(WEST, answered().addLinks(otherInstance(49, 1)));
+
+    Answer answer = deny(CORE);
+
+    KnownBug.shows(
+        "K5", "not cabled", () -> assertThat(answer.getRefused().getMessage()).isEmpty());
   }
 
   @Test

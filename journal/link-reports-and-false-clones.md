@@ -1,0 +1,20 @@
+# Link reports froze the controllers, and a true switch was taken for a clone
+
+**Found by** a tester of [the proof of links](proving-links.md), which had caused both.
+
+**How it showed.** One switch's key sent each controller 12 MiB of link reports, and no tenant could commit for the 20 s that were watched.
+And a built-in switch of `9aeba45` lost its identity entry while its agent was down. Its cables were right, but 100 s later it was still taken for a clone, and took no commits.
+
+**Cause.** An early report kept every earlier finding of another instance, for any port number, so they piled up, and each report copied them all.
+The new agent drew a new instance, but the links answered with the old one until a survey. A switch that can't ask has no link that places it, so it got no survey.
+
+**Fix.** Only findings of the fabric's links are kept, and of reports that follow each other in a message only the last is handed on.
+An agent rewrites answering entries of another instance as soon as it serves.
+
+**Tests.** `WrongLinkTest.anEarlyReportKeepsNoFindingOfAPortThatIsNoLink` and `LinkProofsTest.aSuccessorThatDrawsANewInstanceAnswersWithItBeforeAnySurvey`, which failed without it.
+The dropping of reports in a row is a precaution, and has no test. The [runs](../docs/runs.md#a-second-reading-of-the-proof-of-links) are recorded.
+
+**Cost.** None was measured. Between the binding and the takeover, the neighbours may still raise a false alarm.
+
+**What is left.** One neighbour's stolen key can have a switch that can't ask taken for a clone. To believe that neighbour less would let a real clone of such a switch through.
+`WrongLinkTest` has a test of it that is expected to fail.
