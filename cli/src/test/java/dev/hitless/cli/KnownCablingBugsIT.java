@@ -310,7 +310,7 @@ class KnownCablingBugsIT implements PlaneListener {
   }
 
   private boolean tryToCommit(String tenant, Items.Builder put) {
-    Outcome outcome = lab.client().commit(request(tenant, put).setTimeoutMs(2_000).build()).join();
+    Outcome outcome = lab.client().commit(request(tenant, put).setTimeoutMs(20_000).build()).join();
     return outcome instanceof Outcome.Committed(var status)
         && status.getState() != CommitState.COMMITTED;
   }

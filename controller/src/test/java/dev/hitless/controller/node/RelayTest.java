@@ -151,6 +151,7 @@ class RelayTest {
         .until(() -> cluster.node(1).parts.health().routes().reachable().contains(C1));
     String fabric = "{'switches': [{'id': 'spare', 'capacity': 2000000}]}";
     cluster.api(0).send("PUT", "/v1/fabric", fabric).ok();
+    cluster.api(1).get("/v1/fabric").ok(); // So the relay knows of the capacity too.
     var attach = MetadataUtils.newAttachHeadersInterceptor(RelayHeader.write(header("c2", "1")));
     Channel toRelay =
         ClientInterceptors.intercept(
