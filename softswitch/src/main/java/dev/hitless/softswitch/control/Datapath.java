@@ -1,6 +1,5 @@
 package dev.hitless.softswitch.control;
 
-import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.softswitch.table.FlowTables;
 import dev.hitless.softswitch.table.TableChange;
@@ -30,8 +29,6 @@ public record Datapath(
 
   /** Does nothing if there is no master. */
   public void handToMaster(int table, PortFrame frame) {
-    roles.connections().stream()
-        .filter(session -> roles.state(session).role() == Role.MASTER)
-        .forEach(master -> master.hand(table, frame));
+    roles.master().ifPresent(master -> master.hand(table, frame));
   }
 }

@@ -17,6 +17,7 @@ import java.util.Set;
  */
 public final class Roles<C> {
   private final Map<C, Role> roles = new HashMap<>();
+  private volatile Optional<C> master = Optional.empty();
   private boolean hasGeneration;
   private long generation = RoleState.NO_GENERATION;
 
@@ -26,6 +27,12 @@ public final class Roles<C> {
 
   public void disconnect(C connection) {
     roles.remove(connection);
+    master = master.filter(roles::containsKey);
+  }
+
+  /** The only thing that another thread may ask. */
+  Optional<C> master() {
+    return master;
   }
 
   Set<C> connections() {
@@ -55,6 +62,10 @@ public final class Roles<C> {
             .findAny();
     demoted.ifPresent(other -> roles.put(other, Role.SLAVE));
     roles.put(connection, role);
+    master =
+        role == Role.MASTER
+            ? Optional.of(connection)
+            : master.filter(other -> !other.equals(connection));
     return demoted;
   }
 
