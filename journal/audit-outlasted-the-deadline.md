@@ -13,3 +13,5 @@
 **What it cost.** A commit that has succeeded gets a 503 sooner while every disk is slow.
 
 **Left.** The same commits are now answered after 2.7 s, which is still late, and a part of U8. A shorter wait would turn successes that come at their deadline into 503s whenever one sync is slow.
+
+**A second reader** only read it. The wait can't be negative, and no success is answered without an entry on some disk.

@@ -12,3 +12,5 @@
 
 **A second reader** found, in the core, that this held only while the attempt's wave was open. An attempt that waited to begin again was still refused as `TABLE_FULL` after 10 s. Since a wave [makes way for a repair](slices-waited-for-room.md),
 that took no other commit, only a rebooted switch that was full. `Backlog` now gives that refusal the five minutes that any lack of room has. Two more cases of `RollbackTest` fail without it. Two tries on real processes never had the switch decline.
+
+**A third reader** only read that mend, and found no break.

@@ -12,3 +12,5 @@ A SYN from the server's port then reached any port of the client.
 **The test.** `ApplyLevelTest`, whose first case fails without it. In the tester's script none of six applies opens the port.
 
 **The cost.** Below level 5, one more call for each network file. It takes half a second if a controller is silent.
+
+**A second reader** only read it. A ping can name too low a level, and never too high a one, so asking again for a low one is enough.

@@ -18,3 +18,5 @@ The dropping of reports in a row has no test of its own. The [runs](../docs/runs
 
 **What is left.** One neighbour's stolen key can have a switch that can't ask taken for a clone. To believe that neighbour less would let a real clone of such a switch through.
 `WrongLinkTest` has a test of it that is expected to fail.
+
+**A second reader** repeated the flood and the lost identity entry on real processes. No other tenant's commit failed, and the older spine took a commit after 5 s. Reading found no break in either mend.

@@ -12,3 +12,5 @@ the set-up of the bridge and a restart of the agent.
 **What is left.** Whoever enables an older protocol on the bridge afterwards can do it again, and `aHostForgesNoTenantThoughAStrangerHasChangedWhatAMissDoes` is expected to fail.
 An entry that drops the rest would take one place of the capacity in five tables. Clearing the tag in table 0, and the metadata in table 4, would take none. That changes
 over 30 entries on every switch, and has not been tried.
+
+**A second reader** ran the set-up on a new bridge of Open vSwitch. A packet that is sent out and then misses in table 7, as the agent's do, still leaves, and another program's table was kept.
