@@ -9,3 +9,5 @@
 **The fix.** `Roles` keeps the master in a field that any thread may read.
 
 **The test.** `DatapathTest.aConnectionMayOpenWhileAFrameIsHandedToTheMaster` fails without it. **The cost.** None.
+
+**A second reader** opened 125,460 connections to a switch that had crashed after 7,206, and it ran on. So did the switches in both seeds that had met the crash.

@@ -14,3 +14,4 @@ An entry that drops the rest would take one place of the capacity in five tables
 over 30 entries on every switch, and has not been tried.
 
 **A second reader** ran the set-up on a new bridge of Open vSwitch. A packet that is sent out and then misses in table 7, as the agent's do, still leaves, and another program's table was kept.
+A run under load on bridges whose tables were set so passed.
