@@ -12,3 +12,5 @@
 
 **A second reader** sent 24 confirmations beside such a `replace` on real processes, early in the window and around its end. Each one that succeeded was kept, and none that is known to have been in time was lost.
 The automatic rollback still waits behind the `replace`, and had not come 3 s after its window. A late confirmation waited for the silent switch if the rollback needed that too, and then got `CONFLICT`.
+
+**What is left (T6).** The automatic rollback itself still waits half of its 10 s there. No fix has been tried, and `aRollbackDoesNotWaitBehindAReplacementThatIsBlocked` is expected to fail.

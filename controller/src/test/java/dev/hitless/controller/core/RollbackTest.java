@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Event;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
@@ -289,6 +290,19 @@ class RollbackTest extends Unconfirmed {
 
     assertThat(confirmed.hasCommitted()).as("%s", confirmed).isTrue();
     assertThat(bench.rollbacks).isEmpty();
+  }
+
+  @Test
+  void aRollbackDoesNotWaitBehindAReplacementThatIsBlocked() {
+    commitUnconfirmed(2, 3_000);
+    bench.disconnect(EAST);
+    Change blocked = new Change.Builder().put(WEST, HOST).put(EAST, rule(9)).build(true);
+    submit(Bench.commitOf(ACME, "blocked", blocked, Stage.COMMITTED).setTimeoutMs(100_000));
+    bench.run(5_000);
+
+    KnownBug.shows("T6", "on time", () -> assertThat(bench.rollbacks).as("on time").isNotEmpty());
+    bench.run(5_000);
+    assertThat(bench.rollbacks).hasSize(1);
   }
 
   @Test
