@@ -1,7 +1,6 @@
 """Shows that the judge can fail: each forgery changes one thing in a record, and must add the finding that it is named for."""
 
 import multiprocessing
-import time
 
 from . import model
 
@@ -50,11 +49,6 @@ def refuse(j, reason, message):
     c.update(status=422, body={"reason": reason, "message": message, "requestId": c["id"]}, t1=c["t0"] + c["timeout"])
 
 
-def false_alarm(j):
-    c = calls(j, "cluster", lambda c: c.get("final"))
-    c["body"].setdefault("alarms", []).append(time.strftime("%FT%TZ: spine-1 was found to hold wrong rules", time.gmtime(c["t0"])))
-
-
 FORGERIES = {
     "mix": lambda j: arrive(p := probe(j), 4, p[2][1][4] ^ 9),
     "leak": lambda j: arrive(probe(j), 3, model.mac("warm", 2)),
@@ -84,7 +78,6 @@ FORGERIES = {
     "members": lambda j: calls(j, "cluster", lambda c: c.get("final"))["body"]["controllers"].pop(),
     "certificate": lambda j: next(k for k in j.of["knock"] if k["revoked"] and not k["answered"] and k["holder"] == "c9").update(answered=["RollCall"]),
     "member-certificate": lambda j: next(k for k in j.of["knock"] if k["revoked"] and not k["answered"] and k["holder"] == "c2").update(answered=["Propose"]),
-    "alarm": false_alarm,
     "protocol-zero": lambda j: j.of["zero"][0]["arrivals"].append((j.of["zero"][0]["t0"], ("leaf-1", 1, 100, model.mac("hot", 0), 0))),
 }
 

@@ -2,13 +2,11 @@
 and holds every answer, probe and dump against that. A clock matters only where a promise names a time, and then with slack."""
 
 import bisect
-import calendar
 import collections
 import functools
 import itertools
 import json
 import re
-import time
 import traceback
 
 from . import model
@@ -286,22 +284,9 @@ class Judge:
             drained.setdefault(c["body"]["revision"], value) == value or self.find("wrong-read", c["t1"], f"one revision, two fabrics: {self.describe(c)}")
         self.rising("the epoch", [(c, c["body"]["epoch"]) for c in self.ok("cluster")])
         for c in self.ok("cluster", "switch"):
-            unasked = [alarm for alarm in c["body"].get("alarms", []) if c.get("final") and not self.is_true(alarm)]
-            if c["body"].get("hold") or c["body"].get("quarantine") or unasked:
-                self.find("alarm", c["t1"], f"{c['at']}: " + str({k: c["body"].get(k) for k in ("hold", "quarantine")} | {"alarms": unasked}))
-
-    def is_true(self, alarm):
-        """A controller keeps these after their cause has ended, with the second in which it raised them. Those of links end with theirs."""
-        wrong = re.match(r"\S+Z: (\S+) was found to hold wrong rules", alarm)
-        left = re.match(r"\S+Z: A failed commit of tenant (\S+) may have left .*? don't change (.*?) wait", alarm)
-        if not (wrong or left):
-            return bool(self.spans["clock"]) and "the clock of" in alarm
-        t = calendar.timegm(time.strptime(alarm[:19], "%Y-%m-%dT%H:%M:%S"))
-        if not all(self.during("mute frozen off boot", t, t + 1, [switch]) for switch in (wrong[1] if wrong else left[2]).split(", ")):
-            return False
-        if left:
-            return any(tenant == left[1] and self.first.get(c.get("n"), NEVER) < t + 1 for (tenant, _), c in self.refused.items())
-        return bool(max((d for d in self.whole if d["switch"] == wrong[1] and d["t0"] < t + 1), key=lambda d: d["t0"], default={}).get("lacks"))
+            unasked = [alarm for alarm in c["body"].get("alarms", []) if not (self.spans["clock"] and "the clock of" in alarm)]
+            if c["body"].get("hold") or c["body"].get("quarantine") or c.get("final") and unasked:
+                self.find("alarm", c["t1"], f"{c['at']}: " + str({k: c["body"].get(k) for k in ("hold", "quarantine", "alarms")}))
 
     @functools.cache
     def slice(self, tenant, version, switch):
