@@ -13,4 +13,7 @@
 **A second reader** sent 24 confirmations beside such a `replace` on real processes, early in the window and around its end. Each one that succeeded was kept, and none that is known to have been in time was lost.
 The automatic rollback still waits behind the `replace`, and had not come 3 s after its window. A late confirmation waited for the silent switch if the rollback needed that too, and then got `CONFLICT`.
 
-**What is left (T6).** The automatic rollback itself still waits half of its 10 s there. No fix has been tried, and `aRollbackDoesNotWaitBehindAReplacementThatIsBlocked` is expected to fail.
+**The rollback itself (T6)** waited half of its 10 s there. It replaces the whole policy, so it waited so behind any commit that was held back. Now it passes them at once.
+Such a commit then means what it did after those 5 s: a `replace` is the whole next policy, other changes apply to the old policy, and one that names its `baseVersion` is refused.
+`aRollbackDoesNotWaitBehindAReplacementThatIsBlocked` and `aBlockedCommitThatNamesTheUnconfirmedVersionIsRefusedOnceThatIsRolledBack` fail without that.
+The cost: a commit that was sent in time, and is unblocked within 5 s after the window, no longer confirms.

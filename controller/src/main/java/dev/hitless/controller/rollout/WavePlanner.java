@@ -206,10 +206,12 @@ final class WavePlanner {
 
   /**
    * A change that interferes with a waiting one keeps its place for half of its time, as its author
-   * probably meant that order; but not one that takes the tenant off the switch being waited for.
+   * probably meant that order; but not one that takes the tenant off the switch being waited for,
+   * nor an automatic rollback, whose time has come whatever has been asked for since.
    */
   private boolean mayOvertake(Request request, Admission.Go go, List<Request> waiting) {
-    return waiting.stream().noneMatch(request::interferesWith)
+    return Rollback.isReserved(request.id())
+        || waiting.stream().noneMatch(request::interferesWith)
         || waiting.stream()
             .flatMap(other -> other.waitingForSwitches.stream())
             .anyMatch(go.edits().difference().edits()::containsKey)

@@ -2,9 +2,9 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.event.Event;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
@@ -297,12 +297,28 @@ class RollbackTest extends Unconfirmed {
     commitUnconfirmed(2, 3_000);
     bench.disconnect(EAST);
     Change blocked = new Change.Builder().put(WEST, HOST).put(EAST, rule(9)).build(true);
-    submit(Bench.commitOf(ACME, "blocked", blocked, Stage.COMMITTED).setTimeoutMs(100_000));
-    bench.run(5_000);
+    CallId replacement =
+        submit(Bench.commitOf(ACME, "blocked", blocked, Stage.COMMITTED).setTimeoutMs(100_000));
+    bench.run(3_200);
 
-    KnownBug.shows("T6", "on time", () -> assertThat(bench.rollbacks).as("on time").isNotEmpty());
-    bench.run(5_000);
+    assertThat(bench.rollbacks).as("on time").isNotEmpty();
+    bench.run(6_800);
     assertThat(bench.rollbacks).hasSize(1);
+    bench.connect(EAST);
+    assertThat(bench.await(replacement).getCommitted().getVersion()).isEqualTo(4);
+    assertThat(acme().committed().switches()).containsExactlyInAnyOrder(WEST, EAST);
+  }
+
+  @Test
+  void aBlockedCommitThatNamesTheUnconfirmedVersionIsRefusedOnceThatIsRolledBack() {
+    commitUnconfirmed(2, 3_000);
+    bench.disconnect(EAST);
+    var change = new Change.Builder().put(EAST, rule(9));
+    CallId blocked = submit(call(change, Stage.COMMITTED).setBaseVersion(2).setTimeoutMs(100_000));
+    bench.run(3_200);
+
+    assertThat(bench.rollbacks).as("on time").hasSize(1);
+    assertThat(bench.await(blocked).getRefused().getReason()).isEqualTo(Refusal.Reason.CONFLICT);
   }
 
   @Test
