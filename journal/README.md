@@ -153,7 +153,7 @@ a commit of this repository. Read the first two entries first.
 - [A rollback that a switch declined was given up](declined-rollback-given-up.md)
 - [A rebooted switch waited for ever for a proof that it had given](proof-lost-behind-a-hello.md)
 - [A confirmation waited behind a blocked replacement](confirmation-behind-a-replacement.md)
-- [A busy tenant keeps a commit out of a table in which it fits (T5)](starved-of-room.md)
+- [A busy tenant kept a commit out of a table in which it fitted (T5)](starved-of-room.md)
 - [A link's answer crashed the built-in switch](answer-crashed-the-switch.md)
 - [A reply could open a TCP connection (K8)](replies-opened-connections.md)
 - [`apply` took the format level from a controller that was starting](level-from-a-ping.md)

@@ -1,11 +1,22 @@
-# A busy tenant keeps a commit out of a table in which it fits (T5)
+# A busy tenant kept a commit out of a table in which it fitted (T5)
 
 **Found by** a tester.
 
-**How it shows.** One tenant alters 100 rules five times a second. Another's 1,750 rules never get into a table of 2,000, and are refused as `TABLE_FULL` after 25 s. Nothing is lost.
+**How it showed.** One tenant altered 100 rules five times a second. Another's 1,750 rules never got into a table of 2,000, and were refused as `TABLE_FULL` after 25 s. Nothing was lost.
 
-**The cause.** A commit that is held for room reserves none, so half a second of the busy tenant's versions is always live.
+**The cause.** A commit that is held for room reserves none, so half a second of the busy tenant's versions was always live.
 
-**Not fixed, and not tried.** Every owner hears of a pressing need for room already. It could hold back, for a grace period or two, the waves that take room on that switch.
+**The fix.** A commit that has lacked room for two grace periods names those switches as *starved* in the appeal that it sends to all owners anyway. Each owner's `RoomHolds` then
+holds back the commits that put something there, the tenant's own too. An older controller ignores the new field, so its tenants can still take the room during an upgrade.
 
-**The test.** `KnownStarvedRoomBugTest` is expected to fail.
+A commit may be waiting in vain, as for a dead edge's version, and its owner can't tell. So the bounds are kept by those who wait, and not by the one who asks:
+
+- A commit is held for 2 s at most, and never past half of its time. So none is refused for a hold.
+- A hold ends after 2 s, or 0.6 s after the last appeal, and is paid for with a rest four times as long. One early end leaves credit for the next hold.
+- A starved commit is never held, so no two wait for each other. Nor is an automatic rollback, or a commit that only deletes there.
+
+**Turned down,** by reasoning: reserving the room in the ledger. A commit that waits in vain would then stop all others on the switch for its whole `timeoutMs`.
+
+**The tests.** Four of `StarvedRoomTest`'s six cases fail without the fix. The other two guard the bounds, beside a dead edge.
+
+**The cost.** Beside a starved commit, others on that switch are up to 2 s late. Tenants whose commits have under 2 s each can't wait out a collection, and can still keep the room.

@@ -77,13 +77,14 @@ final class Backlog {
       Delivery delivery,
       FairQueue.Place place,
       Budgets budgets,
+      RoomHolds holds,
       Runnable onNews) {
     this.place = place;
     this.budgets = budgets;
     this.around = around;
     this.timer = timer;
     this.onNews = onNews;
-    this.planner = new WavePlanner(around, timer, delivery, this, onNews);
+    this.planner = new WavePlanner(around, timer, delivery, this, holds, onNews);
   }
 
   int size() {

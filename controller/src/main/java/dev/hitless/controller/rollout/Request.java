@@ -6,6 +6,9 @@ import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** A change that has no outcome yet, however many calls are waiting for it. */
 final class Request {
@@ -31,6 +34,11 @@ final class Request {
 
   /** When it last asked the owners for room. */
   long appealedMs;
+
+  OptionalLong shortSinceMs = OptionalLong.empty();
+
+  /** Where it has lacked room for too long. It needs them all at once, so none is taken out. */
+  final Set<SwitchId> starvedOn = new TreeSet<>();
 
   /** What it was last found waiting for. */
   Optional<Refusal> waitingFor = Optional.empty();

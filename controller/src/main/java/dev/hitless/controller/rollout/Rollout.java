@@ -89,6 +89,7 @@ final class Rollout {
       FairQueue queue,
       Budgets budgets,
       RoomNeeds needs,
+      RoomHolds holds,
       Runnable onNews) {
     this.around = around;
     this.tenant = tenant;
@@ -97,7 +98,7 @@ final class Rollout {
     delivery = new Delivery(around, timer, tenant, onNews);
     collector = new Collector(around, timer, delivery, needs);
     place = queue.newPlace(tenant.id());
-    backlog = new Backlog(around, timer, delivery, place, budgets, onNews);
+    backlog = new Backlog(around, timer, delivery, place, budgets, holds, onNews);
     claims = new Claims(around, timer, delivery, tenant);
     waiters = new Waiters(around, timer, delivery, claims, budgets, onNews);
     cancellations = new Cancellations(around, backlog, waiters);

@@ -42,6 +42,7 @@ public final class Rollouts {
   private final Budgets budgets;
   private final DryRuns dryRuns;
   private final RoomNeeds needs;
+  private final RoomHolds holds;
   private final Map<TenantId, Rollout> active = new LinkedHashMap<>();
   private final LinkedHashSet<TenantId> stirred = new LinkedHashSet<>();
   private final Deque<Parked> parked = new ArrayDeque<>();
@@ -56,6 +57,7 @@ public final class Rollouts {
     budgets = Budgets.of(around.tuning().queuedCalls());
     dryRuns = new DryRuns(around);
     needs = new RoomNeeds(around.out());
+    holds = new RoomHolds(around);
   }
 
   /**
@@ -99,6 +101,7 @@ public final class Rollouts {
 
   public void onRoomWanted(RoomWanted wanted) {
     needs.onWanted(wanted);
+    holds.onWanted(wanted);
   }
 
   /** Whether the switch has yet to confirm a write that a commit of the tenant has called for. */
@@ -217,8 +220,8 @@ public final class Rollouts {
   }
 
   private Rollout newRollout(TenantId id) {
-    return new Rollout(
-        around, around.ledger().tenantOrUnborn(id), queue, budgets, needs, () -> stirred.add(id));
+    Tenant tenant = around.ledger().tenantOrUnborn(id);
+    return new Rollout(around, tenant, queue, budgets, needs, holds, () -> stirred.add(id));
   }
 
   public List<TenantId> tenants() {

@@ -1,14 +1,23 @@
 package dev.hitless.controller.rollout;
 
 import dev.hitless.controller.reach.Surroundings;
+import dev.hitless.ledger.state.Obstacle;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.PeerMessage;
 import dev.hitless.wire.peer.RoomWanted;
 import java.util.List;
+import java.util.OptionalLong;
 
-/** Tells every owner's {@link RoomNeeds} what one tenant's commits are short of. */
+/**
+ * Tells every owner's {@link RoomNeeds} and {@link RoomHolds} what one tenant's commits are short
+ * of.
+ */
 final class RoomAppeal {
+  /** With no other commit about, collection would have made room in half of that. */
+  private static final int STARVED_AFTER_GRACE_PERIODS = 2;
+
   private final Surroundings around;
 
   RoomAppeal(Surroundings around) {
@@ -19,7 +28,9 @@ final class RoomAppeal {
    * Called again and again while the request is held back. One that takes its tenant off a silent
    * switch mends an outage, so it doesn't wait for that switch to wake.
    */
-  void makeFor(Request request, Tenant tenant) {
+  void makeFor(Request request, Tenant tenant, Obstacle obstacle) {
+    long shortSinceMs = request.shortSinceMs.orElse(around.nowMs());
+    request.shortSinceMs = OptionalLong.of(shortSinceMs);
     if (around.nowMs() - request.appealedMs < RoomNeeds.REPEAT_MS
         || !(request.drafter().latest().orElse(null) instanceof Draft.Edits edits)) {
       return;
@@ -29,17 +40,25 @@ final class RoomAppeal {
         RoomWanted.newBuilder()
             .setTenant(tenant.id().value())
             .setPressing(around.nowMs() >= request.halfTimeMs());
+    boolean starved =
+        obstacle.refusal().getReason() != Refusal.Reason.CONFLICT
+            && around.nowMs() - shortSinceMs
+                >= STARVED_AFTER_GRACE_PERIODS * around.tuning().graceMs();
     for (SwitchId id : edits.difference().edits().keySet()) {
       if (around.ledger().fabric().find(id).isEmpty()) {
         continue;
       } else if (around.ledger().obstacleTo(tenant, edits.result(), List.of(id)).isPresent()) {
         wanted.addSwitches(id.value());
+        if (starved) {
+          request.starvedOn.add(id);
+        }
       }
       if (edits.result().sliceOn(id).isEmpty() && !around.switches().isUp(id)) {
         wanted.setPressing(true);
       }
     }
     if (wanted.getSwitchesCount() > 0) {
+      request.starvedOn.forEach(id -> wanted.addStarvedOn(id.value()));
       for (var member : around.ledger().ownership().members().keySet()) {
         around.post().send(member, PeerMessage.newBuilder().setRoomWanted(wanted));
       }

@@ -25,7 +25,7 @@ final class RoomNeeds {
   /** A commit that still waits says so again after this long. */
   static final long REPEAT_MS = 200;
 
-  private static final long LASTS_MS = 3 * REPEAT_MS;
+  static final long LASTS_MS = 3 * REPEAT_MS;
 
   private record Key(String name, boolean isTenant, boolean pressing) {}
 

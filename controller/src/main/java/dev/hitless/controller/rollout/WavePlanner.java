@@ -37,13 +37,20 @@ final class WavePlanner {
   private final Admission admission;
   private final LivenessCheck liveness;
   private final RoomAppeal appeal;
+  private final RoomHolds holds;
 
   WavePlanner(
-      Surroundings around, Timer timer, Delivery delivery, Backlog backlog, Runnable onNews) {
+      Surroundings around,
+      Timer timer,
+      Delivery delivery,
+      Backlog backlog,
+      RoomHolds holds,
+      Runnable onNews) {
     this.around = around;
     this.timer = timer;
     this.delivery = delivery;
     this.backlog = backlog;
+    this.holds = holds;
     admission = new Admission(around);
     liveness = new LivenessCheck(around, timer, onNews);
     appeal = new RoomAppeal(around);
@@ -131,8 +138,9 @@ final class WavePlanner {
   }
 
   /**
-   * A change that could begin waits out its setback. It also adds nothing to a harmless leftover
-   * that takes no write, as a second abort would put that switch in every commit's way (rule 2).
+   * A change that could begin waits out its setback, and a hold on the room that it takes. It also
+   * adds nothing to a harmless leftover that takes no write, as a second abort would put that
+   * switch in every commit's way (rule 2).
    */
   private Optional<Refusal> whyDeclined(
       Admission.Judgement judgement, Request request, Tenant tenant) {
@@ -152,6 +160,7 @@ final class WavePlanner {
             .setback
             .filter(setback -> !timer.reached(setback.untilMs()))
             .map(Request.Setback::why)
+            .or(() -> holds.whyHeld(request, edits.difference(), timer))
         : Optional.of(delivery.whyUnprepared(declining));
   }
 
@@ -187,7 +196,7 @@ final class WavePlanner {
       request.waitingForSwitches = stop.unreachable();
       waiting.add(request);
       if (stop.unreachable().isEmpty()) {
-        appeal.makeFor(request, tenant);
+        appeal.makeFor(request, tenant, obstacle);
         // Judging costs as much as the change is large, so a long wait is looked at less often.
         long waitedMs = around.nowMs() - request.arrivedMs();
         timer.reached(
