@@ -16,7 +16,7 @@ in case a paused agent shuts them late. A second bit tells them from ports that 
 **Cost.** The bridge takes no packets until the agent has read and mended it, even if the saved flows were right. If the agent dies just then, it takes
 none until the next one serves, and one of the release before never opens them: run `ovs-ofctl mod-port BRIDGE PORT receive`.
 
-**What is left.** It is a race against the restoring script, which an agent that is down or starved loses. A new agent shuts nothing, since no controller tells it
+**What that left**, until [the latch](#the-latch). It is a race against the restoring script, which an agent that is down or starved loses. A new agent shuts nothing, since no controller tells it
 when its switch is reconciled, and it must forward without one.
 
 **A second reader** found two ways to ports that stayed shut. Another bridge at the same address was shut, though no controller might ever admit it: now only the remembered
@@ -46,5 +46,21 @@ before the restart, also once a port had been added. Afterwards the restore succ
 | Table 0 has no entry for the packet, and is set to continue on a miss | Only OpenFlow 1.1 and 1.2 can set that, and a bridge is set up for 1.4 alone. The links' entries would move to table 1, which the capacity bounds |
 | The packet goes to a failover group that watches a port with BFD and no peer, which `bfd/set-forwarding` holds up | A port of the agent's own on every bridge, since `ovs-ofctl` refuses to watch the bridge's own. And groups, which neither the agent nor the built-in switch knows |
 
-So **a fix is possible, and is not built.** Either latch changes how bridges are set up and the path of every packet. An agent that finds the latch closed and remembers nothing would also have to delete all slices before it opens it,
-since it can't tell stale ones from right ones. `ovs-ctl restart` without a running agent would then be a plain restart, with no forwarding until the controllers have refilled the switch.
+Neither was built, since each changes how bridges are set up and the path of every packet.
+
+## The latch
+
+The save itself loses something. It is `ovs-ofctl`'s text, which prints `tun_erspan_idx` only beside `tun_erspan_ver=1`. So an entry that drops IPv4 with the highest ERSPAN index, and names no version, drops nothing, and comes back
+as one that drops all of IPv4 (`RestoreLatch`). It is one fixture from format level 5 on. It needs no port, group, protocol or setting, the restore succeeds, other programs' tables come back, and the cached flow of a packet was no narrower for it.
+Nothing but a save and a restore can close it.
+
+`Upkeep` leaves it closed while any part of the tables is suspect. It deletes each slice that it can't vouch for: all of them if it has heard no controller, and otherwise those that it never knew whole or that the switch refuses to have mended.
+The shut ports stay, for level 4.
+
+**It rests on an omission of Open vSwitch's**, seen in 3.1 and read in the source of 4.0.90. A version that prints the field would leave the latch open, which is the state before this fix, and would fail the tests below.
+A program that saves flows as OpenFlow messages, and not as text, leaves it open too.
+
+**Tests.** `OpenVswitchTest.noPacketMeetsSavedFlowsWhileTheAgentIsDown`, the one after it, which runs the real `ovs-save`, and `RestoreLatchTest`, which sends a revoked packet after every step of an agent.
+
+**Cost.** `ovs-ctl restart` without a running agent is now a plain restart, even if the saved flows were right: nothing is forwarded until the controllers have refilled the switch. The same goes for `ovs-ofctl replace-flows` with a dump,
+and under a running agent that loses packets until it has mended. Each restore counts as a repair. A dump shows an entry that seems to drop everything.

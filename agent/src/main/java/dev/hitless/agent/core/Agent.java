@@ -1,5 +1,7 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.pipeline.RestoreLatch;
+import dev.hitless.agent.tables.Holding;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Tables;
 import dev.hitless.openflow.flow.FlowUpdate;
@@ -19,11 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class Agent {
   /** Repair and re-reads get every this-many-th turn even if commits never let up. */
   private static final int TURNS_PER_BACKGROUND_TURN = 16;
-
-  /**
-   * Every part has had its turn by then, and a writer who keeps on must not keep the ports shut.
-   */
-  private static final int MAX_MENDS_WITH_PORTS_SHUT = 4 * Part.COUNT;
 
   private final SwitchId id;
   private final Outbox outbox = new Outbox(() -> this.streams.tellOfDemotion());
@@ -110,6 +107,7 @@ public final class Agent {
         proofs.onCheck();
       }
       case Event.PassesFrames(long secret) -> proofs.enable(secret);
+      case Event.NeedsGuards _ -> upkeep.guard();
       case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);
       case Event.PortsShut _ -> portsShut = true;
       case Event.Demoted _ -> outbox.stopAsReplaced();
@@ -125,8 +123,15 @@ public final class Agent {
 
   private void beginServing(Effect.Serving serving) {
     fence = new Fence(identification, serving.epoch(), outbox, tables, streams, upkeep);
+    boolean restored = takeover.fixtures().contains(RestoreLatch.CLOSED);
+    if (restored) {
+      // It would take the switch's word for these.
+      takeover
+          .memory()
+          .ifPresent(memory -> memory.tables().forget(Holding.Damaged.class::isInstance));
+    }
     takeover.memory().ifPresentOrElse(upkeep::restore, () -> upkeep.keep(takeover.fixtures()));
-    if (!identification.isInTables()) {
+    if (restored || !identification.isInTables()) {
       suspicion.add(Part.FIXTURES);
     }
     outbox.emit(serving);
@@ -139,7 +144,7 @@ public final class Agent {
       return;
     }
     proofs.speak();
-    if (portsShut && (!suspicion.exists() || ++mendsWithPortsShut > MAX_MENDS_WITH_PORTS_SHUT)) {
+    if (portsShut && (!suspicion.exists() || ++mendsWithPortsShut > Upkeep.MAX_MENDS_WHILE_SHUT)) {
       outbox.ask(new Effect.OpenPorts(), Event.Applied.class, _ -> portsShut = false);
     } else if (suspicion.exists()) {
       upkeep.mendNext();

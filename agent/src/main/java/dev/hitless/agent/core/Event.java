@@ -47,6 +47,12 @@ public sealed interface Event {
    */
   record PassesFrames(long secret) implements Event {}
 
+  /**
+   * The switch's flows can be saved and put back, and others can change what a miss does. If so,
+   * this comes before {@link Agent#start}.
+   */
+  record NeedsGuards() implements Event {}
+
   record FrameArrived(PortFrame frame) implements Event {}
 
   /** The switch has another master. May come at any time, also in place of a {@link Reply}. */

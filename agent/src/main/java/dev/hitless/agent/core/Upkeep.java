@@ -6,6 +6,7 @@ import dev.hitless.agent.pipeline.FlowDiff;
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.agent.pipeline.Pages;
+import dev.hitless.agent.pipeline.RestoreLatch;
 import dev.hitless.agent.tables.Holding;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Reading;
@@ -37,9 +38,18 @@ import org.jspecify.annotations.Nullable;
  * remembers and deletes the rest, which needs no controller. What was wrong before it started is
  * for the controllers to find.
  *
+ * <p>Saved flows come back behind a closed {@link RestoreLatch}, and nobody can tell how old they
+ * are. So it stays closed until each slice is as the agent remembers it, or is gone.
+ *
  * <p>The flow monitor says which parts to read. A slow cycle reads all, in case it missed anything.
  */
 final class Upkeep {
+  /**
+   * Every part has had its turn by then, and a writer who keeps on must not keep the ports or the
+   * latch shut.
+   */
+  static final int MAX_MENDS_WHILE_SHUT = 4 * Part.COUNT;
+
   private final Outbox outbox;
   private final Tables tables;
   private final Streams streams;
@@ -62,6 +72,10 @@ final class Upkeep {
   private boolean limitsInDoubt;
   private int nextInCycle;
   private boolean maySweep = true;
+  private boolean needsGuards;
+
+  /** How many readings of the fixtures in a row have left the latch closed. */
+  private int latchedReadings;
 
   Upkeep(
       Outbox outbox,
@@ -76,6 +90,11 @@ final class Upkeep {
     this.tables = tables;
     this.streams = streams;
     this.suspicion = suspicion;
+  }
+
+  /** They begin with a format level, since the release before would take them for damage. */
+  void guard() {
+    needsGuards = true;
   }
 
   /** Empty until the first survey. */
@@ -118,7 +137,7 @@ final class Upkeep {
 
   /** These are the fixtures until the first survey. */
   void keep(List<Flow> fixtures) {
-    keptFixtures = fixtures;
+    keptFixtures = RestoreLatch.opened(fixtures);
     proofs.recall(fixtures);
   }
 
@@ -140,9 +159,10 @@ final class Upkeep {
   }
 
   private List<Flow> fixtures() {
+    boolean guarded = needsGuards && level >= FormatLevel.SECOND_RELEASE;
     List<Flow> fixtures =
         settings()
-            .map(known -> Fixtures.of(known.linkPorts(), known.portsInUse(tables)))
+            .map(known -> Fixtures.of(known.linkPorts(), known.portsInUse(tables), guarded))
             .orElse(keptFixtures);
     return identification.addTo(MarkEntry.addTo(proofs.addTo(fixtures), tables.mark()));
   }
@@ -281,6 +301,13 @@ final class Upkeep {
       keep(fixtures());
       settings = null;
       streams.tellOfDrift();
+    } else if (latchedReadings > 0) {
+      Set<TenantNumber> stale = tables.driftIn(reading).keySet();
+      if (stale.stream().anyMatch(tenant -> !tables.of(tenant).equals(Holding.NOTHING))) {
+        stale.forEach(tenant -> tables.put(tenant, Holding.NOTHING));
+        suspicion.add(part);
+        streams.tellOfDrift();
+      }
     } else if (takeSwitchsWord(tables.driftIn(reading))) {
       suspicion.add(part);
     }
@@ -306,6 +333,9 @@ final class Upkeep {
           Reading reading = Reading.of(part, dump, tables);
           tables.recognise(reading);
           onRead.accept(reading);
+          if (part.equals(Part.FIXTURES)) {
+            seeLatch(reading.unowned().contains(RestoreLatch.CLOSED));
+          }
           List<Reading> readings = withPostponed(reading);
           var bundle = new ArrayList<FlowMod>();
           FlowDiff diff = compare(readings);
@@ -322,6 +352,20 @@ final class Upkeep {
                 error -> onRefusal.accept(reading, error));
           }
         });
+  }
+
+  /** Until a controller has been heard, all that the agent knows may have come from saved flows. */
+  private void seeLatch(boolean closed) {
+    if (closed) {
+      tables
+          .forget(holding -> capacity == 0 || holding instanceof Holding.Damaged)
+          .forEach(suspicion::add);
+    }
+    boolean holds = closed && suspicion.exists() && latchedReadings < MAX_MENDS_WHILE_SHUT;
+    latchedReadings = holds ? latchedReadings + 1 : 0;
+    if (holds) {
+      suspicion.add(Part.FIXTURES);
+    }
   }
 
   /** Two parts may each need room that the other's strays take, so second tries share a bundle. */
@@ -342,7 +386,9 @@ final class Upkeep {
   /** What puts a part right. A slice that was never known whole is left to the controllers. */
   private void gather(Reading reading, List<Flow> found, List<Flow> wanted) {
     found.addAll(reading.unowned());
-    wanted.addAll(reading.part().equals(Part.FIXTURES) ? fixtures() : List.of());
+    if (reading.part().equals(Part.FIXTURES)) {
+      wanted.addAll(latchedReadings > 0 ? RestoreLatch.closed(fixtures()) : fixtures());
+    }
     var unknown = new TreeMap<TenantNumber, Holding>();
     tables
         .driftIn(reading)

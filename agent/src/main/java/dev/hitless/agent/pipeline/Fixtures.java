@@ -3,6 +3,8 @@ package dev.hitless.agent.pipeline;
 import dev.hitless.openflow.flow.Action;
 import dev.hitless.openflow.flow.Action.GotoTable;
 import dev.hitless.openflow.flow.Action.Output;
+import dev.hitless.openflow.flow.Action.SetField;
+import dev.hitless.openflow.flow.Action.WriteMetadata;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.Match;
@@ -13,12 +15,19 @@ import java.util.SortedSet;
 /** The entries that belong to no tenant. */
 public final class Fixtures {
   private static final List<Flow> CONSTANT = constant();
+  private static final List<Flow> GUARDED = guarded();
 
   private Fixtures() {}
 
-  /** All of them, for a switch with these links. The ports in use include them. */
-  public static List<Flow> of(SortedSet<Integer> linkPorts, SortedSet<Integer> portsInUse) {
-    var flows = new ArrayList<>(CONSTANT);
+  /**
+   * All of them, for a switch with these links. The ports in use include them.
+   *
+   * @param guarded whether they must hold against flows that are put back, and against a miss that
+   *     goes on to the next table
+   */
+  public static List<Flow> of(
+      SortedSet<Integer> linkPorts, SortedSet<Integer> portsInUse, boolean guarded) {
+    var flows = new ArrayList<>(guarded ? GUARDED : CONSTANT);
     linkPorts.forEach(port -> flows.add(link(port)));
     linkPorts.forEach(port -> flows.add(send(port)));
     flows.addAll(turnbacks(portsInUse));
@@ -109,6 +118,33 @@ public final class Fixtures {
       flows.add(fixture(Layout.FLOOR, 1 + bit, newer, pass));
     }
     return List.copyOf(flows);
+  }
+
+  /**
+   * A packet that goes on after a miss matches nothing further, though the tables that a capacity
+   * bounds have no room for an entry that drops it. It has lost any tag that a host wrote, it gets
+   * past the floor only with a row's generation, and it leaves that table with no floor that could
+   * be taken for a port. Nor does it reach anybody else's tables.
+   */
+  private static List<Flow> guarded() {
+    var flows = new ArrayList<Flow>();
+    CONSTANT.forEach(flow -> flows.add(clearing(flow)));
+    Match withoutRow = Match.ANY.with(Field.METADATA, 0, Layout.generationMetadata(-1));
+    flows.add(fixture(Layout.FLOOR, 1 + Layout.VERSION_BITS, withoutRow));
+    flows.add(fixture(Layout.EGRESS, 0, Match.ANY));
+    flows.add(RestoreLatch.OPEN);
+    return List.copyOf(flows);
+  }
+
+  private static Flow clearing(Flow flow) {
+    if (flow.actions().isEmpty()) {
+      return flow;
+    }
+    Action clear =
+        flow.table() == Layout.PORTS
+            ? new SetField(Field.ETH_DST, 0)
+            : new WriteMetadata(0, Layout.floorMetadata(-1));
+    return fixture(flow.table(), flow.priority(), flow.match(), clear, flow.actions().getFirst());
   }
 
   private static Flow fixture(int table, int priority, Match match, Action... actions) {

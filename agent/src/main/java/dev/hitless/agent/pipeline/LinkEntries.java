@@ -53,7 +53,7 @@ public final class LinkEntries {
         entry(Layout.EGRESS, CLOSING, leaving));
   }
 
-  /** No other fixture of those tables has so high a priority. */
+  /** No other fixture of those tables has one of these priorities. */
   public static boolean isAt(Flow flow) {
     return (flow.table() == Layout.PORTS || flow.table() == Layout.EGRESS)
         && flow.priority() >= CLOSING

@@ -141,6 +141,9 @@ final class Session {
   /** Completes when the agent serves, has to wait for a controller, or never will serve. */
   CompletableFuture<Void> takeOver() {
     lookAtPorts();
+    if (device.savesFlows()) {
+      handle(new Event.NeedsGuards());
+    }
     if (device.passesFrames()) {
       handle(new Event.PassesFrames(RANDOM.nextLong()));
       device.onFrame(this::onFrame);

@@ -177,6 +177,18 @@ public final class Tables {
     return differing;
   }
 
+  /** Takes such holdings to be nothing from now on, and returns their parts. */
+  public Set<Part> forget(Predicate<Holding> which) {
+    var parts = new HashSet<Part>();
+    for (int number : holdings.keySet().toIntArray()) {
+      if (which.test(holdings.get(number))) {
+        put(new TenantNumber(number), Holding.NOTHING);
+        parts.add(Part.of(number));
+      }
+    }
+    return parts;
+  }
+
   /** Notes how the holdings look that a reading found as they are remembered. */
   public void recognise(Reading reading) {
     for (Int2LongMap.Entry seen : reading.fingerprints().int2LongEntrySet()) {

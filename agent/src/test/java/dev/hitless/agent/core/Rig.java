@@ -55,6 +55,14 @@ final class Rig {
   int bundles;
   int flowMods;
   int flowsRead;
+  private boolean needsGuards;
+
+  /** Its agents take it for an Open vSwitch. */
+  static Rig needingGuards() {
+    var rig = new Rig();
+    rig.needsGuards = true;
+    return rig;
+  }
 
   /** An agent that has taken over, said hello on stream 1, and been surveyed under epoch 1. */
   Running serving() {
@@ -139,6 +147,9 @@ final class Rig {
       this.life = life;
       this.agent = agent;
       roles.connect(this);
+      if (needsGuards) {
+        tell(new Event.NeedsGuards());
+      }
       take(agent.start(datapath, drawing.getAsLong()));
       tell(new Event.StreamOpened(1, "c1"));
     }

@@ -51,7 +51,7 @@ class SliceFlowsTest {
 
   SliceFlowsTest() {
     var links = new TreeSet<>(List.of(LINK));
-    List<Flow> fixtures = Fixtures.of(links, new TreeSet<>(List.of(1, 2, LINK)));
+    List<Flow> fixtures = Fixtures.of(links, new TreeSet<>(List.of(1, 2, LINK)), false);
     tables.apply(fixtures.stream().map(FlowMod::add).toList());
   }
 

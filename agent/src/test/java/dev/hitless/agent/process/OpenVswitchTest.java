@@ -54,6 +54,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -469,11 +470,15 @@ class OpenVswitchTest {
     assertThat(flows()).isEqualTo(right);
   }
 
+  /** At this level there is no latch, and only the shut ports keep packets away. */
   @Test
   void noPacketMeetsSavedFlowsBeforeTheAgentHasPutThemRight() throws Exception {
     ovs.addPorts(List.of(LINK), Map.of());
     site.startAgentInCompany(ovs.openflow());
-    Peer peer = site.surveyed(1, CAPACITY);
+    Peer peer = site.nextHello();
+    Order.Builder survey = survey(1, CAPACITY);
+    survey.getSurveyBuilder().setLevel(FormatLevel.FIRST_RELEASE);
+    peer.ask(survey).join();
     peer.ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
     Path saved = Files.write(folder.resolve("saved"), flows());
     peer.ask(write(1, 7, settled(2, forwarding(3, 9)))).join();
@@ -572,8 +577,35 @@ class OpenVswitchTest {
         .atMost(Site.PATIENCE)
         .until(() -> ofctl("dump-ports", "" + LINK).contains("rx pkts=1,"));
 
-    String counts = ofctl("dump-ports", "" + LINK);
-    KnownBug.shows("K7", "tx pkts=1,", () -> assertThat(counts).contains("tx pkts=0,"));
+    assertThat(ofctl("dump-ports", "" + LINK)).contains("tx pkts=0,");
+  }
+
+  @Test
+  void aNewAgentLetsNoPacketMeetWhatOvsSaveHasPutBack() throws Exception {
+    ovs.addPorts(List.of(LINK), Map.of());
+    Host agent = site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    peer.ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    ofctl("add-flow", "table=9,arp,actions=NORMAL");
+    shell("TMPDIR=$PWD /usr/share/openvswitch/scripts/ovs-save save-flows br0 > restore");
+    peer.ask(write(1, 7, settled(2, forwarding(3, 9)))).join();
+    agent.stop(Site.ID);
+    ovs.powerOff();
+    ovs.powerOn();
+    shell("sh restore");
+    assertThat(ofctl("dump-aggregate", "table=5")).contains("flow_count=5");
+
+    site.startAgent(ovs.openflow());
+    Peer next = site.surveyed(1, CAPACITY);
+    SocketChannel link = connect(LINK);
+    send(link, tagged(2, 0));
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ofctl("dump-ports", "" + LINK).contains("rx pkts=1,"));
+    next.ask(write(1, 7, settled(2, forwarding(3, 9)))).join();
+    send(link, tagged(MARKER_VERSION, 4));
+    assertThat(nextVersion(link)).as("the first packet to pass").isEqualTo(MARKER_VERSION);
+    assertThat(ofctl("dump-flows", "table=9")).contains("NORMAL");
   }
 
   /** As ovs-ctl does, up to its last step. */
@@ -773,15 +805,52 @@ class OpenVswitchTest {
     goOnAfterEveryMiss();
     setUpAsDocumented();
 
-    assertThat(fateOfAForgedFrame()).endsWith("Datapath actions: drop");
+    assertThat(fateOfAForgedFrame(FormatLevel.FIRST_RELEASE)).endsWith("Datapath actions: drop");
   }
 
   @Test
   void aHostForgesNoTenantThoughAStrangerHasChangedWhatAMissDoes() throws Exception {
     goOnAfterEveryMiss();
-    String fate = fateOfAForgedFrame();
 
-    KnownBug.shows("T4", "to end with", () -> assertThat(fate).endsWith("Datapath actions: drop"));
+    assertThat(fateOfAForgedFrame(FormatLevel.SECOND_RELEASE)).endsWith("Datapath actions: drop");
+  }
+
+  @Test
+  void noPacketFaresOtherwiseWhenEveryMissGoesOn() throws Exception {
+    ovs.addPorts(List.of(1, 2, LINK), Map.of());
+    ofctl("add-flow", "table=8,actions=output:2");
+    site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    Slice slice = forwarding(0, 1).with(Slice.of(attachment(1, 20), Examples.deliver(1, 1, 20)));
+    // Its floor reads as the link's port.
+    peer.ask(write(1, 7, settled(LINK, slice))).join();
+    // It has no row for later versions.
+    var closed = new LiveSlice(List.of(Examples.row(1, forwarding(0, 1), 0)), false, Stamp.NONE);
+    assertThat(peer.ask(write(1, 8, closed)).join().hasWritten()).isTrue();
+    var frames = new ArrayList<String>();
+    for (String from : List.of("1,dl_vlan=20", "1,dl_vlan=21", "2", "" + LINK)) {
+      for (int tenant = 7; tenant <= 9; tenant++) {
+        for (int host = 0; host <= 2; host++) {
+          frames.add(
+              "in_port=%s,dl_dst=02:00:00:00:00:0%d,dl_src=02:00:00:00:00:ff,icmp,nw_ttl=64,nw_dst=10.0.0.%d"
+                  .formatted(from, tenant, host));
+        }
+      }
+    }
+    Map<String, String> before = fatesOf(frames);
+    goOnAfterEveryMiss();
+
+    assertThat(fatesOf(frames)).isEqualTo(before);
+    assertThat(before.values()).filteredOn(fate -> !fate.endsWith("drop")).hasSize(8);
+  }
+
+  private Map<String, String> fatesOf(List<String> frames) throws IOException {
+    var fates = new TreeMap<String, String>();
+    for (String frame : frames) {
+      String trace = ovs.appctl("ofproto/trace", PrivateOvs.BRIDGE, frame);
+      fates.put(frame, trace.substring(trace.lastIndexOf("Datapath actions:")).strip());
+    }
+    return fates;
   }
 
   private void goOnAfterEveryMiss() throws Exception {
@@ -794,11 +863,15 @@ class OpenVswitchTest {
   }
 
   /** It comes in where nobody has an attachment, with tenant 7's tag. */
-  private String fateOfAForgedFrame() throws Exception {
+  private String fateOfAForgedFrame(int level) throws Exception {
     ovs.addPorts(List.of(1, 2, LINK), Map.of());
     site.startAgent(ovs.openflow());
     Slice slice = forwarding(0, 1).with(Slice.of(attachment(1, 20)));
-    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, slice))).join();
+    Peer peer = site.nextHello();
+    Order.Builder survey = survey(1, CAPACITY);
+    survey.getSurveyBuilder().setLevel(level);
+    peer.ask(survey).join();
+    peer.ask(write(1, 7, settled(1, slice))).join();
     String frame = "in_port=2,dl_dst=02:00:00:00:00:07,icmp,nw_ttl=64,nw_dst=10.0.0.0";
     return ovs.appctl("ofproto/trace", PrivateOvs.BRIDGE, frame).strip();
   }

@@ -21,7 +21,12 @@ public enum Field {
   SRC_PORT(4, 16, 16),
   DST_PORT(4, 0, 16),
   /** 1 for a TCP segment with SYN and without ACK. No entry can ask for 0. */
-  TCP_OPENING(4, 61, 1);
+  TCP_OPENING(4, 61, 1),
+  /**
+   * Open vSwitch's extension: 1 for a packet out of an ERSPAN tunnel whose index is all ones. No
+   * entry can ask for 0.
+   */
+  LAST_ERSPAN_INDEX(4, 62, 1);
 
   public static final int VLAN_PRESENT = 0x1000;
   public static final int ETH_TYPE_IPV4 = 0x0800;

@@ -42,7 +42,7 @@ public record Match(Bits values, Bits masks) {
   /** Whether this match admits only packets that have the given field at all. */
   public boolean guarantees(Field field) {
     return switch (field) {
-      case IN_PORT, METADATA, ETH_DST, ETH_SRC, ETH_TYPE, VLAN_VID -> true;
+      case IN_PORT, METADATA, ETH_DST, ETH_SRC, ETH_TYPE, VLAN_VID, LAST_ERSPAN_INDEX -> true;
       case IP_DSCP, IP_PROTO, IPV4_SRC, IPV4_DST, IP_FRAG ->
           value(Field.ETH_TYPE) == Field.ETH_TYPE_IPV4;
       case SRC_PORT, DST_PORT ->

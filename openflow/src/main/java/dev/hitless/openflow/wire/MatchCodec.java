@@ -23,8 +23,13 @@ final class MatchCodec {
   private static final long ONF_OPENING =
       0x4f4e4600L << 32 | Field.TCP_SYN << 16 | Field.TCP_SYN | Field.TCP_ACK;
 
+  // The index is an extension of Nicira's, and has 20 bits.
+  private static final int ERSPAN_INDEX = 0xffff << 16 | 11 << 9 | 8;
+  private static final long NICIRA_LAST_INDEX = 0x2320L << 32 | 0xfffff;
+
   /** Those that have a header of four bytes. */
-  static final Set<Field> PLAIN_FIELDS = EnumSet.complementOf(EnumSet.of(Field.TCP_OPENING));
+  static final Set<Field> PLAIN_FIELDS =
+      EnumSet.complementOf(EnumSet.of(Field.TCP_OPENING, Field.LAST_ERSPAN_INDEX));
 
   private static final @Nullable Field[] BY_NUMBER = new Field[128];
 
@@ -44,6 +49,8 @@ final class MatchCodec {
       long mask = match.mask(field);
       if (mask != 0 && field == Field.TCP_OPENING) {
         out.writeInt(TCP_FLAGS).writeLong(ONF_OPENING);
+      } else if (mask != 0 && field == Field.LAST_ERSPAN_INDEX) {
+        out.writeInt(ERSPAN_INDEX).writeLong(NICIRA_LAST_INDEX);
       } else if (mask != 0) {
         boolean masked = mask != field.fullMask();
         out.writeInt(header(field, udp, masked));
@@ -79,6 +86,12 @@ final class MatchCodec {
             new Match(values, masks).guarantees(Field.TCP_OPENING));
         values = values.with(Field.TCP_OPENING, 1);
         masks = masks.with(Field.TCP_OPENING, 1);
+        continue;
+      }
+      if (header == ERSPAN_INDEX) {
+        OpenFlowError.BAD_FIELD.unless(oxms.readLong() == NICIRA_LAST_INDEX);
+        values = values.with(Field.LAST_ERSPAN_INDEX, 1);
+        masks = masks.with(Field.LAST_ERSPAN_INDEX, 1);
         continue;
       }
       Field field = fieldOf(header, OpenFlowError.BAD_FIELD);
@@ -151,7 +164,8 @@ final class MatchCodec {
       case IP_FRAG -> 26;
       case SRC_PORT -> 13 + (udp ? UDP_OFFSET : 0);
       case DST_PORT -> 14 + (udp ? UDP_OFFSET : 0);
-      case TCP_OPENING -> throw new IllegalArgumentException("TCP's flags are an extension");
+      case TCP_OPENING, LAST_ERSPAN_INDEX ->
+          throw new IllegalArgumentException(field + " has a longer header");
     };
   }
 }
