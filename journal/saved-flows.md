@@ -61,6 +61,7 @@ The shut ports stay, for level 4.
 A program that saves flows as OpenFlow messages, and not as text, leaves it open too.
 
 **Tests.** `OpenVswitchTest.noPacketMeetsSavedFlowsWhileTheAgentIsDown`, the one after it, which runs the real `ovs-save`, and `RestoreLatchTest`, which sends a revoked packet after every step of an agent.
+With the agent killed before each restart, the review's script counts no packet, against some 1,500 each time on `9aeba45`. The simulation's switches have no latch. With one patched in, 300 seeds passed.
 
 **Cost.** `ovs-ctl restart` without a running agent is now a plain restart, even if the saved flows were right: nothing is forwarded until the controllers have refilled the switch. The same goes for `ovs-ofctl replace-flows` with a dump,
 and under a running agent that loses packets until it has mended. Each restore counts as a repair. A dump shows an entry that seems to drop everything.
