@@ -99,12 +99,15 @@ public final class DoubtKeeper {
 
   private void alarmIfLasting(SwitchId id) {
     Ledger ledger = around.ledger();
-    long lastedMs = around.nowMs() - wrongSinceMs.computeIfAbsent(id, _ -> around.nowMs());
-    if (lastedMs >= (around.switches().isUp(id) ? ALARM_MS : ALARM_IF_SILENT_MS)
+    Silences silences = around.switches().silences();
+    long nowMs = silences.listenedMs();
+    long lastedMs = nowMs - wrongSinceMs.computeIfAbsent(id, _ -> nowMs);
+    boolean silent = !around.switches().isUp(id) && silences.msUntilAlarming(id) == 0;
+    if (lastedMs >= (silent ? ALARM_IF_SILENT_MS : ALARM_MS)
         && !ledger.distrusts(id)
         && alarmed.add(id)) {
       String why =
-          "%s was found to hold wrong rules, and has not been put right. Commits of tenants with rules there stay COMMITTED. Bring it back, or "
+          "%s was found to hold wrong rules, and has not confirmed a repair. Commits of tenants with rules there stay COMMITTED. Bring it back, or "
               .formatted(id);
       String wayOut =
           isRecording()

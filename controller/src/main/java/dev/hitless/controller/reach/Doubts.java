@@ -79,12 +79,17 @@ public final class Doubts {
     forgetIfNone(id, doubt);
   }
 
-  /** Whatever is wrong in those shards has been named. */
-  public void onListed(SwitchId id, Collection<Integer> shards) {
+  /**
+   * Whatever is wrong in those shards has been named. A slice that is right may have had a repair
+   * whose confirmation was lost.
+   */
+  public void onListed(SwitchId id, Collection<Integer> shards, Predicate<TenantNumber> isRight) {
     Doubt doubt = of(id);
     var listed = new HashSet<>(shards);
     doubt.differing.removeAll(listed);
     doubt.drifted.removeAll(listed);
+    doubt.wrong.removeIf(
+        tenant -> listed.contains(tenant.shard(shardCount())) && isRight.test(tenant));
     forgetIfNone(id, doubt);
   }
 

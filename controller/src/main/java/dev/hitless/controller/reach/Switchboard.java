@@ -48,6 +48,7 @@ public final class Switchboard {
   private final Doubts doubts;
   private final LinkFindings links;
   private final AnswerTimes answerTimes = new AnswerTimes();
+  private final Silences silences = new Silences();
   private final Map<SwitchId, Line> lines = new LinkedHashMap<>();
   private final Map<StreamId, Line> byStream = new HashMap<>();
   private final Set<SwitchId> everHeard = new HashSet<>();
@@ -187,6 +188,10 @@ public final class Switchboard {
 
   public AnswerTimes answerTimes() {
     return answerTimes;
+  }
+
+  public Silences silences() {
+    return silences;
   }
 
   public QuarantineKeeper quarantines() {
@@ -424,6 +429,7 @@ public final class Switchboard {
     if (line.open != open) {
       line.open = open;
       openLines += open ? 1 : -1;
+      silences.onLineChanged(line.switchId, open);
       boolean byUpgrade = open ? upgrades.finish(line.stream) : upgrades.includes(line.switchId);
       changes += byUpgrade ? 0 : 1;
     }
@@ -453,6 +459,7 @@ public final class Switchboard {
   }
 
   public void flush() {
+    silences.advance(out.nowMs(), replica.isInTouch() && !doubtsLedger() && !quarantines.isHeld());
     upgrades.expire(out.nowMs() - replica.lagMs());
     if ((awaitsAgents() || doubtsLedger()) && replica.isInTouch()) {
       allDialledMs = awaitsAgents() ? out.nowMs() + DIALLING_MS : allDialledMs;

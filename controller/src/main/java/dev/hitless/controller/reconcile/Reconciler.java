@@ -144,7 +144,7 @@ public final class Reconciler {
 
   private void compare(SwitchId id, List<Integer> shards, SliceList list) {
     Ledger ledger = around.ledger();
-    var listed = new HashSet<TenantNumber>();
+    var listed = new HashMap<TenantNumber, Long>();
     int shardCount = ledger.ownership().shardCount();
     // A switch that keeps listing differences would otherwise be first in line for ever.
     repairs.sendToBack(id);
@@ -152,12 +152,8 @@ public final class Reconciler {
     int straysAllowed = MAX_STRAYS_AT_ONCE - repairsUnderWay(id);
     for (int i = 0; i < Math.min(list.getTenantsCount(), list.getDigestsCount()); i++) {
       var number = new TenantNumber(list.getTenants(i));
-      if (number.value() > 0 && listed.add(number)) {
-        long expected =
-            ledger
-                .tenant(number)
-                .map(tenant -> tenant.sliceOn(id).digest(number, ledger.digestKey(id)))
-                .orElse(0L);
+      if (number.value() > 0 && listed.putIfAbsent(number, list.getDigests(i)) == null) {
+        long expected = expectedDigest(id, number);
         if (expected == 0 && straysAllowed-- <= 0) {
           withMoreStrays.add(id);
           return;
@@ -173,12 +169,25 @@ public final class Reconciler {
             .toList();
     List<TenantNumber> missing =
         owned.stream()
-            .filter(number -> !listed.contains(number) && shards.contains(number.shard(shardCount)))
+            .filter(
+                number -> !listed.containsKey(number) && shards.contains(number.shard(shardCount)))
             .toList();
     // Commits may have put a few slices on a blank switch before it was listed.
     RepairQueue queue = 2 * missing.size() > owned.size() ? refills : repairs;
     missing.forEach(number -> enqueue(queue, id, new Repair(number, true)));
-    around.switches().doubts().onListed(id, shards);
+    around
+        .switches()
+        .doubts()
+        .onListed(
+            id, shards, number -> listed.getOrDefault(number, 0L) == expectedDigest(id, number));
+  }
+
+  private long expectedDigest(SwitchId id, TenantNumber number) {
+    Ledger ledger = around.ledger();
+    return ledger
+        .tenant(number)
+        .map(tenant -> tenant.sliceOn(id).digest(number, ledger.digestKey(id)))
+        .orElse(0L);
   }
 
   /** A slice that has yet to get a write may differ for that reason alone. */

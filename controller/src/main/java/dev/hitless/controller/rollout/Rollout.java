@@ -80,6 +80,7 @@ final class Rollout {
   private long ownAttempt = -1;
   private Version rollbackMadeWayAt = Version.NONE;
   private boolean alarmedOfPins;
+  private boolean stoppedByLeftovers;
   private boolean alarmedOfLeftovers;
 
   /** {@code onNews} asks for {@link #advance} to be called soon. */
@@ -334,20 +335,29 @@ final class Rollout {
     alarmedOfPins = full;
   }
 
-  /** Once, when a commit first waits for them. */
+  /** Once, if a commit has waited for them and they stay as they are. */
   private void alarmIfLeftoversStopCommits() {
-    if (backlog.size() == 0
+    if ((backlog.size() == 0 && !stoppedByLeftovers)
         || around.switches().doubtsLedger()
         || around.switches().awaitsAgents()) {
       return;
     }
     List<SwitchId> stuck =
         around.ledger().inTheWayOf(tenant).stream().filter(this::isStuck).toList();
-    if (!stuck.isEmpty() && !alarmedOfLeftovers) {
-      String why = WayOut.of(stuck, tenant, around.ledger());
+    stoppedByLeftovers = !stuck.isEmpty();
+    alarmedOfLeftovers &= stoppedByLeftovers;
+    List<SwitchId> lasting = stuck.stream().filter(this::staysStuck).toList();
+    if (!lasting.isEmpty() && !alarmedOfLeftovers) {
+      alarmedOfLeftovers = true;
+      String why = WayOut.of(lasting, tenant, around.ledger());
       around.out().emit(new Effect.Alarm(why, Optional.of(tenant.id())));
     }
-    alarmedOfLeftovers = !stuck.isEmpty();
+  }
+
+  private boolean staysStuck(SwitchId id) {
+    return around.switches().reaches(id)
+        ? delivery.isDeclining(id)
+        : timer.reached(around.nowMs() + around.switches().silences().msUntilAlarming(id));
   }
 
   private boolean isPressed() {

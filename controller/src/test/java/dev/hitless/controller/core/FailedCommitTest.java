@@ -100,6 +100,42 @@ class FailedCommitTest extends ThreeSwitches {
   }
 
   @Test
+  void noAlarmNamesASwitchThatDialsAgainAfterAPauseOfAllControllers() {
+    putSpareInTheWay();
+    bench.pause(SPARE, 100);
+    bench.connect(SPARE);
+    bench.run(20);
+
+    bench.standStill(9_000);
+    bench.disconnect(SPARE);
+    bench.run(1_000);
+    CallId waiting = submit(call(new Change.Builder().put(WEST, rule(9)), Stage.COMMITTED));
+    bench.run(1_000);
+    bench.connect(SPARE);
+
+    assertCommitted(bench.await(waiting));
+    assertThat(bench.alarms).isEmpty();
+  }
+
+  @Test
+  void theAlarmWaitsForFiveSecondsOfSilenceEvenIfTheCommitDoesNot() {
+    putSpareInTheWay();
+    Call.Builder hasty = call(new Change.Builder().put(WEST, rule(9)), Stage.COMMITTED);
+    bench.run(10_000);
+    bench.pause(SPARE, 1_000);
+    bench.connect(SPARE);
+    bench.run(100);
+    bench.disconnect(SPARE);
+
+    assertThat(bench.await(submit(hasty.setTimeoutMs(500))).hasRefused()).isTrue();
+    bench.run(4_000);
+    assertThat(bench.alarms).isEmpty();
+
+    bench.run(1_000);
+    assertThat(bench.alarms).singleElement().asString().contains("acme", "evict spare");
+  }
+
+  @Test
   void noCommitPassesAnEvictedSwitchWhileANeighbourMayStillSendToIt() {
     putSpareInTheWay();
     bench.disconnect(WEST);

@@ -195,6 +195,66 @@ class SwitchInDoubtTest extends ThreeSwitches {
   }
 
   @Test
+  void aPauseOfAllControllersDuringARefillRaisesNoAlarm() {
+    bench.pause(CORE, 1_000);
+    rebootCore();
+    bench.run(200);
+
+    bench.standStill(70_000);
+    bench.pause(CORE, 1_000);
+    bench.run(10_000);
+
+    assertThat(core.slices).containsValue(acme().sliceOn(CORE));
+    assertThat(bench.alarms).isEmpty();
+  }
+
+  @Test
+  void theAlarmOfASilentOneCountsFromWhenItFellSilent() {
+    core.declinesWrites = true;
+    rebootCore();
+    bench.run(10_000);
+    bench.disconnect(CORE);
+
+    bench.run(4_500);
+    assertThat(bench.alarms).isEmpty();
+
+    bench.run(1_000);
+    assertThat(bench.alarms).singleElement().asString().endsWith("evict core");
+  }
+
+  @Test
+  void oneThatAnswersAndStaysWrongIsNamedAfterAMinute() {
+    core.declinesWrites = true;
+    rebootCore();
+
+    bench.run(59_000);
+    assertThat(bench.alarms).isEmpty();
+
+    bench.run(2_000);
+    assertThat(bench.alarms).singleElement().asString().endsWith("evict core");
+  }
+
+  @Test
+  void aRefillWhoseConfirmationWasLostLeavesNoDoubtOnceItIsListedRight() {
+    bench.slowDownWrites(CORE, 300);
+    rebootCore();
+    bench.run(200);
+    bench.disconnect(CORE);
+    bench.run(500);
+    assertThat(core.slices).containsValue(acme().sliceOn(CORE));
+    int stray = acme().number().value() + bench.ledger().ownership().shardCount();
+    core.slices.put(stray, acme().sliceOn(CORE));
+
+    bench.connect(CORE);
+    bench.run(1_000);
+    bench.disconnect(CORE);
+    bench.run(6_000);
+
+    assertThat(bench.alarms).isEmpty();
+    assertThat(changeWest().getStage()).isEqualTo(Stage.IN_FORCE);
+  }
+
+  @Test
   void oneThatAnswersAndStaysWrongCanBeEvicted() {
     sendFromWestThrough(CORE);
     core.slices.clear();
