@@ -126,6 +126,7 @@ a commit of this repository. Read the first two entries first.
 - [`trace` and `probe` followed another endpoint (A11)](trace-other-endpoint.md)
 - [`trace` said "Delivered", and `switch show` "active", over a dead link (K17)](trace-over-dead-link.md)
 - [Wrong cables, swapped agents and blank clones went unnoticed (K4, K5, K17)](proving-links.md)
+- [A restarted agent closed a link that the fabric had moved](question-before-the-survey.md)
 - [Link reports froze the controllers, and a true switch was taken for a clone](link-reports-and-false-clones.md)
 - [A revoked certificate was let in at every start (A1)](revoked-certificate-at-a-start.md)
 - [An empty disk answered a revoked certificate's roll call (A1)](roll-call-on-an-empty-disk.md)
@@ -205,6 +206,7 @@ a commit of this repository. Read the first two entries first.
 - [Confirm windows that ended early, or in no rollback](windows-that-failed.md)
 - [`IN_FORCE` was said while a switch was in doubt (K9)](switches-in-doubt.md)
 - [A wrong switch was forgotten after a handover, and `evict` was no way past it (K9)](wrong-switch-forgotten.md)
+- [Alarms advised evicting a healthy switch (T7)](false-alarms.md)
 - [A revocation was collected beside an edge that had been replaced](replaced-edge.md)
 - [The plan of a restore showed no loss, though a switch's removal was lost](plan-hid-a-lost-removal.md)
 - [A restore elected nobody if every controller still had `--join`](restore-of-joiners.md)

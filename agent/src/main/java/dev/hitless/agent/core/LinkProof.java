@@ -46,6 +46,14 @@ final class LinkProof {
     }
   }
 
+  /**
+   * The fabric may have changed while no agent ran, so that the right answer would close the link.
+   * The first question waits for a survey to name the far end's instance, or else for its turn.
+   */
+  void awaitSurvey() {
+    checksToWait = CHECKS_PER_QUESTION;
+  }
+
   void onCheck() {
     checksToWait = Math.max(0, checksToWait - 1);
   }

@@ -67,6 +67,10 @@ final class LinkProofs {
   /** Goes on from where those fixtures' author was. */
   void recall(List<Flow> fixtures) {
     expect(LinkEntries.expectedAmong(fixtures), LinkEntries.wrongAmong(fixtures));
+    // With a link closed, it may get no survey until another link has answered.
+    if (byPort.values().stream().allMatch(link -> link.wrongFarEnd() == 0)) {
+      byPort.values().forEach(LinkProof::awaitSurvey);
+    }
     // Answering as a former instance, it would pass for a clone, and might get no survey.
     entriesAreStale |= !byPort.values().stream().map(this::answering).allMatch(fixtures::contains);
   }

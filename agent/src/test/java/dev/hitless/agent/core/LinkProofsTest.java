@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.pipeline.IdentityEntry;
 import dev.hitless.agent.pipeline.LinkEntries;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Action;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
@@ -134,6 +135,64 @@ class LinkProofsTest {
     assertOpen();
   }
 
+  @Test
+  void aSuccessorThatMissedAnEditOfTheFabricClosesNoLinkBeforeItsSurvey() {
+    restart();
+    pass(2);
+    if (!questions().isEmpty()) {
+      answerFrom(WRONG, INSTANCE);
+    }
+    assertOpen();
+
+    agent.ask(survey(2, WRONG));
+    answerFrom(WRONG, INSTANCE);
+
+    assertOpen();
+    assertThat(told().getAnswered()).isTrue();
+  }
+
+  @Test
+  void norDoesItAskOnWhatHasBecomeAnEdgePort() {
+    restart();
+    pass(2);
+    Order.Builder unlinked = Examples.survey(1, Rig.CAPACITY);
+    unlinked.getSurveyBuilder().setRevision(2).clearLinkPorts();
+    agent.ask(unlinked);
+    pass(10);
+
+    assertThat(questions()).isEmpty();
+  }
+
+  @Test
+  void aSuccessorAsksAsSoonAsItsSurveyShowsTheSameLink() {
+    restart();
+
+    agent.ask(survey(1, RIGHT));
+
+    assertThat(questions()).hasSize(1);
+  }
+
+  @Test
+  void aSuccessorThatHearsNoControllerStillClosesAWrongLink() {
+    restart();
+    pass(3);
+
+    answerFrom(WRONG, INSTANCE);
+
+    assertClosed();
+  }
+
+  @Test
+  void aSuccessorThatMissedAnEditAndHearsNoControllerLeavesTheMovedLinkOpen() {
+    restart();
+    pass(3);
+    answerFrom(WRONG, INSTANCE);
+
+    List<Integer> ports = departures(1, Examples.frame(20, 1));
+
+    KnownBug.shows("K4", "moved link", () -> assertThat(ports).as("moved link").contains(LINK));
+  }
+
   /** No survey may come while its neighbours take it for a clone. */
   @Test
   void aSuccessorThatDrawsANewInstanceAnswersWithItBeforeAnySurvey() {
@@ -201,6 +260,12 @@ class LinkProofsTest {
     assertThat(its.reports).noneMatch(Report::hasCabling);
     assertThat(Pipeline.process(older.tables, LINK, questions().getLast().bytes()).departures())
         .hasSize(1);
+  }
+
+  private void restart() {
+    agent.die();
+    agent = passingFrames(rig.starting());
+    agent.settle();
   }
 
   private static Rig.Running passingFrames(Rig.Running starting) {

@@ -1,0 +1,17 @@
+# A restarted agent closed a link that the fabric had moved
+
+**Found by** reading [the proof of links](proving-links.md), and then shown in the agent's core.
+
+**How it showed.** A link was moved, in the fabric and at its far end, while one end's agent was down. The next agent closed it, and packets over it were dropped until its first survey.
+If the port had become an edge port, a question was sent out of it.
+
+**The cause.** A new agent took what to expect from the switch's tables, and asked at once.
+
+**The fix.** Its first question waits for a survey that names the same far end, or else for its usual turn, in 1.6 to 2.4 s. An agent that finds a link closed asks on all at once, as before, since it may get no survey until one has answered.
+
+**The tests.** Three in `LinkProofsTest`, which failed without it. A fourth shows that a wrong link is still closed with no controller.
+
+**The cost.** With no controller in reach, a cable that was swapped while no agent ran leaks for up to 2.4 s longer.
+
+**What is left.** An agent that hears no controller for that long, restarted or not, still goes by the old fabric, as does one that starts with a link closed. With no controller no fix is possible:
+a cable that was moved with the fabric gives the same answer as one that was swapped, and the second must be closed. `LinkProofsTest` has a test of it that is expected to fail.
