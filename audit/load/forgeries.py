@@ -2,7 +2,7 @@
 
 import multiprocessing
 
-from . import model
+from . import false_alarms, model
 
 
 def calls(j, what, test=lambda c: True):
@@ -132,4 +132,4 @@ def all_noticed(judged):
         results = pool.map(noticed, chosen(), 1)
     for name, result in zip(chosen(), results):
         print(f"forged {name}: {result}")
-    return "MISSED" not in results
+    return false_alarms.all_judged_rightly() and "MISSED" not in results

@@ -10,6 +10,7 @@ import re
 import traceback
 
 from . import model
+from .alarms import Alarm
 
 FINDINGS = {  # name: the promises of docs/verdicts.md that it breaks
     "mix": "P1 P4 P40", "leak": "P38 P39", "refused-took-effect": "P6 P15 P26", "stale-packet": "P22 P23", "packet-order": "P5", "early-packet": "P1",
@@ -284,9 +285,9 @@ class Judge:
             drained.setdefault(c["body"]["revision"], value) == value or self.find("wrong-read", c["t1"], f"one revision, two fabrics: {self.describe(c)}")
         self.rising("the epoch", [(c, c["body"]["epoch"]) for c in self.ok("cluster")])
         for c in self.ok("cluster", "switch"):
-            unasked = [alarm for alarm in c["body"].get("alarms", []) if not (self.spans["clock"] and "the clock of" in alarm)]
-            if c["body"].get("hold") or c["body"].get("quarantine") or c.get("final") and unasked:
-                self.find("alarm", c["t1"], f"{c['at']}: " + str({k: c["body"].get(k) for k in ("hold", "quarantine", "alarms")}))
+            unasked = [alarm for alarm in c["body"].get("alarms", []) if c.get("final") and not Alarm(self, c["at"], alarm).is_true()]
+            if c["body"].get("hold") or c["body"].get("quarantine") or unasked:
+                self.find("alarm", c["t1"], f"{c['at']}: " + str({k: c["body"].get(k) for k in ("hold", "quarantine")} | {"alarms": unasked}))
 
     @functools.cache
     def slice(self, tenant, version, switch):
