@@ -3,14 +3,19 @@ package dev.hitless.checker.verdict;
 import static java.util.Comparator.comparing;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Counts every breach, and keeps the evidence for the first few of each kind. Thread-safe. */
 public final class Verdict {
-  private static final int EVIDENCE_PER_BREACH = 10;
+  private static final int EVIDENCE_PER_KIND = 10;
+
+  private record Kind(Breach breach, String check) {}
 
   private final long[] counts = new long[Breach.values().length];
+  private final Map<Kind, Long> countsByKind = new HashMap<>();
   private final List<Finding> findings = new ArrayList<>();
   private long submitted;
   private long committed;
@@ -19,7 +24,8 @@ public final class Verdict {
   private long probesExcused;
 
   public synchronized void add(Breach breach, String check, Supplier<String> evidence) {
-    if (counts[breach.ordinal()]++ < EVIDENCE_PER_BREACH) {
+    counts[breach.ordinal()]++;
+    if (countsByKind.merge(new Kind(breach, check), 1L, Long::sum) <= EVIDENCE_PER_KIND) {
       findings.add(new Finding(breach, check, evidence.get()));
     }
   }
