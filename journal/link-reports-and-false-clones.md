@@ -16,7 +16,10 @@ The dropping of reports in a row has no test of its own. The [runs](../docs/runs
 
 **Cost.** None was measured. Between the binding and the takeover, the neighbours may still raise a false alarm.
 
-**What is left.** One neighbour's stolen key can have a switch that can't ask taken for a clone. To believe that neighbour less would let a real clone of such a switch through.
-`WrongLinkTest` has a test of it that is expected to fail.
+**That left** one neighbour's stolen key, which could have a switch that can't ask taken for a clone. To believe that neighbour less would have let a real clone through.
+
+**The second fix** hears the other neighbours instead. An agent also reports which bound instance has answered on each link, and one such answer places the far switch, as its own question would.
+No neighbour has an answer from a clone's instance, so one accuser still stops that. A switch whose only neighbour with an agent is the thief has no other witness, and stays at its mercy.
+`WrongLinkTest.oneAgentCannotPutANeighbourOutOfReachThatCannotAsk` fails without it. It costs 15 bytes for each link in an agent's report, and a report from each neighbour when a switch comes blank.
 
 **A second reader** repeated the flood and the lost identity entry on real processes. No other tenant's commit failed, and the older spine took a commit after 5 s. Reading found no break in either mend.

@@ -20,6 +20,7 @@ final class LinkProof {
 
   private long wrongFarEnd;
   private long expectedInstance;
+  private long provenInstance;
   private State answered = State.UNKNOWN;
   private int unanswered;
   private int checksToWait;
@@ -82,6 +83,7 @@ final class LinkProof {
     } else {
       boolean isBound = expectedInstance == 0 || answer.isOf(expectedInstance);
       answered = isBound ? State.RIGHT : State.OTHER_INSTANCE;
+      provenInstance = isBound ? expectedInstance : 0;
     }
     return true;
   }
@@ -91,6 +93,11 @@ final class LinkProof {
       return State.WRONG;
     }
     return unanswered > MAX_UNANSWERED ? State.SILENT : answered;
+  }
+
+  /** 0 unless the last answer was that of the instance which was bound at the time. */
+  long provenInstance() {
+    return state() == State.RIGHT ? provenInstance : 0;
   }
 
   LinkFinding finding() {

@@ -143,12 +143,14 @@ final class LinkProofs {
     if (link != null) {
       long wrongBefore = link.wrongFarEnd();
       State before = link.state();
+      long provenBefore = link.provenInstance();
       if (LinkFrames.answerIn(frame.bytes()).filter(link::take).isPresent()) {
         if (link.wrongFarEnd() != wrongBefore) {
           entriesAreStale = true;
           outbox.emit(new Effect.LinkJudged(link.port, link.wrongFarEnd() != 0));
         }
-        hasNews |= entriesAreStale || link.state() != before;
+        hasNews |=
+            entriesAreStale || link.state() != before || link.provenInstance() != provenBefore;
       }
     }
   }
@@ -212,6 +214,9 @@ final class LinkProofs {
       State state = link.state();
       if (state == State.RIGHT || state == State.OTHER_INSTANCE) {
         cabling.setAnswered(true);
+      }
+      if (link.provenInstance() != 0) {
+        cabling.putProven(link.port, link.provenInstance());
       }
       if (all || (state != State.RIGHT && state != State.UNKNOWN)) {
         cabling.addLinks(link.finding());

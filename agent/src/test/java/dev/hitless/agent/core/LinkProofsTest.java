@@ -2,6 +2,7 @@ package dev.hitless.agent.core;
 
 import static dev.hitless.agent.Examples.LINK;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.pipeline.IdentityEntry;
@@ -247,6 +248,24 @@ class LinkProofsTest {
     assertThat(states()).containsExactly(State.OTHER_INSTANCE);
     assertThat(told().getLinks(0).getExpectedInstance()).isEqualTo(INSTANCE + 1);
     assertOpen();
+  }
+
+  @Test
+  void anInstanceIsProvenOnlyByItsOwnAnswer() {
+    answerFrom(RIGHT, INSTANCE);
+    assertThat(told().getProvenMap()).containsOnly(entry(LINK, INSTANCE));
+
+    var news = Neighbour.newBuilder().addCables(cable(RIGHT).setInstance(INSTANCE + 1));
+    agent.send(1, Order.newBuilder().setNeighbour(news).setMark(Mark.newBuilder().setPosition(9)));
+    agent.ask(survey(1, RIGHT));
+    assertThat(told().getProvenMap()).doesNotContainValue(INSTANCE + 1);
+
+    answerFrom(RIGHT, INSTANCE + 1);
+    assertThat(told().getProvenMap()).containsOnly(entry(LINK, INSTANCE + 1));
+
+    pass(3);
+    answerFrom(RIGHT, INSTANCE);
+    assertThat(told().getProvenMap()).isEmpty();
   }
 
   @Test

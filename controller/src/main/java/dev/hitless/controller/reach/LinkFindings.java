@@ -39,6 +39,10 @@ public final class LinkFindings {
   private final SortedMap<SwitchId, List<LinkFinding>> findings = new TreeMap<>();
 
   private final Set<SwitchId> answered = new HashSet<>();
+
+  /** By switch and port, the instance that has answered there. They outlast the stream too. */
+  private final Map<SwitchId, Map<Integer, Long>> proven = new HashMap<>();
+
   private final SortedSet<SwitchId> awaitingProof = new TreeSet<>();
 
   /** Both ends of each link that is wrong, or that leads to another instance. */
@@ -55,10 +59,11 @@ public final class LinkFindings {
   boolean onReport(SwitchId id, Cabling cabling) {
     var byPort = new TreeMap<Integer, LinkFinding>();
     List<LinkFinding> before = findings.getOrDefault(id, List.of());
+    Set<Integer> ports =
+        replica.ledger().fabric().find(id).map(spec -> spec.links().keySet()).orElse(Set.of());
+    stale |= noteProven(id, cabling, ports) && !doubtedPorts.isEmpty();
     if (cabling.getEarly()) {
       // A new agent has yet to learn which instances to expect. Only the fabric bounds what stays.
-      Set<Integer> ports =
-          replica.ledger().fabric().find(id).map(spec -> spec.links().keySet()).orElse(Set.of());
       before.stream()
           .filter(each -> each.getState() == State.OTHER_INSTANCE && ports.contains(each.getPort()))
           .forEach(each -> byPort.put(each.getPort(), each));
@@ -72,6 +77,17 @@ public final class LinkFindings {
     stale |= setMember(answered, id, cabling.getAnswered()) && !doubtedPorts.isEmpty();
     boolean awaits = cabling.getWasBlank() && cabling.getEarly() && !cabling.getAnswered();
     return setMember(awaitingProof, id, awaits) && !awaits;
+  }
+
+  /** Returns whether that is news. */
+  private boolean noteProven(SwitchId id, Cabling cabling, Set<Integer> ports) {
+    Map<Integer, Long> before = proven.getOrDefault(id, Map.of());
+    var now = new HashMap<>(cabling.getEarly() ? before : Map.<Integer, Long>of());
+    cabling.getLinksList().forEach(fault -> now.remove(fault.getPort()));
+    now.putAll(cabling.getProvenMap());
+    now.keySet().retainAll(ports);
+    proven.put(id, Map.copyOf(now));
+    return !now.equals(before);
   }
 
   private static boolean setMember(Set<SwitchId> set, SwitchId id, boolean member) {
@@ -115,7 +131,18 @@ public final class LinkFindings {
       }
     }
     misplaced.removeAll(placed);
+    misplaced.removeIf(this::isProvenByANeighbour);
     return !doubtedPorts.equals(portsBefore) || !misplaced.equals(misplacedBefore);
+  }
+
+  /** That places a switch which can't ask, as an answer does one that can. */
+  private boolean isProvenByANeighbour(SwitchId id) {
+    Long bound = replica.ledger().bindings().of(id).instance();
+    return replica.ledger().fabric().require(id).links().values().stream()
+        .map(Fabric.LinkEnd::peer)
+        .anyMatch(
+            peer ->
+                bound.equals(proven.getOrDefault(peer.switchId(), Map.of()).get(peer.number())));
   }
 
   /** Then only two of its own cables are swapped. */

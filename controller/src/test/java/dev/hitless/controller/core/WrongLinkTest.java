@@ -174,12 +174,23 @@ class WrongLinkTest extends ThreeSwitches {
   @Test
   void oneAgentCannotPutANeighbourOutOfReachThatCannotAsk() {
     say(CORE, Cabling.newBuilder());
+    say(EAST, answered().putProven(49, 1));
     say(WEST, answered().addLinks(otherInstance(49, 1)));
 
-    Answer answer = deny(CORE);
+    assertThat(deny(CORE).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
 
-    KnownBug.shows(
-        "K5", "not cabled", () -> assertThat(answer.getRefused().getMessage()).isEmpty());
+    say(EAST, Cabling.newBuilder().setEarly(true));
+    assertThat(deny(CORE).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
+  }
+
+  @Test
+  void aCloneThatCannotAskIsNotPlacedByWhatItsOriginalHasAnswered() {
+    say(EAST, answered().putProven(49, 1));
+    comeBlank(CORE);
+    say(CORE, Cabling.newBuilder());
+    say(WEST, answered().addLinks(otherInstance(49, 2)));
+
+    assertRefused(deny(CORE));
   }
 
   @Test
