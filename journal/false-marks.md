@@ -12,17 +12,31 @@ The switch keeps the seal as one more action of the mark's entry. An unknown mar
 True marks with no seal go on protecting:
 
 - A ledger at level 4 asks for no seal. So it is with any disk or backup that is older than the marks of `9aeba45`, or than the raising of the level.
-- Raising the level needs a hello from every switch that isn't evicted, so their old marks have been looked up. An evicted switch's mark needs no seal.
+- Raising the level needs a hello from every switch that isn't evicted, so their old marks have been looked up. The mark of one that was evicted then needs no seal.
 - If a cluster went back to level 4 by a restore, and is then started from its disks of level 5, every switch that the restore surveyed disagrees, and 1% are enough. This was reasoned, and not run.
 
 **Tests.** `FalseMarkTest`, whose first case fails without the fix. `MarkTest` and `OpenVswitchTest` read a seal back, and `FirstLevelTest` has level 4.
 
 **Cost.** One hash and ten bytes for each order.
 
-**Left.** Three agents that are 1% of the fabric still hold it. Sealing epochs too would gain nothing, since they could claim another cluster's tables. That is what controllers on empty disks meet, and those have no key
-that an earlier seal could be checked by. So some share of the fabric must be believed unsealed, or empty disks would bring no hold.
-Whatever that share is, as many keys can hold the cluster, since the controllers hear the same from them as from true witnesses. Two ways to narrow it are untried. A larger share would leave old or empty disks unheld while few agents are up.
-Not counting a switch that a controller has heard without fault since its own start would protect only until the next restart of any controller.
-
 **A second reader** started the controllers from old disks, with new agents that had to read the marks from their switches. The cluster was held, and no mark was said to lack its seal.
 That was with three switches: no fabric of over 300, where the seal decides, was run with real processes.
+
+## The second fix
+
+That left 1% of the agents, which is three in a fabric of up to 300, and any three that were evicted. They could make up a mark or an epoch, or claim another cluster's tables.
+
+- **Epochs are sealed too.** The agent keeps the seal on the epoch's line of its disk. So every loss within one cluster's history has a seal to show for it, and holds the cluster as before.
+- **Findings that no seal bears out must not be outnumbered** by the switches that agree with the ledger. Controllers on empty disks have no key to check a seal by, but no switch agrees with them either.
+  A switch agrees if its hello has a mark of this ledger, or if it takes a survey once the agents have gathered. The count is made only then, or the first three to dial would do. It goes into the record, so that every replica decides alike.
+- **An evicted switch's mark needs a seal**, unless it has been evicted since before the level was raised. The ledger notes those.
+
+**Tests.** `FalseMarkTest` has each lie, also at a start, and a true loss of each kind. The seven cases of lies fail without the fix. `FenceTest` and `FenceFileTest` keep a seal.
+
+**Cost.** Another hash and ten bytes for each order. A hold for another cluster's tables comes when the agents have gathered, up to 3 s later than before, and nothing is written meanwhile.
+It doesn't come if more switches have already joined this ledger than show the other's: those are then quarantined singly.
+
+## What is left
+
+Liars who are 1% of the fabric hold it if a controller has heard no more honest agents since its start. It then hears exactly what it would on another cluster's disks with few agents up, which must bring a hold.
+Three switches that have been evicted since before level 5 are believed unsealed, since their true marks have no seal. `FalseMarkTest` shows the first as a known bug, and the second as it must be.

@@ -60,7 +60,7 @@ class QuarantineIT {
             });
     for (long stray : List.of(1_000_000L, Long.MIN_VALUE)) {
       lab.silence("spine-2");
-      new FenceFile(dir.agentDisks().resolve("spine-2")).storeEpoch(new Epoch(stray));
+      new FenceFile(dir.agentDisks().resolve("spine-2")).storeEpoch(new Epoch(stray), 0);
       lab.revive("spine-2");
       awaitStatus("spine-2 is quarantined");
 

@@ -20,6 +20,11 @@ public record DigestKey(long high, long low) {
     return hash(new long[] {0, first, second, third});
   }
 
+  /** Likewise, of a statement. It tells nothing of the seal of any numbers. */
+  public long seal(String statement) {
+    return hash("seal " + statement);
+  }
+
   long hash(long[] words) {
     var bytes = ByteBuffer.allocate(words.length * Long.BYTES);
     bytes.asLongBuffer().put(words);

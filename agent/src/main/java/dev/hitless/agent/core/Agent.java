@@ -122,7 +122,7 @@ public final class Agent {
   }
 
   private void beginServing(Effect.Serving serving) {
-    fence = new Fence(identification, serving.epoch(), outbox, tables, streams, upkeep);
+    fence = new Fence(identification, serving, outbox, tables, streams, upkeep);
     boolean restored = takeover.fixtures().contains(RestoreLatch.CLOSED);
     if (restored) {
       // It would take the switch's word for these.

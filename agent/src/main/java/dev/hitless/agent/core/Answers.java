@@ -28,7 +28,7 @@ import java.util.Optional;
 final class Answers {
   private Answers() {}
 
-  static Report hello(Claim claim, Epoch epoch, Tables tables, Upkeep upkeep) {
+  static Report hello(Claim claim, Epoch epoch, long epochSeal, Tables tables, Upkeep upkeep) {
     var hello =
         Hello.newBuilder()
             .setHighest(highest(tables, upkeep.settings()))
@@ -36,6 +36,7 @@ final class Answers {
             .setSwitch(claim.getSwitch())
             .setClaim(claim)
             .setEpoch(epoch.value())
+            .setEpochSeal(epochSeal)
             .setMark(tables.mark());
     upkeep.proofs().told().ifPresent(hello::setCabling);
     return Report.newBuilder()
@@ -43,8 +44,10 @@ final class Answers {
         .build();
   }
 
-  static Report.Builder fenced(Epoch epoch, Mark mark) {
-    return Report.newBuilder().setFenced(Fenced.newBuilder().setEpoch(epoch.value()).setMark(mark));
+  static Report.Builder fenced(Epoch epoch, long epochSeal, Mark mark) {
+    return Report.newBuilder()
+        .setFenced(
+            Fenced.newBuilder().setEpoch(epoch.value()).setEpochSeal(epochSeal).setMark(mark));
   }
 
   private static Highest highest(Tables tables, Optional<Settings> settings) {

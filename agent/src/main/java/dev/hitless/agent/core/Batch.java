@@ -51,6 +51,7 @@ final class Batch {
   private final Tables tables;
   private final Upkeep upkeep;
   private final Epoch epoch;
+  private final long epochSeal;
   private final Mark markBefore;
   private final List<Taken> taken = new ArrayList<>();
   private final List<FlowMod> bundle = new ArrayList<>();
@@ -60,10 +61,11 @@ final class Batch {
   private Optional<Splitter> staging = Optional.empty();
   private int peakRules;
 
-  Batch(Tables tables, Upkeep upkeep, Epoch epoch) {
+  Batch(Tables tables, Upkeep upkeep, Epoch epoch, long epochSeal) {
     this.tables = tables;
     this.upkeep = upkeep;
     this.epoch = epoch;
+    this.epochSeal = epochSeal;
     markBefore = tables.mark();
   }
 
@@ -121,7 +123,7 @@ final class Batch {
   private Report.Builder decide(Order order) {
     if (!order.hasEcho() && order.getEpoch() != epoch.value()) {
       tally.reject(new Epoch(order.getEpoch()));
-      return Answers.fenced(epoch, tables.mark());
+      return Answers.fenced(epoch, epochSeal, tables.mark());
     }
     return switch (order.getKindCase()) {
       case ECHO -> echo(order.getEcho());
@@ -141,6 +143,7 @@ final class Batch {
             tables.usage().rules(),
             upkeep.ruleLimit(),
             upkeep.settings().isEmpty());
+    answer.getEchoedBuilder().setEpochSeal(epochSeal);
     if (echo.getWithLinks()) {
       upkeep.proofs().all().ifPresent(answer.getEchoedBuilder()::setCabling);
     }

@@ -78,7 +78,7 @@ public sealed interface Effect {
   record StoreGeneration(long generation) implements Request {}
 
   /** Answered by {@link Event.Stored}. The disk keeps the highest, whoever writes last. */
-  record StoreEpoch(Epoch epoch) implements Request {}
+  record StoreEpoch(Epoch epoch, long seal) implements Request {}
 
   /** Answered by {@link Event.Stored}. It does nothing if the disk has another epoch by then. */
   record ReplaceEpoch(Epoch stray, Epoch next) implements Request {}
@@ -106,7 +106,7 @@ public sealed interface Effect {
   sealed interface Fact extends Effect {}
 
   /** The takeover is complete, for which it read that many rules from its switch. */
-  record Serving(long generation, Epoch epoch, int rulesRead) implements Fact {}
+  record Serving(long generation, Epoch epoch, long epochSeal, int rulesRead) implements Fact {}
 
   /** It leaves the switch alone until a controller says that it is the right one. */
   record AwaitingAdmission() implements Fact {}

@@ -80,14 +80,23 @@ public sealed interface Event {
    * @param ousted whether another may have been master since the reader first stored a generation
    */
   record DiskRead(
-      Epoch epoch, long generation, ClusterId cluster, Successor successor, boolean ousted)
+      Epoch epoch,
+      long epochSeal,
+      long generation,
+      ClusterId cluster,
+      Successor successor,
+      boolean ousted)
       implements Reply {
     public DiskRead(Epoch epoch, long generation, ClusterId cluster) {
-      this(epoch, generation, cluster, Successor.NONE, false);
+      this(epoch, 0, generation, cluster, Successor.NONE, false);
+    }
+
+    public DiskRead sealedBy(long seal) {
+      return new DiskRead(epoch, seal, generation, cluster, successor, ousted);
     }
 
     public DiskRead with(Successor other, boolean isOusted) {
-      return new DiskRead(epoch, generation, cluster, other, isOusted);
+      return new DiskRead(epoch, epochSeal, generation, cluster, other, isOusted);
     }
   }
 

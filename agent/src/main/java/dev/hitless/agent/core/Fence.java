@@ -29,6 +29,7 @@ final class Fence {
   private final Upkeep upkeep;
   private final Releasing releasing;
   private Epoch epoch;
+  private long epochSeal;
 
   /** After a refused bundle, that many orders go alone, to find the one to blame. */
   private int suspects;
@@ -43,13 +44,14 @@ final class Fence {
 
   Fence(
       Identification identification,
-      Epoch epoch,
+      Effect.Serving start,
       Outbox outbox,
       Tables tables,
       Streams streams,
       Upkeep upkeep) {
     this.identification = identification;
-    this.epoch = epoch;
+    epoch = start.epoch();
+    epochSeal = start.epochSeal();
     this.outbox = outbox;
     this.tables = tables;
     this.streams = streams;
@@ -74,10 +76,10 @@ final class Fence {
     Collections.rotate(inboxes, turns++);
     for (Inbox inbox : inboxes) {
       if (inbox.peek().hasRelease()) {
-        releasing.serve(inbox, epoch, this::accept);
+        releasing.serve(inbox, epoch, released -> accept(released, 0));
         return;
       } else if (raisesEpoch(inbox.peek())) {
-        store(new Epoch(inbox.peek().getEpoch()));
+        store(new Epoch(inbox.peek().getEpoch()), inbox.peek().getEpochSeal());
         return;
       }
     }
@@ -95,7 +97,8 @@ final class Fence {
   private void greet(Inbox inbox) {
     if (!inbox.isGreeted()) {
       inbox.greet();
-      streams.send(inbox, List.of(Answers.hello(identification.claim(), epoch, tables, upkeep)));
+      streams.send(
+          inbox, List.of(Answers.hello(identification.claim(), epoch, epochSeal, tables, upkeep)));
     }
   }
 
@@ -103,11 +106,12 @@ final class Fence {
     return !order.hasEcho() && epoch.isBefore(new Epoch(order.getEpoch()));
   }
 
-  private void store(Epoch newer) {
-    outbox.ask(new Effect.StoreEpoch(newer), Event.Stored.class, _ -> accept(newer));
+  private void store(Epoch newer, long seal) {
+    outbox.ask(new Effect.StoreEpoch(newer, seal), Event.Stored.class, _ -> accept(newer, seal));
   }
 
-  private void accept(Epoch stored) {
+  private void accept(Epoch stored, long seal) {
+    epochSeal = seal;
     epoch = stored;
     outbox.emit(new Effect.EpochAccepted(stored));
   }
@@ -124,7 +128,7 @@ final class Fence {
   }
 
   private Batch fill(List<Inbox> inboxes) {
-    var batch = new Batch(tables, upkeep, epoch);
+    var batch = new Batch(tables, upkeep, epoch, epochSeal);
     if (suspects > 0) {
       suspects--;
       batch.takeFrom(inboxes.getFirst());

@@ -274,7 +274,9 @@ final class Takeover {
                 () -> {
                   withStrays.forEach(suspicion::add);
                   tenure = tenure.serving();
-                  done.accept(new Effect.Serving(tenure.served(), disk.epoch(), rulesRead));
+                  done.accept(
+                      new Effect.Serving(
+                          tenure.served(), disk.epoch(), disk.epochSeal(), rulesRead));
                 }));
   }
 }

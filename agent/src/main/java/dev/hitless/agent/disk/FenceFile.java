@@ -66,8 +66,9 @@ public final class FenceFile {
     presence.end();
   }
 
-  public Event.Stored storeEpoch(Epoch epoch) throws IOException {
-    append("epoch " + epoch);
+  /** A seal of 0 is none. */
+  public Event.Stored storeEpoch(Epoch epoch, long seal) throws IOException {
+    append("epoch " + epoch + (seal == 0 ? "" : " to " + Long.toUnsignedString(seal)));
     return new Event.Stored();
   }
 
@@ -157,6 +158,7 @@ public final class FenceFile {
 
   private Event.DiskRead readValues(List<Long> claimants) throws IOException {
     long epoch = 0;
+    long seal = 0;
     long generation = 0;
     var cluster = ClusterId.NONE;
     String clusterLine = "";
@@ -166,7 +168,10 @@ public final class FenceFile {
         log.warn("{} has a damaged line, which is ignored", file);
       } else if (parts.group(2).equals("epoch")) {
         long stored = numberOf(parts.group(3));
-        epoch = Long.compareUnsigned(epoch, stored) < 0 ? stored : epoch;
+        if (Long.compareUnsigned(epoch, stored) < 0) {
+          epoch = stored;
+          seal = numberOf(Objects.requireNonNullElse(parts.group(4), "0"));
+        }
       } else if (parts.group(2).equals("released")) {
         epoch =
             epoch == numberOf(parts.group(3))
@@ -182,7 +187,7 @@ public final class FenceFile {
       }
     }
     lastClusterLine = clusterLine;
-    return new Event.DiskRead(new Epoch(epoch), generation, cluster);
+    return new Event.DiskRead(new Epoch(epoch), generation, cluster).sealedBy(seal);
   }
 
   /** A negative number stands for an agent with no name, which may run until it is outbid. */

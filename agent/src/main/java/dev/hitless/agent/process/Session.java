@@ -243,7 +243,7 @@ final class Session {
           onDisk(() -> fence.replaceEpoch(stray, next));
       case Effect.StoreCluster(ClusterId cluster) -> onDisk(() -> fence.storeCluster(cluster));
       case Effect.HideCluster(ClusterId cluster) -> onDisk(() -> fence.hideCluster(cluster));
-      case Effect.StoreEpoch(Epoch epoch) -> onDisk(() -> fence.storeEpoch(epoch));
+      case Effect.StoreEpoch(Epoch epoch, long seal) -> onDisk(() -> fence.storeEpoch(epoch, seal));
     };
   }
 

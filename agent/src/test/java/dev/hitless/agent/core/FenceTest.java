@@ -19,8 +19,20 @@ class FenceTest {
   void aNewEpochIsOnDiskBeforeItHasAnyEffect() {
     long id = agent.send(1, write(2, 7, settled(1, forwarding(0, 1))));
 
-    assertThat(agent.pending).isEqualTo(new Effect.StoreEpoch(new Epoch(2)));
+    assertThat(agent.pending).isEqualTo(new Effect.StoreEpoch(new Epoch(2), 0));
     assertThat(agent.answerTo(id)).isEmpty();
+  }
+
+  @Test
+  void anEpochIsNamedWithItsSealByTheNextAgentToo() {
+    agent.ask(write(2, 7, LiveSlice.ABSENT).setEpochSeal(77));
+    assertThat(agent.ask(write(1, 7, LiveSlice.ABSENT)).getFenced().getEpochSeal()).isEqualTo(77);
+    agent.die();
+
+    Rig.Running next = rig.starting();
+    next.settle();
+
+    assertThat(next.reports.getLast().getHello().getEpochSeal()).isEqualTo(77);
   }
 
   @Test

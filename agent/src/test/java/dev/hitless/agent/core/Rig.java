@@ -50,6 +50,7 @@ final class Rig {
 
   Roles<Running> roles = new Roles<>();
   long storedEpoch;
+  private long storedEpochSeal;
   long storedGeneration;
   ClusterId storedCluster = ClusterId.NONE;
   int bundles;
@@ -277,6 +278,7 @@ final class Rig {
         case Effect.ReadDisk _ ->
             new Event.DiskRead(
                 new Epoch(storedEpoch),
+                storedEpochSeal,
                 storedGeneration,
                 storedCluster,
                 life.hasClaimed
@@ -304,7 +306,8 @@ final class Rig {
           storedEpoch = storedEpoch == stray.value() ? next.value() : storedEpoch;
           yield new Event.Stored();
         }
-        case Effect.StoreEpoch(Epoch epoch) -> {
+        case Effect.StoreEpoch(Epoch epoch, long seal) -> {
+          storedEpochSeal = storedEpoch < epoch.value() ? seal : storedEpochSeal;
           storedEpoch = Math.max(storedEpoch, epoch.value());
           yield new Event.Stored();
         }

@@ -190,7 +190,7 @@ class TakeoverTest {
     rig.serving();
     rig.storedGeneration = 0;
 
-    assertThat(rig.serving().seen).contains(new Effect.Serving(3, new Epoch(1), 0));
+    assertThat(rig.serving().seen).contains(new Effect.Serving(3, new Epoch(1), 0, 0));
   }
 
   @Test

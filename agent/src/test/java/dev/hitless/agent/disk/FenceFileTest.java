@@ -24,6 +24,16 @@ class FenceFileTest {
   @TempDir Path folder;
 
   @Test
+  void theHighestEpochKeepsItsSeal() throws IOException {
+    var fence = new FenceFile(folder);
+    fence.storeGeneration(1);
+    fence.storeEpoch(new Epoch(9), -9);
+    fence.storeEpoch(new Epoch(8), 8);
+
+    assertThat(new FenceFile(folder).read().epochSeal()).isEqualTo(-9);
+  }
+
+  @Test
   void onlyTheFirstAgentToStoreAGenerationMayUseIt(@TempDir Path own) throws IOException {
     assertThat(new FenceFile(own).storeGeneration(12)).isEqualTo(new Event.Stored());
     assertThat(new FenceFile(own).storeGeneration(1)).isEqualTo(new Event.Stored());
@@ -36,9 +46,9 @@ class FenceFileTest {
     var fresh = new FenceFile(folder.resolve("leaf-1"));
     assertThat(old.read()).isEqualTo(new Event.DiskRead(Epoch.NONE, 0, ClusterId.NONE));
     fresh.storeGeneration(2);
-    fresh.storeEpoch(new Epoch(9));
+    fresh.storeEpoch(new Epoch(9), 0);
     old.storeGeneration(1);
-    old.storeEpoch(new Epoch(8));
+    old.storeEpoch(new Epoch(8), 0);
 
     assertThat(fresh.read()).isEqualTo(new Event.DiskRead(new Epoch(9), 2, ClusterId.NONE));
   }
@@ -127,12 +137,12 @@ class FenceFileTest {
   void aReleaseReplacesAnyStrayEpochAndALateOneDoesNothing() throws IOException {
     var fence = new FenceFile(folder);
     var stray = new Epoch(Long.MIN_VALUE);
-    fence.storeEpoch(stray);
+    fence.storeEpoch(stray, 0);
     assertThat(fence.read().epoch()).isEqualTo(stray);
 
     fence.replaceEpoch(stray, new Epoch(5));
     assertThat(fence.read().epoch()).isEqualTo(new Epoch(5));
-    fence.storeEpoch(new Epoch(6));
+    fence.storeEpoch(new Epoch(6), 0);
     fence.replaceEpoch(stray, new Epoch(5));
     assertThat(fence.read().epoch()).isEqualTo(new Epoch(6));
   }
@@ -141,9 +151,9 @@ class FenceFileTest {
   void aLineTornOrDamagedAnywhereIsNeverMisreadAndHarmsNoOther() throws IOException {
     var fence = new FenceFile(folder);
     Path file = folder.resolve("fence");
-    fence.storeEpoch(new Epoch(5));
+    fence.storeEpoch(new Epoch(5), 0);
     int firstLength = (int) Files.size(file);
-    fence.storeEpoch(new Epoch(678));
+    fence.storeEpoch(new Epoch(678), 0);
     byte[] whole = Files.readAllBytes(file);
 
     for (int at = firstLength + 1; at < whole.length; at++) {
@@ -166,7 +176,7 @@ class FenceFileTest {
   void garbageLowersNothingStoredBeforeOrAfterIt(byte[] garbage) throws IOException {
     var fence = new FenceFile(folder);
     Path file = Files.write(folder.resolve("fence"), garbage);
-    fence.storeEpoch(new Epoch(678));
+    fence.storeEpoch(new Epoch(678), 0);
     Files.writeString(file, "\n", StandardOpenOption.APPEND);
     Files.write(file, garbage, StandardOpenOption.APPEND);
     fence.storeGeneration(9);

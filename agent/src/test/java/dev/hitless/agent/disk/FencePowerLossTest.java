@@ -32,7 +32,7 @@ class FencePowerLossTest {
     public static void main(String[] arguments) throws IOException {
       var fence = new FenceFile(Path.of(arguments[0]));
       fence.storeGeneration(3);
-      fence.storeEpoch(new Epoch(7));
+      fence.storeEpoch(new Epoch(7), 0);
     }
   }
 }

@@ -28,6 +28,7 @@ final class HelloCheck {
       return Optional.of(
           found
               .setReason(Quarantine.Reason.OTHER_CLUSTER)
+              .setUnsealed(ledger.ownership().level() >= FormatLevel.SECOND_RELEASE)
               .setEvidence(
                   "its tables belong to cluster %s, and this is cluster %s"
                       .formatted(cluster, ledger.clusterId()))
@@ -58,6 +59,7 @@ final class HelloCheck {
       return Optional.of(
           found
               .setReason(Quarantine.Reason.EPOCH_AHEAD)
+              .setUnsealed(ledger.disowns(epoch, hello.getEpochSeal()))
               .setEvidence(
                   "its agent had accepted epoch %s when the ledger was at %s"
                       .formatted(epoch, ledger.ownership().epoch()))

@@ -3,12 +3,15 @@ package dev.hitless.controller.reach;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.QuarantineSwitches;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,11 @@ public final class QuarantineKeeper {
 
   private final Replica replica;
   private final SortedMap<SwitchId, Quarantine> unrecorded = new TreeMap<>();
+
+  /** Those that have shown a mark of this ledger, or taken a survey, and nothing else since. */
+  private final Set<SwitchId> agreeing = new HashSet<>();
+
+  private boolean agentsHaveGathered;
   private Replica.@Nullable Proposal proposal;
   private boolean held;
 
@@ -80,9 +88,31 @@ public final class QuarantineKeeper {
 
   /** Takes up what a hello has shown about a switch of the fabric, unless that is no news. */
   void report(SwitchId id, Quarantine found) {
+    agreeing.remove(id);
     if (isNews(id, found) && unrecorded.putIfAbsent(id, found) == null) {
-      held = held || quarantines().wouldHold(unrecorded.values(), replica.ledger().fabric());
+      held = held || wouldHold();
     }
+  }
+
+  void onAgreed(SwitchId id) {
+    agreeing.add(id);
+  }
+
+  /** Until then the first to be heard could outnumber the rest. */
+  void onAgentsGathered() {
+    agentsHaveGathered = true;
+    follow();
+  }
+
+  private boolean wouldHold() {
+    return quarantines().wouldHold(unrecorded.values(), agreeingCount(), replica.ledger().fabric());
+  }
+
+  private int agreeingCount() {
+    if (replica.ledger().ownership().level() < FormatLevel.SECOND_RELEASE) {
+      return 0;
+    }
+    return agentsHaveGathered ? agreeing.size() : Integer.MAX_VALUE;
   }
 
   private boolean isNews(SwitchId id, Quarantine found) {
@@ -102,10 +132,8 @@ public final class QuarantineKeeper {
   /** The fabric, the quarantines or the hold may have changed. */
   void follow() {
     unrecorded.entrySet().removeIf(each -> !isNews(each.getKey(), each.getValue()));
-    held =
-        quarantines().isHeld()
-            || (!unrecorded.isEmpty()
-                && quarantines().wouldHold(unrecorded.values(), replica.ledger().fabric()));
+    agreeing.removeIf(id -> replica.ledger().fabric().find(id).isEmpty());
+    held = quarantines().isHeld() || (!unrecorded.isEmpty() && wouldHold());
   }
 
   /** A snapshot may hide that the record on its way has applied. */
@@ -118,12 +146,19 @@ public final class QuarantineKeeper {
 
   /** Records what has been found. */
   void flush() {
-    if (proposal == null && !unrecorded.isEmpty()) {
+    if (proposal == null
+        && !unrecorded.isEmpty()
+        && (agentsHaveGathered
+            || held
+            || !unrecorded.values().stream().allMatch(Quarantine::getUnsealed))) {
       Ledger ledger = replica.ledger();
       var record =
           AdminRecord.newBuilder()
               .setReadRevision(ledger.adminRevision())
-              .setQuarantine(QuarantineSwitches.newBuilder().addAllSwitches(unrecorded.values()));
+              .setQuarantine(
+                  QuarantineSwitches.newBuilder()
+                      .addAllSwitches(unrecorded.values())
+                      .setAgreeing(agreeingCount()));
       proposal = replica.propose(LedgerRecord.newBuilder().setAdmin(record), _ -> proposal = null);
     }
   }

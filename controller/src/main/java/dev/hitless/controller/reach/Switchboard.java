@@ -218,6 +218,7 @@ public final class Switchboard {
             order
                 .setId(lastOrderId)
                 .setEpoch(replica.ledger().ownership().epoch().value())
+                .setEpochSeal(replica.ledger().sealOfEpoch(replica.ledger().ownership().epoch()))
                 .setMark(replica.ledger().markForSwitches())
                 .build()));
   }
@@ -240,6 +241,10 @@ public final class Switchboard {
         onFenced(line, report.getFenced());
       }
       if (then != null) {
+        // A blank switch says nothing for the ledger while those that have rules are still to come.
+        if (report.hasSurveyed() && line.open && !awaitsAgents()) {
+          quarantines.onAgreed(line.switchId);
+        }
         answerTimes.onAnswered(line.switchId, report.getId(), out.nowMs());
         then.accept(report.hasFenced() ? Optional.empty() : Optional.of(report));
       }
@@ -316,7 +321,7 @@ public final class Switchboard {
     out.count(Counters.Name.ORDERS_FENCED);
     if (replica.ledger().ownership().epoch().isBefore(agentEpoch)
         && new Epoch(line.hello.getEpoch()).isBefore(agentEpoch)) {
-      readBeforeWriting(line, fenced.getEpoch(), fenced.getMark());
+      readBeforeWriting(line, fenced.getEpoch(), fenced.getEpochSeal(), fenced.getMark());
     }
   }
 
@@ -358,7 +363,10 @@ public final class Switchboard {
           line.checksAwaited--;
           answer
               .map(Report::getEchoed)
-              .ifPresent(echoed -> readBeforeWriting(line, echoed.getEpoch(), echoed.getMark()));
+              .ifPresent(
+                  echoed ->
+                      readBeforeWriting(
+                          line, echoed.getEpoch(), echoed.getEpochSeal(), echoed.getMark()));
         });
   }
 
@@ -373,8 +381,9 @@ public final class Switchboard {
     }
   }
 
-  private void readBeforeWriting(Line line, long epoch, Mark mark) {
-    readBeforeWriting(line, line.hello.toBuilder().setEpoch(epoch).setMark(mark).build());
+  private void readBeforeWriting(Line line, long epoch, long epochSeal, Mark mark) {
+    readBeforeWriting(
+        line, line.hello.toBuilder().setEpoch(epoch).setEpochSeal(epochSeal).setMark(mark).build());
   }
 
   private void readBeforeWriting(Line line, Hello hello) {
@@ -407,6 +416,9 @@ public final class Switchboard {
         replica.ledger().fabric().find(line.switchId).isPresent()
             ? quarantines.accessTo(line.switchId, line.finding)
             : QuarantineKeeper.Access.NONE;
+    if (access == QuarantineKeeper.Access.ALL && line.hello.getMark().getPosition() != 0) {
+      quarantines.onAgreed(line.switchId);
+    }
     line.withheld = access == QuarantineKeeper.Access.ALL && isMisplaced(line.switchId);
     setOpen(line, access == QuarantineKeeper.Access.ALL && !line.withheld);
     if (access == QuarantineKeeper.Access.RELEASE && !quarantines.isHeld() && !line.releaseSent) {
@@ -464,11 +476,17 @@ public final class Switchboard {
     if ((awaitsAgents() || doubtsLedger()) && replica.isInTouch()) {
       allDialledMs = awaitsAgents() ? out.nowMs() + DIALLING_MS : allDialledMs;
       boolean doubted = doubtsLedger();
+      boolean awaited = awaitsAgents();
       int heard = openLines + quarantines.count();
       int switches = replica.ledger().fabric().switches().size();
       sinceStart.observe(heard, switches, out.nowMs(), replica.lagMs());
       doubt.observe(heard, switches, out.nowMs(), replica.lagMs());
       changes += doubted == doubtsLedger() ? 0 : 1;
+      if (awaited && !awaitsAgents()) {
+        boolean wasHeld = quarantines.isHeld();
+        quarantines.onAgentsGathered();
+        changes += wasHeld == quarantines.isHeld() ? 0 : 1;
+      }
     }
     // A quarantine alone may close links, so it waits to see whether a hold comes instead.
     if (!doubtsLedger() || quarantines.isHeld()) {

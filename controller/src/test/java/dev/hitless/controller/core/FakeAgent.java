@@ -36,6 +36,7 @@ final class FakeAgent {
   final Map<Integer, LiveSlice> slices = new HashMap<>();
   final List<Write> writes = new ArrayList<>();
   long epoch;
+  long epochSeal;
   Mark mark = Mark.getDefaultInstance();
   boolean connected;
   boolean declinesSurveys;
@@ -64,7 +65,9 @@ final class FakeAgent {
   Report hello() {
     var hello = Hello.newBuilder().setSwitch(claim.getSwitch()).setClaim(claim);
     hello.addAllLinkPorts(openLinks).setLevel(level);
-    return Report.newBuilder().setHello(hello.setEpoch(epoch).setMark(mark)).build();
+    return Report.newBuilder()
+        .setHello(hello.setEpoch(epoch).setEpochSeal(epochSeal).setMark(mark))
+        .build();
   }
 
   Report answer(Order order) {
@@ -79,11 +82,16 @@ final class FakeAgent {
       mark = order.getMark();
       return report.build();
     } else if (order.hasEcho()) {
-      return report.setEchoed(Echoed.newBuilder().setEpoch(epoch).setMark(mark)).build();
+      return report
+          .setEchoed(Echoed.newBuilder().setEpoch(epoch).setEpochSeal(epochSeal).setMark(mark))
+          .build();
     } else if (Long.compareUnsigned(order.getEpoch(), epoch) < 0) {
-      return report.setFenced(Fenced.newBuilder().setEpoch(epoch).setMark(mark)).build();
+      return report
+          .setFenced(Fenced.newBuilder().setEpoch(epoch).setEpochSeal(epochSeal).setMark(mark))
+          .build();
     }
     epoch = order.getEpoch();
+    epochSeal = order.getEpochSeal();
     surveys += order.hasSurvey() ? 1 : 0;
     if ((order.hasSurvey() && declinesSurveys) || (order.hasWrite() && declinesWrites)) {
       return report.setDeclined(Declined.getDefaultInstance()).build();

@@ -2,10 +2,13 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.controller.event.Tuning;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchIdentity;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Setting;
@@ -13,12 +16,21 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Three switches of a fabric in which they are less than one per cent show unknown marks. */
+/** Three switches show what the ledger has not seen. In most cases that is under one per cent. */
 class FalseMarkTest {
   private static final List<SwitchId> IDS =
       IntStream.range(0, 301).mapToObj(n -> new SwitchId("s" + n)).toList();
   private static final List<SwitchId> THREE = IDS.subList(0, 3);
+  private static final List<SwitchId> TWENTY = IDS.subList(0, 20);
+
+  enum Lie {
+    MARK,
+    EPOCH,
+    CLUSTER
+  }
 
   private Bench bench = benchOf(IDS);
 
@@ -41,13 +53,14 @@ class FalseMarkTest {
     assertThat(isHeld()).isTrue();
   }
 
-  /** The level may have been raised without their marks being looked up. */
+  /** Their marks were not looked up then. */
   @Test
-  void marksWithNoSealCountOnEvictedSwitches() {
-    for (SwitchId id : THREE) {
-      bench.disconnect(id);
-      administer(AdminRecord.newBuilder().setEvict(id.value()));
-    }
+  void marksWithNoSealCountOnSwitchesThatWereEvictedWhenTheLevelWasRaised() {
+    bench = new Bench(FormatLevel.FIRST_RELEASE, fabricOf(IDS), Tuning.DEFAULT, 0, 0, 0);
+    evict(THREE);
+    bench.raiseLevel();
+    bench.restartAll(0);
+    bench.runUntil(() -> bench.ledger().ownership().level() == FormatLevel.SUPPORTED);
     loseAMarkTo(THREE, mark -> mark.toBuilder().clearSeal().build());
 
     assertThat(isHeld()).isTrue();
@@ -60,16 +73,99 @@ class FalseMarkTest {
     assertThat(isHeld()).isTrue();
   }
 
-  /** No seal can show that tables are another cluster's, so one per cent is believed unsealed. */
+  @ParameterizedTest
+  @EnumSource
+  void threeAgentsDoNotHoldASmallerFabricEither(Lie lie) {
+    bench = benchOf(TWENTY);
+    THREE.forEach(id -> tell(lie, id));
+
+    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(THREE);
+    assertThat(isHeld()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norByBeingTheFirstToBeHeardAfterAStart(Lie lie) {
+    bench = benchOf(TWENTY);
+    TWENTY.forEach(id -> bench.agent(id).mark = bench.ledger().markForSwitches());
+    bench.startFrom(bench.copyLedger());
+    THREE.forEach(id -> tell(lie, id));
+    TWENTY.stream().skip(3).forEach(bench::connect);
+    bench.run(5_000);
+
+    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(THREE);
+    assertThat(isHeld()).isFalse();
+  }
+
   @Test
-  void threeAgentsDoNotHoldASmallerFabricEither() {
-    bench = benchOf(IDS.subList(0, 20));
-    THREE.forEach(id -> show(id, ahead(bench.ledger().markForSwitches()).build()));
+  void norOnceTheyAreEvicted() {
+    evict(THREE);
+    THREE.forEach(id -> tell(Lie.MARK, id));
+
+    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(THREE);
+    assertThat(isHeld()).isFalse();
+  }
+
+  @Test
+  void threeTrueEpochsOfALostHistoryHoldItThoughAllOtherSwitchesAgree() {
+    bench = benchOf(TWENTY);
+    TWENTY.forEach(id -> bench.agent(id).mark = bench.ledger().markForSwitches());
+    MemoryStore old = bench.copyLedger();
+    for (int start = 0; start < 4; start++) {
+      bench.startFrom(bench.copyLedger());
+      THREE.forEach(bench::connect);
+      bench.run(5_000);
+    }
+
+    bench.startFrom(old);
+    TWENTY.reversed().forEach(bench::connect);
+    bench.run(5_000);
+
+    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(THREE);
+    assertThat(isHeld()).isTrue();
+  }
+
+  /** As on empty disks, or on those of another cluster. The other switches have rebooted. */
+  @Test
+  void threeSwitchesOfAnotherClusterHoldALedgerThatNoSwitchAgreesWith() {
+    bench = benchOf(TWENTY);
+    bench.startFrom(bench.copyLedger());
+    TWENTY.stream().skip(3).forEach(bench::connect);
+    THREE.forEach(id -> tell(Lie.CLUSTER, id));
+    bench.run(5_000);
+
+    assertThat(isHeld()).isTrue();
+  }
+
+  /** The controllers hear just what they would from true witnesses, on another cluster's disks. */
+  @Test
+  void threeAgentsDoNotHoldItWhileNoOtherHasBeenHeardSinceAStart() {
+    bench = benchOf(TWENTY);
+    bench.startFrom(bench.copyLedger());
+    THREE.forEach(id -> tell(Lie.CLUSTER, id));
+    bench.run(5_000);
 
     KnownBug.shows(
         "K30",
         "the cluster is held",
         () -> assertThat(isHeld()).as("the cluster is held").isFalse());
+  }
+
+  private void tell(Lie lie, SwitchId id) {
+    FakeAgent agent = bench.agent(id);
+    switch (lie) {
+      case MARK -> agent.mark = ahead(bench.ledger().markForSwitches()).build();
+      case EPOCH -> agent.epoch = 500;
+      case CLUSTER -> agent.claim.setClusterId(7).setNameHash(SwitchIdentity.hashOf(id));
+    }
+    show(id, agent.mark);
+  }
+
+  private void evict(List<SwitchId> ids) {
+    for (SwitchId id : ids) {
+      bench.disconnect(id);
+      administer(AdminRecord.newBuilder().setEvict(id.value()));
+    }
   }
 
   /** The ledger goes back to before a record that only those switches have seen. */
@@ -103,8 +199,12 @@ class FalseMarkTest {
   }
 
   private static Bench benchOf(List<SwitchId> ids) {
+    return new Bench(fabricOf(ids));
+  }
+
+  private static Fabric fabricOf(List<SwitchId> ids) {
     var fabric = new Fabric.Builder();
     ids.forEach(id -> fabric.add(id, 10, false));
-    return new Bench(fabric.build());
+    return fabric.build();
   }
 }

@@ -18,6 +18,7 @@ import dev.hitless.wire.ledger.FabricPatch;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Quarantine;
+import dev.hitless.wire.ledger.QuarantineSwitches;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Reinstatement;
 import dev.hitless.wire.ledger.ReleaseSwitches;
@@ -60,6 +61,7 @@ final class Administration {
   private TenantNumber skippedToNumber;
   private Fabric fabric;
   private final SortedSet<SwitchId> evicted;
+  private final SortedSet<SwitchId> evictedAtRaise;
   private final SortedSet<SwitchId> unready;
   private final SortedSet<SwitchId> distrusted;
   private final SortedMap<String, ByteString> settings = new TreeMap<>();
@@ -74,6 +76,7 @@ final class Administration {
     revision = stored.getRevision();
     fabricRevision = stored.getFabricRevision();
     evicted = Tenant.idsOf(stored.getEvictedList());
+    evictedAtRaise = Tenant.idsOf(stored.getEvictedAtRaiseList());
     unready = Tenant.idsOf(stored.getUnreadyList());
     distrusted = Tenant.idsOf(stored.getDistrustedList());
     cutOffs = new CutOffs(stored);
@@ -125,6 +128,17 @@ final class Administration {
 
   SortedSet<SwitchId> evicted() {
     return evicted;
+  }
+
+  /** Whether the level was raised without a look at its mark, which it has not shown since. */
+  boolean wasEvictedAtRaise(SwitchId id) {
+    return evictedAtRaise.contains(id);
+  }
+
+  void onSealsBegun() {
+    if (evictedAtRaise.addAll(evicted)) {
+      save();
+    }
   }
 
   SortedSet<SwitchId> unready() {
@@ -185,7 +199,7 @@ final class Administration {
         case EVICT -> evict(fabric.require(new SwitchId(record.getEvict())), tenants, level);
         case SWITCHES_READY -> admit(record.getSwitchesReady(), tenants);
         case SETTING -> put(record.getSetting(), level);
-        case QUARANTINE -> quarantine(record.getQuarantine().getSwitchesList(), tenants, timeMs);
+        case QUARANTINE -> quarantine(record.getQuarantine(), tenants, timeMs);
         case RELEASE -> obstacle = release(record.getRelease());
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
         case RESUME -> obstacle = resume();
@@ -206,6 +220,7 @@ final class Administration {
   private void save() {
     var stored = StoredAdmin.newBuilder().setRevision(revision).setFabricRevision(fabricRevision);
     evicted.forEach(each -> stored.addEvicted(each.value()));
+    evictedAtRaise.forEach(each -> stored.addEvictedAtRaise(each.value()));
     unready.forEach(each -> stored.addUnready(each.value()));
     distrusted.forEach(each -> stored.addDistrusted(each.value()));
     cutOffs.addTo(stored);
@@ -225,7 +240,8 @@ final class Administration {
   }
 
   /** Commits may go on around a switch that shows lost ones, and must not take their versions. */
-  private void quarantine(List<Quarantine> found, Tenants tenants, long timeMs) {
+  private void quarantine(QuarantineSwitches record, Tenants tenants, long timeMs) {
+    List<Quarantine> found = record.getSwitchesList();
     OptionalLong shown =
         found.stream()
             .filter(each -> each.hasHighestVersion() && quarantines.isGraver(each))
@@ -237,7 +253,7 @@ final class Administration {
       long target = Math.min(lost + VERSION_MARGIN, MAX_VERSION_SKIPPED_TO);
       skippedToVersion = skippedToVersion.max(new Version((int) target));
     }
-    quarantines.add(found, fabric, timeMs);
+    quarantines.add(found, record.getAgreeing(), fabric, timeMs);
   }
 
   /** Repairs were dropped during the hold, so every switch is surveyed again. */
@@ -322,6 +338,7 @@ final class Administration {
             .forEach(tenant -> tenants.save(tenant.forgetting(removed, cutOffs.closing())));
       }
       evicted.removeAll(removed);
+      evictedAtRaise.removeAll(removed);
       unready.removeAll(removed);
       removed.forEach(quarantines::forget);
       distrusted.removeAll(removed);
@@ -382,6 +399,7 @@ final class Administration {
           .forEach(tenant -> tenants.save(tenant.closedAt(switches)));
       unready.removeAll(switches);
       evicted.removeAll(switches);
+      evictedAtRaise.removeAll(switches);
       trust(switches.stream().filter(distrusted::contains).toList());
     }
   }

@@ -120,7 +120,11 @@ public final class Ledger {
     if (next.isEmpty()) {
       return new Applied.Stale();
     }
+    boolean sealed = sealsMarks();
     ownership = next.get();
+    if (!sealed && sealsMarks()) {
+      administration.onSealsBegun();
+    }
     tenants.found(ownership);
     store.put(Keys.OWNERSHIP, ownership.stored().toByteArray());
     return new Applied.Reassigned();
@@ -380,12 +384,23 @@ public final class Ledger {
   /**
    * Whether a mark that this ledger lacks is shown by its seal to be made up. Every history of a
    * cluster has the same key, and whatever was lost after this state was sealed if this state is.
-   * Marks from before that were looked up when the level was raised, but for evicted switches'.
+   * Marks from before that were looked up when the level was raised, but for those of the switches
+   * that were evicted then.
    */
   public boolean disowns(Mark mark, SwitchId shownBy) {
     return sealsMarks()
         && mark.getSeal() != sealOf(mark)
-        && !administration.evicted().contains(shownBy);
+        && !administration.wasEvictedAtRaise(shownBy);
+  }
+
+  /** The same, for an epoch that it has not reached. */
+  public boolean disowns(Epoch epoch, long seal) {
+    return sealsMarks() && seal != sealOfEpoch(epoch);
+  }
+
+  /** 0, which stands for none, below format level 5. */
+  public long sealOfEpoch(Epoch epoch) {
+    return sealsMarks() ? ownership.digestKey().seal("epoch " + epoch.value()) | 1 : 0;
   }
 
   /** Whether its seal shows that a history which this ledger has lost had raised the level. */

@@ -117,15 +117,21 @@ public final class Quarantines {
     return new Epoch(mark.getEpoch()).isBefore(acceptedEpoch());
   }
 
-  /** Whether so many switches disagree with the ledger, with these, that it is the suspect. */
-  public boolean wouldHold(Collection<Quarantine> more, Fabric fabric) {
+  /**
+   * Whether so many switches disagree with the ledger, with these, that it is the suspect. A loss
+   * that no seal can show, as of the cluster's key with empty disks, leaves no switch that agrees.
+   * So the agents' bare word counts unless more of them contradict it.
+   */
+  public boolean wouldHold(Collection<Quarantine> more, int agreeing, Fabric fabric) {
     var bySwitch = new TreeMap<>(current);
     more.forEach(each -> bySwitch.put(new SwitchId(each.getSwitch()), each));
     List<Quarantine> all = bySwitch.values().stream().filter(each -> !each.getReviewed()).toList();
     int switches = fabric.switches().size();
     int few = Math.clamp(switches / 2 + 1, 2, MIN_TO_HOLD);
+    boolean believed = all.size() >= agreeing || !all.stream().allMatch(Quarantine::getUnsealed);
     return all.stream().filter(Quarantines::provesLoss).count() >= few
-        || all.size() >= Math.max(few, Math.ceilDiv(switches * MIN_PERCENT_TO_HOLD, 100));
+        || (believed
+            && all.size() >= Math.max(few, Math.ceilDiv(switches * MIN_PERCENT_TO_HOLD, 100)));
   }
 
   private static boolean provesLoss(Quarantine quarantine) {
@@ -137,7 +143,7 @@ public final class Quarantines {
     return quarantine.getReason() != Quarantine.Reason.EPOCH_AHEAD;
   }
 
-  void add(List<Quarantine> found, Fabric fabric, long timeMs) {
+  void add(List<Quarantine> found, int agreeing, Fabric fabric, long timeMs) {
     boolean added = false;
     for (Quarantine each : found) {
       if (fabric.find(new SwitchId(each.getSwitch())).isPresent() && isGraver(each)) {
@@ -145,7 +151,7 @@ public final class Quarantines {
         added = true;
       }
     }
-    if (added && wouldHold(List.of(), fabric)) {
+    if (added && wouldHold(List.of(), agreeing, fabric)) {
       hold(Hold.Cause.SWITCHES_AHEAD, timeMs);
     }
   }

@@ -79,7 +79,7 @@ class QuarantinesTest {
 
   private void add(int index, Quarantine.Reason reason, long epoch, Fabric fabric) {
     var found = Quarantine.newBuilder().setSwitch(id(index).value()).setEpoch(epoch);
-    quarantines.add(List.of(found.setReason(reason).build()), fabric, 0);
+    quarantines.add(List.of(found.setReason(reason).build()), 0, fabric, 0);
   }
 
   private static Fabric fabricOf(int switches) {

@@ -7,6 +7,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
@@ -286,6 +287,11 @@ public final class Referee implements Observer {
   @Override
   public void diskLost(SwitchId on) {
     fence.diskLost(on);
+  }
+
+  @Override
+  public long sealOf(Epoch epoch) {
+    return ledger().sealOfEpoch(epoch);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.hitless.simulation.cluster;
 
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -24,6 +25,8 @@ public interface Observer {
   void tablesLost(SwitchId on, boolean remembered);
 
   void diskLost(SwitchId on);
+
+  long sealOf(Epoch epoch);
 
   void strayEpoch(SwitchId on, long epoch);
 

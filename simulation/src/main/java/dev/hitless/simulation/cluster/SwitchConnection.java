@@ -220,7 +220,7 @@ final class SwitchConnection {
         case Effect.StoreGeneration(long generation) -> site.storeGeneration(agent, generation);
         case Effect.StoreCluster(var served) -> site.store(served);
         case Effect.HideCluster(var served) -> site.store(served);
-        case Effect.StoreEpoch(Epoch epoch) -> site.store(epoch, 0);
+        case Effect.StoreEpoch(Epoch epoch, long seal) -> site.storeEpoch(epoch, seal);
       };
     } catch (OpenFlowException refusal) {
       engine.note(site, () -> "refuses " + agent + ": " + refusal.error());

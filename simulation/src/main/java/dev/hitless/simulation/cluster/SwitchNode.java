@@ -191,8 +191,9 @@ public final class SwitchNode {
   public SwitchNode takeStrayEpoch(long epoch) {
     killAgents();
     engine.note(this, () -> "has the stray epoch " + new Epoch(epoch) + " on its disk");
-    replaceEpoch(
-        disk.epoch(), disk.epoch().isBefore(new Epoch(epoch)) ? new Epoch(epoch) : disk.epoch());
+    // A start from the wrong disks leaves sealed ones. None gets as far as the sign bit.
+    var stray = new Epoch(epoch);
+    storeEpoch(stray, epoch < 0 ? 0 : cluster.observer().sealOf(stray));
     cluster.observer().strayEpoch(id(), epoch);
     return this;
   }
@@ -275,9 +276,10 @@ public final class SwitchNode {
     author.noteClaim();
     if (generation > disk.generation()) {
       claimants.add(author);
+      disk =
+          new Event.DiskRead(disk.epoch(), generation, disk.cluster()).sealedBy(disk.epochSeal());
     }
-    Event.Stored stored = store(Epoch.NONE, generation);
-    return generations.add(generation) ? stored : new Event.Taken();
+    return generations.add(generation) ? new Event.Stored() : new Event.Taken();
   }
 
   Event.DiskRead readDisk(AgentProcess reader) {
@@ -298,17 +300,15 @@ public final class SwitchNode {
     return new Event.Stored();
   }
 
-  Event.Stored store(Epoch epoch, long generation) {
-    disk =
-        new Event.DiskRead(
-            disk.epoch().isBefore(epoch) ? epoch : disk.epoch(),
-            Math.max(disk.generation(), generation),
-            disk.cluster());
+  Event.Stored storeEpoch(Epoch epoch, long seal) {
+    if (disk.epoch().isBefore(epoch)) {
+      disk = new Event.DiskRead(epoch, disk.generation(), disk.cluster()).sealedBy(seal);
+    }
     return new Event.Stored();
   }
 
   Event.Stored store(ClusterId served) {
-    disk = new Event.DiskRead(disk.epoch(), disk.generation(), served);
+    disk = new Event.DiskRead(disk.epoch(), disk.generation(), served).sealedBy(disk.epochSeal());
     return new Event.Stored();
   }
 
