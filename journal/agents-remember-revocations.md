@@ -14,8 +14,7 @@ name, and at least two. It looks four times a second, and once more before a res
 **Cost.** A certificate that was reinstated during a hold was revoked again, [until later](reinstated-and-revoked-again.md).
 
 **Left.** The holder is heard until those agents are, though nothing is written during a hold. It stays valid if they never are, or if the revocation was made at level 4. Refusing every agent meanwhile would leave nobody to ask.
-`AgentsHearOfRevocationsTest` shows both. The first has no fix: until another agent speaks, the backup and all that is heard are the same whether or not the certificate was revoked.
-The second could be narrowed to one witness, if the controllers sealed each revocation and agents kept the seal. That is untried.
-A revocation that no disk and no switch has seen leaves no trace to go by, and `LostRevocationTest` shows that.
+`AgentsHearOfRevocationsTest` shows the first, which has no fix: until another agent speaks, the backup and all that is heard are the same whether or not the certificate was revoked.
+The second was [later](receipts-of-revocations.md) narrowed to one witness.
 
 **A second reader** saw a lost revocation come back by itself, after a restore and after a start from old disks. The fix also [undid a reinstatement](reinstated-and-revoked-again.md) during any hold, which is mended.

@@ -20,4 +20,4 @@ first calls wait for up to 3 s. A plain `restore --confirm` now revokes all toke
 
 **A second reader** narrowed what was left. Old disks that lacked only a revocation brought no hold, since no switch had seen that record. From level 5 a revocation has every
 switch surveyed, as a change of the fabric does, so each keeps its mark. That costs one survey and one flow for each switch, and such disks now need an operator.
-`LostRevocationTest.everyRevocationIsNewsForTheSwitches` fails without it. A revocation that too few switches hear of still leaves no trace. Answering only once they have would refuse revocations while the fabric is out of reach.
+`LostRevocationTest.everyRevocationIsNewsForTheSwitches` fails without it. A revocation that too few switches hear of still leaves no trace. Answering only once they have would refuse revocations while the fabric is out of reach, which [was later accepted](receipts-of-revocations.md).

@@ -1,6 +1,7 @@
 package dev.hitless.agent.disk;
 
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Receipt;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -36,11 +37,13 @@ public final class RevokedFolder {
   /** Those whose files may not be as {@link #revoked} has them. */
   private final Set<SerialNumber> unsaved = new HashSet<>();
 
+  private final ReceiptFolder receipts;
   private boolean saving;
 
   /** Blocks while it reads the folder. */
   public RevokedFolder(Path folder) {
     this.folder = folder.toAbsolutePath();
+    receipts = new ReceiptFolder(this.folder.resolve("receipts"));
     try {
       files().forEach(name -> revoked.merge(serialIn(name), revisionIn(name), Math::min));
     } catch (IOException e) {
@@ -50,6 +53,25 @@ public final class RevokedFolder {
 
   public boolean contains(SerialNumber serial) {
     return revoked.containsKey(serial);
+  }
+
+  public ReceiptFolder receipts() {
+    return receipts;
+  }
+
+  /** Leaves out those of certificates that have been reinstated. */
+  public List<Receipt> receiptsInForce() {
+    return receipts.latest().stream()
+        .filter(each -> each.getCertificate().isEmpty() || isNamed(each.getCertificate()))
+        .toList();
+  }
+
+  private boolean isNamed(String serial) {
+    try {
+      return contains(SerialNumber.parse(serial));
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 
   public List<SerialNumber> besides(Set<SerialNumber> named) {

@@ -3,6 +3,7 @@ package dev.hitless.agent.link;
 import dev.hitless.agent.core.Event;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.agent.Reports;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
@@ -172,7 +173,24 @@ final class Link implements Call.Listener {
     named = List.of();
     heard = false;
     call.sendSignOfLife(Reports.getDefaultInstance());
+    List<Receipt> receipts = dialer.revoked().receiptsInForce();
+    if (!receipts.isEmpty()) {
+      // Before the hello, which ends a controller's doubt of its ledger.
+      call.send(Reports.newBuilder().addAllReceipts(receipts).build());
+    }
     stream = owner.open(call.controller());
+  }
+
+  private void keep(Receipt receipt, Call from) {
+    Reports kept = Reports.newBuilder().setKept(receipt.getSeal()).build();
+    dialer
+        .disk()
+        .execute(
+            () -> {
+              if (dialer.revoked().receipts().keep(receipt)) {
+                dialer.loop().execute(() -> from.send(kept));
+              }
+            });
   }
 
   @Override
@@ -185,6 +203,9 @@ final class Link implements Call.Listener {
     }
     if (orders.hasRevoked() && certificate != null) {
       owner.onRevoked(orders.getRevoked(), this, certificate);
+    }
+    if (orders.hasKeep() && current != null) {
+      keep(orders.getKeep(), current);
     }
     if (orders.getControllersCount() > 0) {
       owner.follow(this, orders.getControllersList());
@@ -202,6 +223,7 @@ final class Link implements Call.Listener {
     if (call == current) {
       current = null;
       owner.emit(new Event.StreamEnded(stream));
+      dialer.disk().execute(dialer.revoked().receipts()::read);
     } else if (call == dialing) {
       dialing = null;
     } else {

@@ -10,6 +10,7 @@ import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
 import io.grpc.Attributes;
@@ -21,6 +22,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -93,6 +95,8 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
     final CompletableFuture<Void> ended = new CompletableFuture<>();
     final CompletableFuture<Void> drifted = new CompletableFuture<>();
     final CompletableFuture<ByteString> remembered = new CompletableFuture<>();
+    final CompletableFuture<Long> kept = new CompletableFuture<>();
+    volatile List<Receipt> receipts = List.of();
     volatile boolean silent;
     volatile Hello hello = Hello.getDefaultInstance();
     private final StreamObserver<Orders> orders;
@@ -125,6 +129,12 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
     public void onNext(Reports reports) {
       if (reports.hasRemembered()) {
         remembered.complete(reports.getRemembered());
+      }
+      if (reports.hasKept()) {
+        kept.complete(reports.getKept());
+      }
+      if (reports.getReceiptsCount() > 0) {
+        receipts = reports.getReceiptsList();
       }
       for (Report report : reports.getReportsList()) {
         if (report.hasHello()) {

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.disk.ReceiptFolder;
 import dev.hitless.agent.disk.RevokedFolder;
 import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.agent.link.Controllers;
@@ -15,14 +16,17 @@ import dev.hitless.agent.link.Redialer;
 import dev.hitless.agent.process.FakeController.Peer;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.protocol.Receipts;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Revoked;
 import io.netty.channel.EventLoopGroup;
@@ -167,6 +171,34 @@ class StolenControllerTest {
     assertThat(PackedSerials.unpack(restored.remembered.get().toByteArray()))
         .containsExactly(stolen);
     assertThat(disk().contains(reinstated)).isFalse();
+  }
+
+  @Test
+  void theNextAgentShowsAReceiptBeforeItsHelloUnlessItsCertificateWasReinstated() throws Exception {
+    Receipt reinstated = Receipt.newBuilder().setCertificate("f1").setSeal(4).build();
+    Receipt token = Receipt.newBuilder().setToken("leaver").setSeal(5).build();
+    disk().receipts().keep(reinstated);
+    Links first = startAgent();
+    Peer before = next("c1");
+    tell(before, Orders.newBuilder().setKeep(token));
+    assertThat(before.kept.get()).isEqualTo(5);
+    first.close();
+
+    startAgent();
+
+    assertThat(next("c1").receipts).containsExactly(token);
+  }
+
+  @Test
+  void onlyTheLatestReceiptsAreKept() {
+    ReceiptFolder receipts = disk().receipts();
+    for (int position = 0; position <= Receipts.MAX_KEPT; position++) {
+      receipts.keep(Receipt.newBuilder().setMark(Mark.newBuilder().setPosition(position)).build());
+    }
+
+    assertThat(disk().receiptsInForce())
+        .hasSize(Receipts.MAX_KEPT)
+        .allMatch(each -> each.getMark().getPosition() > 0);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
 import dev.hitless.wire.agent.TurnAway;
@@ -58,6 +59,7 @@ public final class AgentLink implements StreamObserver<BytesValue> {
   private final AtomicLong lastQuestion = new AtomicLong(FIRST_QUESTION);
   private final Map<Long, CompletableFuture<Optional<Report>>> questions =
       new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<Boolean>> handedOut = new ConcurrentHashMap<>();
   private volatile int level;
   private volatile boolean takesPieces;
   private volatile String release = "";
@@ -149,6 +151,16 @@ public final class AgentLink implements StreamObserver<BytesValue> {
     return answer;
   }
 
+  /** Completes with whether the agent has stored it in that time. */
+  public CompletableFuture<Boolean> handOut(Receipt receipt, Duration timeout) {
+    var kept = handedOut.computeIfAbsent(receipt.getSeal(), _ -> new CompletableFuture<>());
+    kept.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .whenComplete((_, _) -> handedOut.remove(receipt.getSeal(), kept));
+    tellOfRevocations();
+    send(Orders.newBuilder().setKeep(receipt).build());
+    return kept;
+  }
+
   void send(Orders orders) {
     unanswered.addAndGet(orders.getOrdersList().stream().filter(each -> each.getId() != 0).count());
     if (!takesPieces && orders.getOrdersList().stream().anyMatch(this::allowsPieces)) {
@@ -184,6 +196,10 @@ public final class AgentLink implements StreamObserver<BytesValue> {
     if (reports.hasRemembered()) {
       boolean isDue = told.asks() && reports.getRemembered().size() <= PackedSerials.MAX_BYTES;
       remembered = isDue ? reports.getRemembered() : ByteString.EMPTY;
+    } else if (reports.hasKept()) {
+      Optional.ofNullable(handedOut.get(reports.getKept())).ifPresent(kept -> kept.complete(true));
+    } else if (reports.getReceiptsCount() > 0) {
+      port.receipts().add(reports.getReceiptsList());
     } else if (reports.getReportsCount() == 0) {
       relays =
           reports.getRelaysMap().entrySet().stream()

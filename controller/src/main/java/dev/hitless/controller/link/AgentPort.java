@@ -70,6 +70,7 @@ public final class AgentPort implements AutoCloseable {
   private final Map<SwitchId, AgentLink> bySwitch = new ConcurrentHashMap<>();
   private final Map<AgentLink, TurnAway> turnedAway = new ConcurrentHashMap<>();
   private final Set<SerialNumber> everShared = ConcurrentHashMap.newKeySet();
+  private final ShownReceipts receipts = new ShownReceipts();
   private volatile List<String> controllers = List.of();
   private volatile @Nullable MembersPort port;
   private volatile Orders signOfLife = Orders.getDefaultInstance();
@@ -144,6 +145,10 @@ public final class AgentPort implements AutoCloseable {
 
   public boolean asksForLostRevocations() {
     return revoked.asks();
+  }
+
+  public ShownReceipts receipts() {
+    return receipts;
   }
 
   RevocationNews revoked() {

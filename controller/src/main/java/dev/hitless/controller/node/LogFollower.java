@@ -116,6 +116,7 @@ final class LogFollower implements ReplicatedState {
     var revoked =
         new RevocationList(adminRevision, RevokedCertificates.serialsIn(ledger.settings()));
     revocations.consider(revoked);
+    agents.receipts().checkWith(ledger.sealingKey());
     if (isCaughtUp) {
       revocations.follow(revoked);
       if (level >= FormatLevel.SECOND_RELEASE) {

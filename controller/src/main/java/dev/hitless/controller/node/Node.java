@@ -205,6 +205,7 @@ public final class Node implements AutoCloseable {
             });
     parts.desk().catchUp();
     Restoration.requireRevocationsKnown(parts.desk());
+    new LostRevocations(parts).honourReceipts();
   }
 
   /** Waits to learn whether the other controllers can take commits without this one. */

@@ -53,6 +53,9 @@ public final class StandIn implements StreamObserver<Orders> {
       throw new UncheckedIOException(e);
     }
     var answers = Reports.newBuilder();
+    if (orders.hasKeep()) {
+      answers.setKept(orders.getKeep().getSeal());
+    }
     orders.getOrdersList().stream()
         .filter(order -> order.getId() != 0)
         .forEach(order -> answers.addReports(answer(order).setId(order.getId())));

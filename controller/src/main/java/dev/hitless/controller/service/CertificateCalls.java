@@ -7,6 +7,7 @@ import dev.hitless.controller.decider.Desk;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.ReinstateCertificateRequest;
 import dev.hitless.wire.api.RevokeCertificateRequest;
@@ -23,14 +24,19 @@ final class CertificateCalls {
 
   private final Desk desk;
   private final Credentials own;
+  private final ReceiptHandout receipts;
 
-  CertificateCalls(Desk desk, Credentials own) {
-    this.desk = desk;
-    this.own = own;
+  CertificateCalls(Parts parts) {
+    desk = parts.desk();
+    own = parts.credentials();
+    receipts = new ReceiptHandout(parts);
   }
 
   RevokedCertificate revoke(AdminCall call, RevokeCertificateRequest request) {
-    return call.once(RevokedCertificate.parser(), () -> tryToRevoke(call, request));
+    RevokedCertificate revoked =
+        call.once(RevokedCertificate.parser(), () -> tryToRevoke(call, request));
+    receipts.handOut(Receipt.newBuilder().setCertificate(revoked.getSerial()));
+    return revoked;
   }
 
   /** Asking again changes nothing. */

@@ -115,8 +115,8 @@ public final class OperatorApi {
   }
 
   private void addAccess() {
-    var issuer = new TokenIssuer(parts.desk());
-    var certificates = new CertificateCalls(parts.desk(), parts.credentials());
+    var issuer = new TokenIssuer(parts);
+    var certificates = new CertificateCalls(parts);
     addChange(OperatorGrpc.getRevokeCertificateMethod(), ADMINISTER, certificates::revoke);
     add(OperatorGrpc.getListRevokedCertificatesMethod(), INSPECT, (_, _) -> certificates.list());
     addChange(OperatorGrpc.getReinstateCertificateMethod(), ADMINISTER, certificates::reinstate);

@@ -6,6 +6,7 @@ import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.api.CreateTokenRequest;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.RevokeTokenRequest;
@@ -32,9 +33,11 @@ final class TokenIssuer {
   private static final Duration CLOCK_ALLOWANCE = Duration.ofMillis(100);
 
   private final Desk desk;
+  private final ReceiptHandout receipts;
 
-  TokenIssuer(Desk desk) {
-    this.desk = desk;
+  TokenIssuer(Parts parts) {
+    desk = parts.desk();
+    receipts = new ReceiptHandout(parts);
   }
 
   TokenInfo create(AdminCall call, CreateTokenRequest request) {
@@ -102,11 +105,25 @@ final class TokenIssuer {
         .build();
   }
 
-  /** Returns once no controller accepts the token. */
+  /** Returns once no controller accepts the token, and an agent has the receipt. */
   TokenInfo revoke(AdminCall call, RevokeTokenRequest request) {
     TokenInfo revoked = call.once(TokenInfo.parser(), () -> tryToRevoke(call, request.getName()));
+    receipts.handOut(Receipt.newBuilder().setToken(subjectOf(revoked)));
     Desk.pause(Tokens.MAX_AGE.plus(CLOCK_ALLOWANCE));
     return revoked;
+  }
+
+  /** False if the ledger doesn't have the receipt's token. */
+  boolean revokeAgain(Receipt receipt) {
+    Map<String, TokenInfo> named = tokens();
+    named.values().removeIf(token -> !subjectOf(token).equals(receipt.getToken()));
+    named.keySet().forEach(key -> CoreAnswers.administer(desk, revoking(key)));
+    return !named.isEmpty();
+  }
+
+  /** The name alone may have been given to another token since. */
+  private static String subjectOf(TokenInfo token) {
+    return token.getName() + " of " + Timestamps.toString(token.getCreated());
   }
 
   /** Two admins who race can make two tokens of one name, so this ends all that have it. */

@@ -19,6 +19,7 @@ import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
 import dev.hitless.wire.agent.Revoked;
@@ -31,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,7 +131,7 @@ class AgentsHearOfRevocationsTest {
       namedAt = new Listener("leaf-1").next().getRevision();
       admin.send("DELETE", REVOKED + "/f1", "").ok();
     }
-    try (var _ = start()) {
+    try (var node = start()) {
       assertThat(new Listener("leaf-1").next().getReinstatedList())
           .singleElement()
           .satisfies(
@@ -138,7 +140,9 @@ class AgentsHearOfRevocationsTest {
                 assertThat(each.getRevision()).isGreaterThan(namedAt);
               });
 
-      admin.send("POST", REVOKED, "{'id': 'f1'}").ok();
+      try (var _ = new KeepingAgent(settings, node, "leaf-1", new CopyOnWriteArrayList<>())) {
+        admin.send("POST", REVOKED, "{'id': 'f1'}").ok();
+      }
       assertThat(new Listener("leaf-2").next().getReinstatedList()).isEmpty();
     }
   }
@@ -154,23 +158,23 @@ class AgentsHearOfRevocationsTest {
     }
   }
 
-  /** One agent's word is not signed, and could be a thief's. */
   @Test
-  void aRevocationThatFewAgentsRememberOutlivesTheRestore() throws Exception {
-    Rest admin = restoreABackupThatRevokes("f1", this::revokeTheFirstLeaf);
-    try (var node = start()) {
-      new Listener("leaf-2").remember(firstLeaf());
-      await()
-          .atMost(TestCluster.PATIENCE)
-          .until(
-              () -> node.parts.agents().all().stream().anyMatch(it -> !it.remembered().isEmpty()));
+  void aRevocationThatOneAgentHasTheReceiptOfOutlivesTheRestore() throws Exception {
+    Rest admin = restoreABackupThatRevokes("f1");
+    Path data = settings.dataDirectory();
+    var receipts = new CopyOnWriteArrayList<Receipt>();
+    try (var node = start();
+        var _ = new KeepingAgent(settings, node, "leaf-2", receipts)) {
+      revokeTheFirstLeaf(admin);
+    }
+    Files.move(data, folder.resolve("lost too"));
+    Restoration.seed(folder.resolve("backup"), settings.ledgerDirectory());
+
+    try (var node = start();
+        var _ = new KeepingAgent(settings, node, "leaf-2", receipts)) {
       admin.send("POST", "/v1/restore", "{'confirm': true, 'withoutUnreachable': true}").ok();
 
-      List<String> revoked = revokedAt(admin);
-      KnownBug.shows(
-          "K11",
-          "the list",
-          () -> assertThat(revoked).as("the list").contains(firstLeaf().toString()));
+      assertThat(revokedAt(admin)).contains(firstLeaf().toString());
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.rehearsal.PrivateCluster;
+import dev.hitless.controller.service.LostRevocations;
 import dev.hitless.controller.service.Restoration;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Ledger;
@@ -11,10 +12,12 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
 import io.grpc.ManagedChannel;
@@ -24,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,9 +35,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The ledger goes back to before a token was revoked. */
 class LostRevocationTest {
+  private static final String REVOKED = "/v1/revoked-certificates";
   private static final String NEW_ADMIN = "{'name': 'backup-job', 'role': 'ADMIN'}";
 
   @TempDir Path folder;
+  private final List<Receipt> receipts = new CopyOnWriteArrayList<>();
   private NodeSettings settings;
   private Rest admin;
   private Rest leaver;
@@ -183,7 +189,8 @@ class LostRevocationTest {
   /** A switch keeps the mark of a survey with a new revision, and so shows that disks are old. */
   @Test
   void everyRevocationIsNewsForTheSwitches() throws Exception {
-    try (var node = start()) {
+    try (var node = start();
+        var _ = keeper(node)) {
       LongSupplier revision = () -> node.parts.desk().read(Ledger::surveyRevision);
       long before = revision.getAsLong();
       admin.send("POST", "/v1/tokens", NEW_ADMIN).ok();
@@ -196,21 +203,66 @@ class LostRevocationTest {
     }
   }
 
-  /** No disk and no switch has seen the revocation, so nothing shows that it was ever made. */
+  /** No disk of an agent would show that it was ever made. */
   @Test
-  void aRevocationThatNoSwitchHeardOfOutlivesOldDisks() throws Exception {
-    Path data = settings.dataDirectory();
-    Path old = folder.resolve("old");
-    try (var files = Files.walk(data)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, old.resolve(data.relativize(file)));
-      }
-    }
+  void aRevocationThatNoAgentHasStoredHoldsAndIsNotAcknowledged() throws Exception {
     try (var _ = start()) {
-      admin.send("DELETE", "/v1/tokens/leaver", "").ok();
+      assertThat(admin.sendOnce("DELETE", "/v1/tokens/leaver", "").problem(503, "UNKNOWN"))
+          .contains("no agent has stored");
+      admin.sendOnce("POST", REVOKED, "{'id': 'f1'}").problem(503, "UNKNOWN");
+
+      leaver.get("/v1/tokens").problem(401, "UNAUTHENTICATED");
     }
-    Files.move(data, folder.resolve("lost"));
-    Files.move(old, data);
+  }
+
+  @Test
+  void oneAgentBringsBackWhatOldDisksHaveLostThoughNoHoldBegins() throws Exception {
+    loseTheRevocationsOfTheLeaverAndF1();
+    try (var node = start();
+        var _ = keeper(node)) {
+      leaver.get("/v1/tokens").problem(401, "UNAUTHENTICATED");
+
+      assertThat(admin.get(REVOKED).ok().findValuesAsText("serial"))
+          .containsExactly(SerialNumber.parse("f1").toString());
+      stayer.get("/v1/tenants").ok();
+      assertThat(admin.get("/v1/cluster").ok().has("hold")).isFalse();
+    }
+  }
+
+  @Test
+  void aReceiptUndoesNoReinstatement() throws Exception {
+    loseTheRevocationsOfTheLeaverAndF1();
+    try (var node = start();
+        var _ = keeper(node)) {
+      new LostRevocations(node.parts).honourReceipts();
+      admin.send("DELETE", REVOKED + "/f1", "").ok();
+      admin.send("POST", REVOKED, "{'id': 'f2'}").ok();
+      admin.send("DELETE", REVOKED + "/f2", "").ok();
+    }
+    try (var node = start();
+        var _ = keeper(node)) {
+      new LostRevocations(node.parts).honourReceipts();
+
+      assertThat(admin.get(REVOKED).ok().findValuesAsText("serial")).isEmpty();
+    }
+  }
+
+  @Test
+  void anAgentCannotMakeAReceiptUp() throws Exception {
+    loseTheRevocationsOfTheLeaverAndF1();
+    receipts.replaceAll(each -> each.toBuilder().clearToken().setCertificate("bad").build());
+    try (var node = start();
+        var _ = keeper(node)) {
+      new LostRevocations(node.parts).honourReceipts();
+
+      assertThat(admin.get(REVOKED).ok().findValuesAsText("serial")).isEmpty();
+    }
+  }
+
+  /** The disks and all that is heard are as they would be if it had never been revoked. */
+  @Test
+  void aLostRevocationHoldsWhileAllItsWitnessesAreSilent() throws Exception {
+    loseTheRevocationsOfTheLeaverAndF1();
     try (var _ = start()) {
       int status = leaver.get("/v1/tokens").status();
       KnownBug.shows(
@@ -218,6 +270,27 @@ class LostRevocationTest {
           "the revoked token",
           () -> assertThat(status).as("the revoked token's answer").isNotEqualTo(200));
     }
+  }
+
+  private void loseTheRevocationsOfTheLeaverAndF1() throws Exception {
+    Path data = settings.dataDirectory();
+    Path old = folder.resolve("old");
+    try (var files = Files.walk(data)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, old.resolve(data.relativize(file)));
+      }
+    }
+    try (var node = start();
+        var _ = keeper(node)) {
+      admin.send("DELETE", "/v1/tokens/leaver", "").ok();
+      admin.send("POST", REVOKED, "{'id': 'f1'}").ok();
+    }
+    Files.move(data, folder.resolve("lost"));
+    Files.move(old, data);
+  }
+
+  private KeepingAgent keeper(Node node) {
+    return new KeepingAgent(settings, node, "leaf-1", receipts);
   }
 
   private ManagedChannel sayAhead(String id) throws Exception {

@@ -472,6 +472,13 @@ public final class Ledger {
     return tenants.on(switchId).digest(shard);
   }
 
+  /** The key that all histories of this cluster share, and no agent has. Empty until founded. */
+  public Optional<DigestKey> sealingKey() {
+    return clusterId().equals(ClusterId.NONE)
+        ? Optional.empty()
+        : Optional.of(ownership.digestKey());
+  }
+
   /** The key of that switch's digests. */
   public DigestKey digestKey(SwitchId switchId) {
     return tenants.on(switchId).key;

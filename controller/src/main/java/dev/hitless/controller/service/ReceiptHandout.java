@@ -1,0 +1,62 @@
+package dev.hitless.controller.service;
+
+import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.decider.Desk;
+import dev.hitless.controller.link.AgentLink;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.protocol.Receipts;
+import dev.hitless.wire.agent.Receipt;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Puts a revocation on the agents' disks, where it outlasts the loss of all controllers' disks. */
+record ReceiptHandout(Parts parts) {
+  /** One will do if no more answer in time. */
+  private static final int WANTED_COPIES = 3;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POLL = Duration.ofMillis(5);
+
+  /** For a revocation that the ledger has. Throws unless an agent has stored it. */
+  void handOut(Receipt.Builder subject) {
+    parts.desk().read(ledger -> receiptIn(ledger, subject)).ifPresent(this::awaitCopies);
+  }
+
+  private static Optional<Receipt> receiptIn(Ledger ledger, Receipt.Builder subject) {
+    boolean canBeKept =
+        ledger.ownership().level() >= FormatLevel.SECOND_RELEASE
+            && !ledger.fabric().switches().isEmpty();
+    return ledger
+        .sealingKey()
+        .filter(_ -> canBeKept)
+        .map(key -> Receipts.sealed(subject.setMark(ledger.marks().newest()), key));
+  }
+
+  private void awaitCopies(Receipt receipt) {
+    long lastNanos = System.nanoTime() + TIMEOUT.toNanos();
+    var asked = new HashSet<AgentLink>();
+    var copies = new AtomicInteger();
+    while (System.nanoTime() - lastNanos < 0) {
+      List<AgentLink> direct =
+          parts.agents().all().stream().filter(link -> !link.isRelayed()).toList();
+      for (AgentLink link : direct) {
+        if (asked.add(link)) {
+          link.handOut(receipt, TIMEOUT).thenAccept(kept -> copies.addAndGet(kept ? 1 : 0));
+        }
+      }
+      if (copies.get() >= Math.clamp(direct.size(), 1, WANTED_COPIES)) {
+        return;
+      }
+      Desk.pause(POLL);
+    }
+    if (copies.get() == 0) {
+      throw ProblemException.askElsewhere(
+          "it is revoked, but no agent has stored that yet, so old disks of the controllers would"
+              + " bring it back");
+    }
+  }
+}

@@ -1,0 +1,22 @@
+# An acknowledged revocation was lost with old disks, and no hold began (K11)
+
+**Found by** the review of `9aeba45`. [Two](restore-revived-tokens.md) [fixes](agents-remember-revocations.md) left it.
+
+**How it showed.** A token was revoked while no switch was in reach, and worked again after a start from old disks. A certificate's revocation that fewer than half of the agents remembered did not outlive a restore.
+
+**Cause.** A revocation was answered as soon as the ledger had it. What agents remembered was their bare word, so it took most of them, and a hold.
+
+**Fix.** From level 5 the controller that answers gives the agents a *receipt*: what was revoked and the ledger's newest mark, sealed with the cluster's key. It answers once three have it on disk, or after 2 s if one has.
+Agents show their receipts before each hello. A ledger that lacks the mark revokes it again, and notes that it has, so that no copy undoes a later reinstatement. A token's call waits for that, as it does for the agents.
+
+**Turned down**, by reasoning: waiting for the mark in the switches' tables, as commits do. It takes three switches to bring a hold, a reboot erases it, and an agent's first survey stores none.
+
+**Tests.** `LostRevocationTest`, `AgentsHearOfRevocationsTest`, and `StolenControllerTest` for the agent's part. Without the fix, the refusal and both recoveries from one receipt fail.
+
+**Cost.** While no agent is in reach a revocation takes effect but gets a 503. Each is a file and its syncs on every switch, and a new stream carries up to 256 receipts of under 100 bytes. Neither was measured at full size.
+
+## What is left
+
+- Until a witness is heard, the disks and all that is heard are as if nothing had been revoked. To refuse every token and agent until then would leave nobody to ask, and stop a cluster whose agents are down. `LostRevocationTest` and `AgentsHearOfRevocationsTest` show it.
+- At level 4 agents keep nothing, since the release before must be able to take their place.
+- Of more than 256 lost revocations the older ones depend on the hold, as before. So does one whose only witness is a thief.
