@@ -20,19 +20,7 @@ In the review's script the thief now writes nothing, and the true cluster's next
 **Cost.** Each new stream carries the list, 19 bytes for each certificate. Each revocation is a message, an empty file and two syncs on every switch. Neither was measured at full size. An agent of a cluster that has shrunk to
 one controller goes on dialling those that left. A thief can make agents refuse the true controllers until those get new certificates.
 
-**Left.** An agent that was never told, and hears only the thief, obeys it until a true controller speaks. It sees just what an agent sees that is cut off from all but one true controller, and
-[that one must be served](../docs/cuts.md). Clients don't know the list either.
-
-Nothing that such an agent has can tell the two apart: the thief has the key, and every message that the controller had while it was trusted. What remains was thought through, and none of it was built:
-
-| the agent could | but |
-|---|---|
-| wait until it has heard a second controller directly | a switch that reaches only one would not be served, which is promised. A relayed stream doesn't count, since the relay can forge it |
-| keep the list of members on its disk | it has missed the removal together with the revocation |
-| ask that the one controller pass on another's signature over a fresh number | that proves only the past. It must be renewed, and the thief is obeyed until it runs out, so the window shrinks and stays. Every switch would then need two controllers to be served |
-| ask for that signature on every order | that closes the window, with a round trip between controllers and a signature for each write |
-
-The last two are the only ones left to try. Both need the agent to know from its flags that the cluster has more than one member.
+**That left** an agent that was never told, and hears only the thief. Now [a second controller must vouch](second-controller-vouches.md). Clients still don't know the list.
 
 **A second reader** looked for honest controllers that agents would shut out. Under load, a certificate was renewed and the old one revoked, another was revoked and reinstated, and a member
 was replaced: every switch stayed reachable or came back, and no probe was lost. Reading found that [a restored ledger couldn't reinstate](reinstated-and-revoked-again.md). A new authority was not tried.

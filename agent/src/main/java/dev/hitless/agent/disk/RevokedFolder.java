@@ -38,12 +38,14 @@ public final class RevokedFolder {
   private final Set<SerialNumber> unsaved = new HashSet<>();
 
   private final ReceiptFolder receipts;
+  private final VotersNote voters;
   private boolean saving;
 
   /** Blocks while it reads the folder. */
   public RevokedFolder(Path folder) {
     this.folder = folder.toAbsolutePath();
     receipts = new ReceiptFolder(this.folder.resolve("receipts"));
+    voters = new VotersNote(this.folder);
     try {
       files().forEach(name -> revoked.merge(serialIn(name), revisionIn(name), Math::min));
     } catch (IOException e) {
@@ -53,6 +55,10 @@ public final class RevokedFolder {
 
   public boolean contains(SerialNumber serial) {
     return revoked.containsKey(serial);
+  }
+
+  public VotersNote voters() {
+    return voters;
   }
 
   public ReceiptFolder receipts() {

@@ -10,6 +10,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
+import javax.net.ssl.X509TrustManager;
 
 /**
  * What one agent's links have in common: its certificate, whom it refuses, its threads and the
@@ -18,6 +19,7 @@ import java.util.concurrent.Executor;
 public record Dialer(
     SwitchId id,
     SslContext tls,
+    X509TrustManager trust,
     EventLoop loop,
     Redialer redialer,
     Names names,

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +33,18 @@ final class Link implements Call.Listener {
   static final Duration SILENCE = Duration.ofSeconds(3);
   private static final Duration HANDSHAKE_LIMIT = Duration.ofSeconds(15);
 
+  /** Usually another controller is heard within this time, and nothing need be signed. */
+  private static final long CHALLENGE_DELAY_MS = 100;
+
+  private static final int BEATS_BEFORE_WARNING = 10;
+
   private final ControllerAddress address;
   private final Dialer dialer;
   private final Links owner;
   private @Nullable Call current;
+  private @Nullable Clearance clearance;
+  private boolean hasChallengedEarly;
+  private int beatsNotObeyed;
   private @Nullable Call dialing;
   private @Nullable ManagedChannel spare;
   private long stream;
@@ -67,6 +76,15 @@ final class Link implements Call.Listener {
 
   Optional<Call> inUse() {
     return Optional.ofNullable(current);
+  }
+
+  /** Of the stream in use. */
+  Optional<Clearance> clearance() {
+    return inUse().map(_ -> clearance);
+  }
+
+  boolean hasWaiting() {
+    return clearance().filter(Clearance::hasWaiting).isPresent();
   }
 
   /** The controllers that the stream in use has named last. Empty if it has named none. */
@@ -144,6 +162,25 @@ final class Link implements Call.Listener {
       dialing.hangUp();
     }
     redialIfNeeded();
+    challengeIfNeeded();
+    beatsNotObeyed = hasWaiting() && isHealthy() && needsChallenge() ? beatsNotObeyed + 1 : 0;
+    if (beatsNotObeyed == BEATS_BEFORE_WARNING) {
+      log.warn(
+          "{} doesn't obey controller {}, since no other vouches for it. If the cluster now has only"
+              + " that one, start this agent with only that address",
+          dialer.id(),
+          address);
+    }
+  }
+
+  private boolean needsChallenge() {
+    return clearance().filter(owner.vouching()::needsChallenge).isPresent();
+  }
+
+  private void challengeIfNeeded() {
+    if (isHealthy() && needsChallenge()) {
+      clearance().ifPresent(Clearance::challenge);
+    }
   }
 
   private void redialIfNeeded() {
@@ -169,6 +206,8 @@ final class Link implements Call.Listener {
       owner.emit(new Event.StreamEnded(stream));
     }
     current = call;
+    clearance = new Clearance(call, dialer);
+    hasChallengedEarly = false;
     certificate = call.certificate();
     named = List.of();
     heard = false;
@@ -200,6 +239,46 @@ final class Link implements Call.Listener {
       complaint = "";
       hasWorked = true;
       dialer.redialer().reached(address);
+    }
+    Clearance own = clearance().orElse(null);
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    if (own == null) {
+      return done;
+    } else if (orders.hasCountersignature()) {
+      own.onCountersigned(orders.getCountersignature());
+    } else if (owner.vouching().isAdmission(orders)) {
+      return obey(orders);
+    } else if (!isSignOfLife(orders) || owner.vouching().obeys(own)) {
+      if (!own.add(orders)) {
+        own.call().hangUp();
+      }
+    }
+    done = obeyWhatWaits();
+    owner.obeyWhatWaits();
+    return done;
+  }
+
+  private static boolean isSignOfLife(Orders orders) {
+    return orders.getOrdersCount() == 0
+        && orders.toBuilder().clearOffers().build().equals(Orders.getDefaultInstance());
+  }
+
+  /** Completes once the core has taken it all. */
+  CompletableFuture<Void> obeyWhatWaits() {
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    while (hasWaiting() && owner.vouching().obeys(clearance().orElseThrow())) {
+      done = obey(clearance().orElseThrow().take());
+    }
+    if (hasWaiting() && !hasChallengedEarly && needsChallenge()) {
+      hasChallengedEarly = true;
+      dialer.loop().schedule(this::challengeIfNeeded, CHALLENGE_DELAY_MS, TimeUnit.MILLISECONDS);
+    }
+    return done;
+  }
+
+  private CompletableFuture<Void> obey(Orders orders) {
+    if (orders.getVoters() > 0) {
+      owner.vouching().countVoters();
     }
     if (orders.hasRevoked() && certificate != null) {
       owner.onRevoked(orders.getRevoked(), this, certificate);

@@ -50,6 +50,7 @@ public final class Links implements AutoCloseable {
   private final ScheduledFuture<?> beat;
   private final LongSupplier coreProgress;
   private final StallDetector coreStall = new StallDetector();
+  private final Vouching vouching;
   private long seenCoreProgress;
   private volatile Controllers controllers;
 
@@ -66,6 +67,7 @@ public final class Links implements AutoCloseable {
     this.dialer = dialer;
     this.controllers = controllers;
     this.core = core;
+    vouching = new Vouching(dialer, controllers.givenCount(), this::clearances);
     long phase = ThreadLocalRandom.current().nextLong(BEAT_MS);
     beat = dialer.loop().scheduleWithFixedDelay(this::beat, phase, BEAT_MS, TimeUnit.MILLISECONDS);
     dialer.loop().execute(this::dialMissing);
@@ -91,6 +93,26 @@ public final class Links implements AutoCloseable {
         .forEach(relay -> sign.putRelays(relay.controller(), relay.via()));
     calls().forEach(call -> call.sendSignOfLife(sign.build()));
     links.values().forEach(Link::beat);
+  }
+
+  private List<Clearance> clearances() {
+    return links.values().stream().flatMap(link -> link.clearance().stream()).toList();
+  }
+
+  Vouching vouching() {
+    return vouching;
+  }
+
+  /** Whether the controller at the end of that direct stream is. */
+  boolean isObeyed(Call direct) {
+    return clearances().stream().anyMatch(each -> each.call() == direct && vouching.obeys(each));
+  }
+
+  /** What one controller has said may vouch for another. */
+  void obeyWhatWaits() {
+    if (links.values().stream().anyMatch(Link::hasWaiting)) {
+      List.copyOf(links.values()).forEach(Link::obeyWhatWaits);
+    }
   }
 
   private Stream<Call> calls() {
@@ -170,7 +192,15 @@ public final class Links implements AutoCloseable {
 
   public void send(long stream, List<Report> reports) {
     Reports batch = Reports.newBuilder().addAllReports(reports).build();
-    withCall(stream, call -> call.send(batch));
+    withCall(
+        stream,
+        call -> {
+          if (!reports.isEmpty() && reports.getFirst().hasHello()) {
+            vouching.onHello(reports.getFirst().getHello());
+          }
+          call.send(batch);
+          obeyWhatWaits();
+        });
   }
 
   /** The link then dials again. */
@@ -179,13 +209,15 @@ public final class Links implements AutoCloseable {
   }
 
   private void withCall(long stream, Consumer<Call> action) {
-    dialer
-        .loop()
-        .execute(
-            () -> {
-              links.values().forEach(link -> link.carrying(stream).ifPresent(action));
-              relays.forEach(relay -> relay.carrying(stream).ifPresent(action));
-            });
+    dialer.loop().execute(() -> carrying(stream).ifPresent(action));
+  }
+
+  private Optional<Call> carrying(long stream) {
+    return Stream.concat(
+            links.values().stream().map(link -> link.carrying(stream)),
+            relays.stream().map(relay -> relay.carrying(stream)))
+        .flatMap(Optional::stream)
+        .findFirst();
   }
 
   CompletableFuture<Void> emit(Event event) {
@@ -218,7 +250,7 @@ public final class Links implements AutoCloseable {
     }
   }
 
-  private static SerialNumber serialOf(ByteString bytes) {
+  static SerialNumber serialOf(ByteString bytes) {
     return new SerialNumber(new BigInteger(1, bytes.toByteArray()));
   }
 
@@ -242,7 +274,8 @@ public final class Links implements AutoCloseable {
                 .distinct()
                 .limit(2 * MOST_CONTROLLERS)
                 .toList(),
-            false);
+            false,
+            controllers.givenCount());
     dialMissing();
   }
 

@@ -25,6 +25,7 @@ final class RelayedLink implements Call.Listener {
   private final SerialNumber viaCertificate;
   private final Dialer dialer;
   private final Links owner;
+  private final Call through;
   private final Call call;
   private final long begunNanos = System.nanoTime();
   private boolean answered;
@@ -35,6 +36,7 @@ final class RelayedLink implements Call.Listener {
     this.controller = controller;
     this.dialer = dialer;
     this.owner = owner;
+    this.through = through;
     via = through.controller();
     viaCertificate = through.certificate();
     call = through.relayTo(controller, this);
@@ -70,7 +72,10 @@ final class RelayedLink implements Call.Listener {
    */
   @Override
   public CompletableFuture<Void> onOrders(Orders orders) {
-    if (!answered) {
+    if (!owner.isObeyed(through)) {
+      // It could be making all of this up.
+      close();
+    } else if (!answered) {
       answered = true;
       long waitNanos = MIN_HEAD_START.toNanos() + 2 * (System.nanoTime() - begunNanos);
       dialer.loop().schedule(this::useIfNeeded, waitNanos, TimeUnit.NANOSECONDS);

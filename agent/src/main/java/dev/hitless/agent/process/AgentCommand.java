@@ -171,10 +171,12 @@ public final class AgentCommand implements Callable<Integer> {
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("switch " + id + " needs at least one --controller");
     }
+    Credentials credentials = Credentials.load(certificates, Identity.agent(name));
     return new Assignment(
         new SwitchAddress(id, Endpoint.parse(openflow), Optional.ofNullable(ovsRunDirs.get(name))),
         new Controllers(addresses.stream().map(ControllerAddress::parse).toList(), own != null),
-        Credentials.load(certificates, Identity.agent(name)).forDialingControllers(),
+        credentials.forDialingControllers(),
+        credentials.trusting(Identity.Kind.CONTROLLER),
         new FenceFile(dataDir.resolve(name)),
         new RevokedFolder(dataDir.resolve(name).resolve("revoked")));
   }

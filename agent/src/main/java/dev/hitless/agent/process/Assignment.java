@@ -6,12 +6,14 @@ import dev.hitless.agent.disk.RevokedFolder;
 import dev.hitless.agent.link.Controllers;
 import dev.hitless.policy.SwitchId;
 import io.netty.handler.ssl.SslContext;
+import javax.net.ssl.X509TrustManager;
 
 /** All that the agent of one switch is given. */
 record Assignment(
     SwitchAddress address,
     Controllers controllers,
     SslContext tls,
+    X509TrustManager trust,
     FenceFile fence,
     RevokedFolder revoked) {
   SwitchId id() {
@@ -19,10 +21,10 @@ record Assignment(
   }
 
   Assignment forAnotherAgent() {
-    return new Assignment(address, controllers, tls, fence.forAnotherAgent(), revoked);
+    return new Assignment(address, controllers, tls, trust, fence.forAnotherAgent(), revoked);
   }
 
   Assignment with(Controllers others) {
-    return new Assignment(address, others, tls, fence, revoked);
+    return new Assignment(address, others, tls, trust, fence, revoked);
   }
 }

@@ -84,6 +84,7 @@ final class Session {
         new Dialer(
             assignment.id(),
             assignment.tls(),
+            assignment.trust(),
             facilities.linkLoops().next(),
             facilities.redialer(),
             facilities.names(),

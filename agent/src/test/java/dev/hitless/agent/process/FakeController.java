@@ -7,6 +7,7 @@ import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.wire.agent.Admit;
 import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.wire.agent.Challenge;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
@@ -26,9 +27,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -95,6 +98,7 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
     final CompletableFuture<Void> ended = new CompletableFuture<>();
     final CompletableFuture<Void> drifted = new CompletableFuture<>();
     final CompletableFuture<ByteString> remembered = new CompletableFuture<>();
+    final BlockingQueue<Challenge> challenges = new LinkedBlockingQueue<>();
     final CompletableFuture<Long> kept = new CompletableFuture<>();
     volatile List<Receipt> receipts = List.of();
     volatile boolean silent;
@@ -129,6 +133,9 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
     public void onNext(Reports reports) {
       if (reports.hasRemembered()) {
         remembered.complete(reports.getRemembered());
+      }
+      if (reports.hasChallenge()) {
+        challenges.add(reports.getChallenge());
       }
       if (reports.hasKept()) {
         kept.complete(reports.getKept());

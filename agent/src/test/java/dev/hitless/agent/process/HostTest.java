@@ -222,6 +222,7 @@ class HostTest {
             new Dialer(
                 Site.ID,
                 tls,
+                site.trust(),
                 loops.next(),
                 new Redialer(loops, 1),
                 new Names(InetAddress::getByName),
@@ -260,6 +261,7 @@ class HostTest {
             new Dialer(
                 Site.ID,
                 tls,
+                site.trust(),
                 loops.next(),
                 new Redialer(loops, 1),
                 new Names(answersOnce),

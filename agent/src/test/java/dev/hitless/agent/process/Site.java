@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.X509TrustManager;
 
 /** Certificates, a controller and agents of one switch, all in this JVM but on real sockets. */
 final class Site implements AutoCloseable {
@@ -76,8 +77,13 @@ final class Site implements AutoCloseable {
         new SwitchAddress(id, openflow, Optional.empty()),
         new Controllers(controllers, false),
         Credentials.load(folder, Identity.agent(ID.value())).forDialingControllers(),
+        trust(),
         new FenceFile(folder.resolve("disk")),
         new RevokedFolder(folder.resolve("disk/revoked")));
+  }
+
+  X509TrustManager trust() {
+    return Credentials.load(folder, Identity.agent(ID.value())).trusting(Identity.Kind.CONTROLLER);
   }
 
   private Host start(List<Assignment> assignments) {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.disk.ReceiptFolder;
 import dev.hitless.agent.disk.RevokedFolder;
+import dev.hitless.agent.disk.VotersNote.Voters;
 import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.agent.link.Controllers;
 import dev.hitless.agent.link.Dialer;
@@ -19,9 +20,12 @@ import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.protocol.Receipts;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Endorsement;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Challenge;
+import dev.hitless.wire.agent.Countersignature;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
@@ -59,6 +63,7 @@ class StolenControllerTest {
   private final Map<String, BlockingQueue<Peer>> greeted = new ConcurrentHashMap<>();
   private final BlockingQueue<Event.Received> received = new LinkedBlockingQueue<>();
   private final SerialNumber stolen;
+  private Mark mark = Mark.getDefaultInstance();
 
   StolenControllerTest(@TempDir Path folder) throws IOException {
     this.folder = folder;
@@ -96,16 +101,88 @@ class StolenControllerTest {
     assertThat(disk().contains(stolen)).isFalse();
   }
 
-  /**
-   * It was down at the revocation, or has lost its disk, and no true controller has spoken since.
-   */
   @Test
-  void anAgentThatWasNeverToldTakesNoOrderFromIt() throws Exception {
+  void anAgentThatWasDownAtTheRevocationTakesNoOrderFromIt() throws Exception {
+    Links first = startAgent();
+    tell(next("c1"), Orders.newBuilder().setVoters(3));
+    next("c2");
+    next("c3");
+    first.close();
+
     startAgent();
-    Peer thief = hellosAt("c3").poll(2, TimeUnit.MINUTES);
+
+    assertTheThiefIsNotObeyed();
+  }
+
+  @Test
+  void norDoesOneThatHasLostItsDiskAndFindsASealedMark() throws Exception {
+    mark = Mark.newBuilder().setPosition(1).setSeal(1).build();
+    startAgent();
+
+    assertTheThiefIsNotObeyed();
+  }
+
+  /** It tries its own signature, an agent's, and a true one of an older challenge. */
+  private void assertTheThiefIsNotObeyed() throws Exception {
+    Peer thief = next("c3");
+    SerialNumber honest = SerialNumber.read(folder.resolve("c1.pem"));
+    thief.send(revoked(9, honest).setVoters(1).addOrders(Order.newBuilder().setId(666)).build());
+    long nonce = thief.challenges.take().getNonce();
+    thief.send(countersigned(Identity.controller("c3"), stolen, nonce, nonce));
+    thief.send(countersigned(Identity.agent(Site.ID.value()), stolen, nonce, nonce));
+    thief.send(countersigned(Identity.controller("c1"), stolen, nonce - 1, nonce));
+    thief.send(countersigned(Identity.controller("c1"), honest, nonce, nonce));
+    thief.challenges.clear();
+    thief.challenges.take();
+
+    next("c2").send(revoked(7, stolen).build());
+    next("c1").send(revoked(7, stolen).addOrders(Order.newBuilder().setId(1)).build());
+    thief.ended.get(1, TimeUnit.MINUTES);
+
+    assertThat(received.take().orders()).extracting(Order::getId).containsExactly(1L);
+    assertThat(disk().contains(honest)).isFalse();
+  }
+
+  @Test
+  void aControllerThatAloneIsHeardIsObeyedOnAnothersCountersignature() throws Exception {
+    disk().voters().set(Voters.THREE_OR_MORE, Runnable::run);
+    startAgent();
+    Peer alone = next("c1");
+    alone.send(Orders.newBuilder().addOrders(Order.newBuilder().setId(1)).build());
+
+    while (received.isEmpty()) {
+      Challenge asked = alone.challenges.poll(100, TimeUnit.MILLISECONDS);
+      if (asked != null) {
+        var subject = SerialNumber.parse(asked.getCertificate());
+        long nonce = asked.getNonce();
+        alone.send(countersigned(Identity.controller("c2"), subject, nonce, nonce));
+      }
+    }
+  }
+
+  @Test
+  void itTakesTwoToSayThatTheClusterHasShrunk() throws Exception {
+    disk().voters().set(Voters.THREE_OR_MORE, Runnable::run);
+    startAgent();
+    Peer first = next("c1");
+    first.send(revoked(7).build());
+    tell(next("c3"), revoked(7).setVoters(1));
+    assertThat(disk().voters().get()).isEqualTo(Voters.THREE_OR_MORE);
+
+    tell(first, Orders.newBuilder().setVoters(2));
+
+    assertThat(disk().voters().get()).isEqualTo(Voters.ONE_OR_TWO);
+  }
+
+  /** It has nothing by which to tell the thief from a controller of the release before. */
+  @Test
+  void anAgentWithAnEmptyDiskAndABlankSwitchTakesNoOrderFromIt() throws Exception {
+    startAgent();
+    next("c3").send(Orders.newBuilder().addOrders(Order.getDefaultInstance()).build());
+    Event.Received obeyed = received.poll(2, TimeUnit.MINUTES);
 
     KnownBug.shows(
-        "K12", "greets the thief", () -> assertThat(thief).as("it greets the thief").isNull());
+        "K12", "the thief's order", () -> assertThat(obeyed).as("the thief's order").isNull());
   }
 
   @Test
@@ -227,13 +304,14 @@ class StolenControllerTest {
   /** Its core says hello on every stream. */
   private Links startAgent() {
     var tls = Credentials.load(folder, Identity.agent(Site.ID.value())).forDialingControllers();
-    var hello = Report.newBuilder().setHello(Hello.getDefaultInstance()).build();
+    var hello = Report.newBuilder().setHello(Hello.newBuilder().setMark(mark)).build();
     var links = new CompletableFuture<Links>();
     links.complete(
         new Links(
             new Dialer(
                 Site.ID,
                 tls,
+                site.trust(),
                 loops.next(),
                 new Redialer(loops, 100),
                 new Names(InetAddress::getByName),
@@ -272,6 +350,17 @@ class StolenControllerTest {
   private void tell(Peer from, Orders.Builder news) throws InterruptedException {
     from.send(news.addOrders(Order.getDefaultInstance()).build());
     received.take();
+  }
+
+  private Orders countersigned(Identity by, SerialNumber subject, long nonce, long saidNonce) {
+    var given = Endorsement.of(subject, nonce, Credentials.load(folder, by).keys());
+    return Orders.newBuilder()
+        .setCountersignature(
+            Countersignature.newBuilder()
+                .setNonce(saidNonce)
+                .setCertificates(ByteString.copyFrom(given.certificates()))
+                .setSignature(ByteString.copyFrom(given.signature())))
+        .build();
   }
 
   private Orders.Builder naming(String... names) {

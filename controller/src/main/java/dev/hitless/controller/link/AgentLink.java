@@ -10,6 +10,7 @@ import dev.hitless.protocol.OrderPieces;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Challenge;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Receipt;
@@ -44,6 +45,8 @@ public final class AgentLink implements StreamObserver<BytesValue> {
 
   private static final int MOST_SILENT_CHECKS = 3;
   private static final int MAX_RELAYS = 8;
+  private static final int MAX_CHALLENGE_BYTES = 64;
+  private static final Duration MIN_CHALLENGE_GAP = Duration.ofMillis(500);
 
   final Runnable onRevoked =
       () -> end(Status.PERMISSION_DENIED.withDescription("its certificate is revoked"));
@@ -67,6 +70,7 @@ public final class AgentLink implements StreamObserver<BytesValue> {
   private volatile ByteString remembered = ByteString.EMPTY;
   private volatile long signSentNanos = System.nanoTime();
   private RevocationNews told = RevocationNews.NONE;
+  private long nextChallengeNanos = System.nanoTime();
   private boolean claimed;
   private boolean greeted;
   private boolean ended;
@@ -196,6 +200,8 @@ public final class AgentLink implements StreamObserver<BytesValue> {
     if (reports.hasRemembered()) {
       boolean isDue = told.asks() && reports.getRemembered().size() <= PackedSerials.MAX_BYTES;
       remembered = isDue ? reports.getRemembered() : ByteString.EMPTY;
+    } else if (reports.hasChallenge()) {
+      onChallenge(reports.getChallenge());
     } else if (reports.hasKept()) {
       Optional.ofNullable(handedOut.get(reports.getKept())).ifPresent(kept -> kept.complete(true));
     } else if (reports.getReceiptsCount() > 0) {
@@ -236,6 +242,15 @@ public final class AgentLink implements StreamObserver<BytesValue> {
             events.forEach(port::deliver);
             waitingBytes.addAndGet(-bytes);
           });
+    }
+  }
+
+  /** Each costs the other controllers a read of the ledger and a signature. */
+  private void onChallenge(Challenge challenge) {
+    if (System.nanoTime() - nextChallengeNanos >= 0
+        && challenge.getSerializedSize() <= MAX_CHALLENGE_BYTES) {
+      nextChallengeNanos = System.nanoTime() + MIN_CHALLENGE_GAP.toNanos();
+      port.countersign(challenge, this);
     }
   }
 

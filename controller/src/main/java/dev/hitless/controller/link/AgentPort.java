@@ -12,6 +12,7 @@ import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.Revocations;
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Challenge;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.TurnAway;
 import io.grpc.Status;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -73,6 +75,8 @@ public final class AgentPort implements AutoCloseable {
   private final ShownReceipts receipts = new ShownReceipts();
   private volatile List<String> controllers = List.of();
   private volatile @Nullable MembersPort port;
+  private volatile @Nullable AgentStreams service;
+  private volatile int voters;
   private volatile Orders signOfLife = Orders.getDefaultInstance();
   private volatile RevocationNews revoked = RevocationNews.NONE;
   private volatile Fabric fabric = Fabric.EMPTY;
@@ -95,6 +99,7 @@ public final class AgentPort implements AutoCloseable {
 
   public void listen(InetSocketAddress address, Credentials credentials, AgentStreams service)
       throws IOException {
+    this.service = service;
     port =
         new MembersPort(address, credentials, Identity.Kind.AGENT, THREADS, service.fromAgents());
   }
@@ -190,10 +195,24 @@ public final class AgentPort implements AutoCloseable {
     }
   }
 
-  void announceTo(AgentLink link) {
-    if (!controllers.isEmpty()) {
-      link.send(Orders.newBuilder().addAllControllers(controllers).build());
+  /** Likewise, once agents are told of revocations. Of three or more they obey none alone. */
+  public void announceVoters(int count) {
+    if (count != voters && count > 0 && !revoked.equals(RevocationNews.NONE)) {
+      voters = count;
+      streams.values().forEach(this::announceTo);
     }
+  }
+
+  void announceTo(AgentLink link) {
+    if (!controllers.isEmpty() || voters > 0) {
+      link.send(Orders.newBuilder().addAllControllers(controllers).setVoters(voters).build());
+    }
+  }
+
+  void countersign(Challenge challenge, AgentLink link) {
+    Objects.requireNonNull(service)
+        .collectCountersignatures(
+            challenge, each -> link.send(Orders.newBuilder().setCountersignature(each).build()));
   }
 
   /** Called every {@link #PART_PERIOD}, by one thread. */

@@ -5,8 +5,11 @@ import dev.hitless.controller.reach.Routes;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.wire.agent.Challenge;
+import dev.hitless.wire.agent.Countersignature;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Relay;
+import dev.hitless.wire.peer.PeerQueriesGrpc;
 import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.ServerServiceDefinition;
@@ -14,9 +17,11 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -24,6 +29,8 @@ import java.util.function.Supplier;
 public final class AgentStreams {
   /** One for a cut between the agent and the controller, and one for a cut between controllers. */
   private static final int MAX_HOPS = 2;
+
+  private static final Duration COUNTERSIGN_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Status NO_MEMBER =
       Status.PERMISSION_DENIED.withDescription("only a member may relay");
@@ -54,6 +61,29 @@ public final class AgentStreams {
                       .setCertificate(agent.certificate().toString())
                       .setAddress(agent.address()));
         });
+  }
+
+  /** Asks all other controllers, since any of them may be down. */
+  void collectCountersignatures(Challenge challenge, Consumer<Countersignature> each) {
+    var answers =
+        new StreamObserver<Countersignature>() {
+          @Override
+          public void onNext(Countersignature given) {
+            each.accept(given);
+          }
+
+          @Override
+          public void onError(Throwable failure) {
+            // The agent asks again.
+          }
+
+          @Override
+          public void onCompleted() {}
+        };
+    peers.others().stream()
+        .flatMap(id -> peers.channelTo(id).stream())
+        .map(channel -> PeerQueriesGrpc.newStub(channel).withDeadlineAfter(COUNTERSIGN_TIMEOUT))
+        .forEach(peer -> peer.countersign(challenge, answers));
   }
 
   public BindableService fromPeers() {

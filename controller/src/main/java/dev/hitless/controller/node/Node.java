@@ -128,7 +128,7 @@ public final class Node implements AutoCloseable {
             log,
             agents,
             new PeerPort(decider, lane, credentials, log::isCertificateOf),
-            new OwnPart(desk, log, audit, times, turnedAway, firstAdmin),
+            new OwnPart(desk, log, audit, times, turnedAway, firstAdmin, credentials),
             credentials,
             health,
             times,
@@ -240,6 +240,7 @@ public final class Node implements AutoCloseable {
         () -> {
           members.check();
           parts.peers().check();
+          parts.agents().announceVoters(parts.log().status().voters().size());
           parts.agents().offer(health.routes().reachable());
         });
     // An answer that is sent before the others have dialled back is lost, and costs a retry.

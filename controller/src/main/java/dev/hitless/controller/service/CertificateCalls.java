@@ -110,7 +110,7 @@ final class CertificateCalls {
         .map(RevokedCertificates::parse);
   }
 
-  private static SerialNumber parse(String id) {
+  static SerialNumber parse(String id) {
     try {
       return SerialNumber.parse(id);
     } catch (IllegalArgumentException e) {

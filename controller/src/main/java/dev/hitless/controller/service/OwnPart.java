@@ -1,6 +1,8 @@
 package dev.hitless.controller.service;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.controller.access.AuditLog;
+import dev.hitless.controller.access.RevokedCertificates;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.decider.Desk;
@@ -10,6 +12,11 @@ import dev.hitless.ledger.log.MembershipRefused;
 import dev.hitless.ledger.log.ReplicatedLog;
 import dev.hitless.protocol.Problems;
 import dev.hitless.trust.AdminToken;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Endorsement;
+import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Challenge;
+import dev.hitless.wire.agent.Countersignature;
 import dev.hitless.wire.api.Activity;
 import dev.hitless.wire.api.AuditTrail;
 import dev.hitless.wire.api.GetActivityRequest;
@@ -42,6 +49,7 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
   private final CommitTimes times;
   private final TurnedAway turnedAway;
   private final AdminToken firstAdmin;
+  private final Credentials credentials;
   private final AtomicBoolean handedOver = new AtomicBoolean();
 
   public OwnPart(
@@ -50,7 +58,9 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
       AuditLog audit,
       CommitTimes times,
       TurnedAway turnedAway,
-      AdminToken firstAdmin) {
+      AdminToken firstAdmin,
+      Credentials credentials) {
+    this.credentials = credentials;
     this.firstAdmin = firstAdmin;
     this.turnedAway = turnedAway;
     this.desk = desk;
@@ -179,6 +189,24 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
   @Override
   public void listQueue(QueueQuery query, StreamObserver<QueuePage> reply) {
     answer(reply, () -> new OwnQueue(desk).list(query));
+  }
+
+  @Override
+  public void countersign(Challenge challenge, StreamObserver<Countersignature> reply) {
+    answer(reply, () -> countersignatureOf(challenge));
+  }
+
+  private Countersignature countersignatureOf(Challenge challenge) {
+    SerialNumber serial = CertificateCalls.parse(challenge.getCertificate());
+    if (desk.read(ledger -> ledger.setting(RevokedCertificates.keyOf(serial))).isPresent()) {
+      throw new ProblemException(Problem.Reason.FORBIDDEN, "that certificate is revoked");
+    }
+    var endorsement = Endorsement.of(serial, challenge.getNonce(), credentials.keys());
+    return Countersignature.newBuilder()
+        .setNonce(challenge.getNonce())
+        .setCertificates(ByteString.copyFrom(endorsement.certificates()))
+        .setSignature(ByteString.copyFrom(endorsement.signature()))
+        .build();
   }
 
   private static <A> void answer(StreamObserver<A> reply, Supplier<A> work) {

@@ -12,11 +12,14 @@ import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Endorsement;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.AgentStreamGrpc;
+import dev.hitless.wire.agent.Challenge;
 import dev.hitless.wire.agent.Claim;
+import dev.hitless.wire.agent.Countersignature;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Receipt;
@@ -74,6 +77,30 @@ class AgentsHearOfRevocationsTest {
       Revoked last = agent.next();
       assertThat(describe(last)).isEqualTo("all [f2]");
       assertThat(last.getRevision()).isGreaterThan(first.getRevision());
+    }
+  }
+
+  @Test
+  void anotherControllerCountersignsOnlyACertificateThatIsNotRevoked() throws Exception {
+    List<NodeSettings> three = PrivateCluster.in(folder.resolve("three"), List.of("a", "b", "c"));
+    settings = three.getFirst();
+    try (var cluster = new TestCluster(three, _ -> {})) {
+      cluster.api(0).send("POST", REVOKED, "{'id': 'f1'}").ok();
+      var agent = new Listener("spare");
+      Credentials own = Credentials.load(settings.certificates(), Identity.agent("spare"));
+
+      Countersignature given = agent.challengeInTurn("f1", "f2");
+
+      assertThat(
+              new Endorsement(
+                      given.getCertificates().toByteArray(), given.getSignature().toByteArray())
+                  .signer(
+                      SerialNumber.parse("f2"),
+                      given.getNonce(),
+                      own.trusting(Identity.Kind.CONTROLLER)))
+          .get()
+          .extracting(Endorsement.Signer::name)
+          .isIn("b", "c");
     }
   }
 
@@ -268,6 +295,20 @@ class AgentsHearOfRevocationsTest {
       write(
           Reports.newBuilder()
               .setRemembered(ByteString.copyFrom(PackedSerials.pack(List.of(serials)))));
+    }
+
+    /** Gives the first answer. Each sign of life is the cue for the next challenge. */
+    Countersignature challengeInTurn(String... serials) throws Exception {
+      for (int turn = 0; ; turn++) {
+        String serial = serials[Math.min(turn / 2, serials.length - 1)];
+        write(
+            Reports.newBuilder()
+                .setChallenge(Challenge.newBuilder().setNonce(turn).setCertificate(serial)));
+        Orders orders = call.read();
+        if (orders.hasCountersignature()) {
+          return orders.getCountersignature();
+        }
+      }
     }
 
     void readToTheEnd() throws Exception {

@@ -1,0 +1,28 @@
+# An agent that had missed a controller's revocation obeyed it (K12)
+
+**Found by** the review of `9aeba45`. [The first fix](revoked-controller-took-a-switch.md) left it.
+
+**How it showed.** An agent that was down or cut off at the revocation, or had lost its disk, took the thief's orders until it heard a true controller.
+
+**Cause.** A certificate was enough. To wait for a second controller's stream would not do, since a switch that reaches only one must be served.
+
+**Fix.** From level 5 controllers say how many voters there are, and the agent notes it on disk. With three or more, all that a direct stream says, and its relays, count only while another controller has vouched within 15 s.
+A second direct stream does that for nothing, if it has sent a list without that certificate. Otherwise the agent sends a random number, and the controller has another sign it, after a read of the ledger.
+An honest controller can get that whenever it has a majority, which it needs before its first order on a stream anyway (rule 8). What waits is carried out later and in order, as after a slow path.
+
+- It takes two controllers to say that the cluster has shrunk. A thief could otherwise say so in advance.
+- An agent with an empty disk goes by the seal of its switch's mark, and by having been given three addresses.
+- A lone controller that was restored from a backup of three is just what the thief is. Only an operator can tell the agent, by giving it that one address.
+
+**Turned down**, by reasoning: a signature for every order, which closes the 15 s and costs each write a round trip between controllers.
+
+**Tests.** `StolenControllerTest`, whose agents that were down or lost their disks obey the thief without the fix, and `AgentsHearOfRevocationsTest` for the signer.
+
+**Cost.** A new stream of an agent that hears one controller waits 100 ms and a signature. It then costs each other controller a read and a signature every 5 s. That was not measured at full size.
+After 15 s without a majority, the last controller's orders wait until there is one. Agents must be restarted after a restore from three controllers to one.
+
+## What is left
+
+- An agent that is cut off from the true controllers obeys the thief for 15 s from when one last vouched. A true controller that is itself cut off from the ledger vouches by its old list.
+- An agent with an empty disk and a blank switch hears from the thief what it would from a lone controller of the release before, which it must obey. `StolenControllerTest` shows that. With an empty disk alone, the thief can still admit it.
+- A cluster of two has no check, or it could not shrink to one. Two stolen controllers vouch for each other.
