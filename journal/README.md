@@ -146,6 +146,7 @@ a commit of this repository. Read the first two entries first.
 - [An agent's certificate ended with no warning (K15)](agent-certificate-ended.md)
 - [A commit was begun long after its `timeoutMs` (U2, K24)](time-out-starts-late.md)
 - [A commit that was decided in time can take effect late (C7)](decided-in-time-lands-late.md)
+- [A crash lost refusals and unanswered calls from the audit trail (K28)](calls-entered-first.md)
 - [A 503 came seconds after `timeoutMs` (U8)](token-check-outlasts-the-call.md)
 - [Network files let through what they seemed to deny (K8)](network-file-holes.md)
 - [A distant edge of busy tenants stayed distrusted, or evicted](edge-always-a-flip-behind.md)

@@ -32,7 +32,7 @@ An administrator's entry goes the same way after 2 s, but that call is always an
 **Cost.** One more call between controllers for each commit while a disk is slow, and up to a second for each colleague that doesn't answer. A lone controller that can't write its trail says 503 to commits that it has made.
 The call is used at level 4 too, since the release before merely declines it. Beside only such controllers, commits wait for the own disk.
 
-**Left.** Refusals don't wait, and a call that dies with its controller has no entry. `aRefusalsEntryIsSafeBeforeItsAnswer` is expected to fail.
+**Left.** Refusals didn't wait, and a call that died with its controller had no entry, [until later](calls-entered-first.md).
 
 **A second reader of that fix** made one controller's file a pipe that hangs, paused a second controller halfway, and then killed all three. All 30 commits succeeded, and were in the trail.
 With all three files hanging, [the answer came too late](audit-outlasted-the-deadline.md).

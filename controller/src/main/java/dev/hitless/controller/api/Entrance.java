@@ -218,8 +218,11 @@ final class Entrance {
 
     private HttpResponse turnAway(
         ServiceRequestContext context, Gateway.Caller caller, ProblemException why) {
-      gateway.turnedAway(endpoint, caller, tenantIn(context), why.problem());
-      return front.encode(why.problem()).toHttpResponse();
+      HttpResponse answer = front.encode(why.problem()).toHttpResponse();
+      return HttpResponse.of(
+          gateway
+              .turnedAway(endpoint, caller, tenantIn(context), why.problem())
+              .thenApply(_ -> answer));
     }
   }
 

@@ -22,13 +22,17 @@ import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.GetCommitRequest;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.Problem.Reason;
+import dev.hitless.wire.peer.AuditCopy.Trail;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -54,10 +58,16 @@ public final class Gateway {
   /** A dry run of a few bytes can bring back a difference that is as large as its tenant. */
   private static final int MAX_DRY_RUNS_AT_WORK_PER_TOKEN = 4;
 
+  /** Answers that wait for their audit entries, and hold memory that no budget counts. */
+  private static final int MAX_HELD_DENIALS = 256;
+
+  private static final String NO_AUDIT_ENTRY = "no controller's disk has taken its audit entry";
+
   /** Who is calling, with which token, and from which address. */
   record Caller(Principal principal, String secretHash, String address) {}
 
   private final AtomicInteger working = new AtomicInteger();
+  private final Semaphore heldDenials = new Semaphore(MAX_HELD_DENIALS);
   private final Turns reads = new Turns(MAX_READS_AT_WORK_PER_TOKEN);
   private final Turns dryRuns = new Turns(MAX_DRY_RUNS_AT_WORK_PER_TOKEN);
   private final LargeAnswers largeAnswers = new LargeAnswers();
@@ -138,21 +148,23 @@ public final class Gateway {
   private Message run(
       Endpoint<?, ?> endpoint, Caller caller, OpenCall call, Supplier<Message> parser) {
     Message request = endpoint.emptyRequest();
-    boolean authorised = false;
+    boolean change = endpoint.permission().changes();
+    Optional<String> callId = Optional.empty();
     Message answer;
     try {
       request = largeAnswers.resultWithin(caller.secretHash(), () -> parse(call, parser));
-      if (endpoint.needsCluster()) {
-        tokens.requireValid(caller, patienceFor(request));
-      } else {
-        tokens.requireNotRevoked(caller);
-      }
+      checkToken(endpoint, caller, request);
       authorise(endpoint, caller.principal(), request);
-      authorised = true;
+      if (change) {
+        callId = Optional.of(HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()));
+      }
       Supplier<? extends Message> rest = endpoint.start(caller.principal(), request);
       request = withoutChange(request);
+      if (change) {
+        begin(endpoint, caller, request, callId.orElseThrow());
+      }
       answer = finish(endpoint, caller, request, rest);
-      if (!endpoint.permission().changes()) {
+      if (!change) {
         tokens.requireNotRevoked(caller);
       }
     } catch (ProblemException e) {
@@ -163,34 +175,69 @@ public final class Gateway {
       LOG.error("{} failed", endpoint.name(), e);
       answer = ProblemException.askElsewhere("this controller failed; see its log").problem();
     }
-    boolean change = endpoint.permission().changes();
-    if (change && authorised) {
-      return recorded(endpoint, request, answer, entry(endpoint, caller, request, answer));
+    if (callId.isPresent()) {
+      var entry = entry(endpoint, caller, request, answer).setCallId(callId.get());
+      return recorded(endpoint, request, answer, entry);
     } else if (answer instanceof Problem problem
         && !call.ending().isDone()
         && (isDenial(problem) || (change && problem.getReason() == Reason.INVALID))) {
-      audit.denied(entry(endpoint, caller, request, answer));
+      audit.denied(entry(endpoint, caller, request, answer)).join();
     }
     return answer;
   }
 
-  /** The answer to give. A repeat of a commit is answered from the ledger, and entered again. */
+  private void checkToken(Endpoint<?, ?> endpoint, Caller caller, Message request) {
+    if (endpoint.needsCluster()) {
+      tokens.requireValid(caller, patienceFor(request));
+    } else {
+      tokens.requireNotRevoked(caller);
+    }
+  }
+
+  /**
+   * Nothing is changed until a disk says who asked, so a crash leaves no change without a trace.
+   */
+  private void begin(Endpoint<?, ?> endpoint, Caller caller, Message request, String callId) {
+    boolean byAdmin = endpoint.permission().isForAdmins();
+    AuditEntry.Builder entry =
+        entry(endpoint, caller, request)
+            .setCallId(callId)
+            .setOutcome(AuditLog.BEGUN)
+            .setDetail(
+                request instanceof CommitRequest commit
+                    ? (commit.getValidateOnly() ? "dry run" : "")
+                    : shortened(summary(request)));
+    if (!audit.sync(byAdmin ? Trail.ADMINISTRATION : Trail.BEGUN, entry, auditPatience(request))) {
+      throw ProblemException.askElsewhere(NO_AUDIT_ENTRY + ", so this attempt was not begun");
+    }
+    checkToken(endpoint, caller, request);
+  }
+
+  /** The answer to give. A repeat is answered from the ledger, and entered again. */
   private Message recorded(
       Endpoint<?, ?> endpoint, Message request, Message answer, AuditEntry.Builder entry) {
+    Trail trail = changedNothing(answer) ? Trail.ATTEMPTS : Trail.CHANGES;
     if (endpoint.permission().isForAdmins()) {
-      audit.administered(entry);
+      trail = Trail.ADMINISTRATION;
     } else if (request instanceof CommitRequest commit && commit.getValidateOnly()) {
-      audit.attempted(
-          entry.setDetail(answer instanceof Problem ? "dry run: " + entry.getDetail() : "dry run"));
-    } else if (changedNothing(answer)) {
-      audit.attempted(entry);
-    } else if (answer instanceof Problem) {
-      audit.changed(entry);
-    } else if (!audit.made(entry, Arrival.leftOf(timeoutOf(request)))) {
-      return ProblemException.askElsewhere("no controller's disk has taken its audit entry")
-          .problem();
+      trail = Trail.ATTEMPTS;
+      entry.setDetail(answer instanceof Problem ? "dry run: " + entry.getDetail() : "dry run");
+    }
+    if (answer instanceof Problem problem && problem.getReason() == Reason.UNKNOWN) {
+      // It says no more than the entry that began the call.
+      audit.add(trail, entry);
+    } else if (!audit.sync(trail, entry, auditPatience(request))) {
+      return ProblemException.askElsewhere(NO_AUDIT_ENTRY).problem();
     }
     return answer;
+  }
+
+  /** Past a commit's deadline, the disks may be silent for as long as any other part. */
+  private static Duration auditPatience(Message request) {
+    Duration left = Arrival.leftOf(timeoutOf(request)).plusMillis(Answers.SILENCE_MS);
+    return request instanceof CommitRequest && left.compareTo(AuditLog.MAX_WAIT) < 0
+        ? left
+        : AuditLog.MAX_WAIT;
   }
 
   private static boolean changedNothing(Message answer) {
@@ -273,13 +320,20 @@ public final class Gateway {
     call.answer(encoded.toHttpResponse(), encoded.content().length());
   }
 
-  /** Accounts for a call that was ended before it had an answer. */
-  void turnedAway(Endpoint<?, ?> endpoint, Caller caller, String tenant, Problem problem) {
+  /** Accounts for a call that was ended before it had an answer, and says when to give that. */
+  CompletableFuture<?> turnedAway(
+      Endpoint<?, ?> endpoint, Caller caller, String tenant, Problem problem) {
     counted(endpoint, problem);
     if (isDenial(problem)) {
-      audit.denied(
-          entry(endpoint, caller, endpoint.emptyRequest(), problem).setSubject(shortened(tenant)));
+      CompletableFuture<Boolean> written =
+          audit.denied(
+              entry(endpoint, caller, endpoint.emptyRequest(), problem)
+                  .setSubject(shortened(tenant)));
+      if (heldDenials.tryAcquire()) {
+        return written.thenRun(heldDenials::release);
+      }
     }
+    return CompletableFuture.completedFuture(true);
   }
 
   private static boolean isDenial(Problem problem) {
@@ -323,14 +377,6 @@ public final class Gateway {
 
   private static AuditEntry.Builder entry(
       Endpoint<?, ?> endpoint, Caller caller, Message request, Message answer) {
-    var subject = new StringJoiner(" ");
-    Message named = answer instanceof CommitStatus ? answer : request;
-    for (String field : SUBJECT_FIELDS) {
-      String value = text(named, field);
-      if (!value.isEmpty()) {
-        subject.add(value);
-      }
-    }
     String detail =
         switch (answer) {
           case Problem problem -> problem.getMessage();
@@ -339,13 +385,24 @@ public final class Gateway {
           case Cancellations many -> describe(many, text(request, "token"));
           default -> summary(request);
         };
+    return entry(endpoint, caller, answer instanceof CommitStatus ? answer : request)
+        .setOutcome(outcome(answer))
+        .setDetail(shortened(detail.strip()));
+  }
+
+  private static AuditEntry.Builder entry(Endpoint<?, ?> endpoint, Caller caller, Message named) {
+    var subject = new StringJoiner(" ");
+    for (String field : SUBJECT_FIELDS) {
+      String value = text(named, field);
+      if (!value.isEmpty()) {
+        subject.add(value);
+      }
+    }
     return AuditEntry.newBuilder()
         .setActor(caller.principal().name())
         .setAddress(caller.address())
         .setCall(endpoint.name())
-        .setSubject(shortened(subject.toString()))
-        .setOutcome(outcome(answer))
-        .setDetail(shortened(detail.strip()));
+        .setSubject(shortened(subject.toString()));
   }
 
   /** A long request is given by its size, its hash, the lengths of its lists and its beginning. */

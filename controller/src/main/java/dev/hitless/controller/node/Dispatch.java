@@ -13,6 +13,7 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.api.AuditEntry;
 import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.peer.AuditCopy.Trail;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -78,7 +79,7 @@ final class Dispatch implements Decider.Outside {
       case Effect.Compute job -> workers.run(job);
       case Effect.Timed step -> parts.times().record(step);
       case Effect.Moving(String why) -> logger.info("moving shards, because {}", why);
-      case Effect.RolledBack rollback -> audit.changed(entryFor(rollback));
+      case Effect.RolledBack rollback -> audit.add(Trail.CHANGES, entryFor(rollback));
       case Effect.Alarm alarm -> {
         logger.error("{}", alarm.message());
         parts.health().raise(alarm);

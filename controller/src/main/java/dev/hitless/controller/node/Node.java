@@ -133,7 +133,7 @@ public final class Node implements AutoCloseable {
             health,
             times,
             backups);
-    audit.copyTo(new AuditCopies(parts.peers()));
+    audit.copyTo(new AuditCopies(parts.peers())::send);
     firstAdminWatch =
         Thread.ofVirtual()
             .name("first-admin")

@@ -5,23 +5,47 @@ import dev.hitless.controller.link.PeerPort;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.wire.peer.AuditCopy;
 import java.time.Duration;
-import java.util.function.Predicate;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 
-/** Has one other controller keep an audit entry that this one's disk is slow to take. */
-public record AuditCopies(PeerPort peers) implements Predicate<AuditCopy> {
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+/** Has the other controllers keep an audit entry that this one's disk is slow to take. */
+public final class AuditCopies {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-  @Override
-  public boolean test(AuditCopy copy) {
-    return peers.others().stream().anyMatch(id -> isKeptBy(id, copy));
+  /** A flood of calls makes a disk look slow too, and must not be passed on. */
+  private static final int MAX_UNDER_WAY_PER_CONTROLLER = 256;
+
+  private final PeerPort peers;
+  private final Map<ControllerId, Semaphore> underWay = new ConcurrentHashMap<>();
+
+  public AuditCopies(PeerPort peers) {
+    this.peers = peers;
+  }
+
+  /** To all at once, since a commit may have no time to wait for one that is silent. */
+  public List<CompletableFuture<Boolean>> send(AuditCopy copy) {
+    return peers.others().stream()
+        .map(
+            id ->
+                CompletableFuture.supplyAsync(() -> isKeptBy(id, copy), Thread::startVirtualThread))
+        .toList();
   }
 
   private boolean isKeptBy(ControllerId id, AuditCopy copy) {
+    Semaphore room = underWay.computeIfAbsent(id, _ -> new Semaphore(MAX_UNDER_WAY_PER_CONTROLLER));
+    if (!room.tryAcquire()) {
+      return false;
+    }
     try {
       new Colleagues(peers).ask(id, PATIENCE, peer -> peer.keepAudit(copy));
       return true;
     } catch (ProblemException _) {
       return false;
+    } finally {
+      room.release();
     }
   }
 }

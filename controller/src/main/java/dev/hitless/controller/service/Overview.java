@@ -41,10 +41,7 @@ final class Overview {
                 answer.ifPresentOrElse(
                     theirs -> entries.addAll(theirs.getEntriesList()),
                     () -> trail.addUnreachableControllers(id.value())));
-    return trail
-        .addAllEntries(
-            entries.stream().distinct().sorted(AuditLog.NEWEST_FIRST).limit(limit).toList())
-        .build();
+    return trail.addAllEntries(AuditLog.merge(entries, limit)).build();
   }
 
   Activity activity(Principal caller) {

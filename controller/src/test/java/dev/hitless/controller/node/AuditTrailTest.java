@@ -8,19 +8,19 @@ import dev.hitless.controller.access.AuditLog;
 import dev.hitless.controller.rehearsal.PrivateCluster;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.wire.api.AuditEntry;
-import dev.hitless.wire.peer.AuditCopy;
+import dev.hitless.wire.peer.AuditCopy.Trail;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -138,51 +138,120 @@ class AuditTrailTest {
     }
   }
 
-  /** Only a disk that is too late for the commit's deadline would take the entry. */
-  @Test
-  void aCommitWaitsForNoDiskLongAfterItsDeadline(@TempDir Path folder) throws Exception {
-    try (var log = new AuditLog(folder, "c1")) {
-      log.copyTo(_ -> keepsItAfterFourSeconds());
-      synchronized (log) {
-        assertThat(log.made(AuditEntry.newBuilder().setSubject("hung"), Duration.ZERO)).isFalse();
-      }
-    }
-  }
-
-  /** In steps, so that a pause of the whole process counts as one. */
-  private static boolean keepsItAfterFourSeconds() {
-    for (int step = 0; step < 40; step++) {
-      new CompletableFuture<>().completeOnTimeout(step, 100, TimeUnit.MILLISECONDS).join();
-    }
-    return true;
-  }
-
   @Test
   void anAdministratorsEntryGoesElsewhereWhileTheDiskHangs(@TempDir Path folder) throws Exception {
-    try (var log = new AuditLog(folder, "c1")) {
-      var copied = new CompletableFuture<AuditCopy>();
-      log.copyTo(copied::complete);
-      synchronized (log) {
-        log.administered(AuditEntry.newBuilder().setSubject("hung"));
-      }
+    List<NodeSettings> settings = PrivateCluster.in(folder, List.of("c1", "c2"));
+    Path theirs = settings.getLast().dataDirectory().resolve("audit/administration.jsonl");
+    try (var two = new TestCluster(settings, _ -> {})) {
+      synchronized (two.node(0).audit) {
+        two.api(0).under("once").send("POST", "/v1/tokens", token("hung")).ok();
 
-      assertThat(copied).succeedsWithin(TestCluster.PATIENCE).matches(AuditCopy::getAdministration);
+        assertThat(Files.readAllLines(theirs))
+            .anyMatch(line -> line.contains("hung") && line.contains("\"OK\""));
+      }
     }
   }
 
   @Test
-  void aRefusalsEntryIsSafeBeforeItsAnswer(@TempDir Path folder) throws Exception {
-    try (var log = new AuditLog(folder, "c1")) {
-      boolean written;
-      synchronized (log) {
-        log.attempted(AuditEntry.newBuilder().setSubject("hung"));
-        written = Files.exists(folder.resolve("attempts.jsonl"));
+  void aRefusalsEntryIsSafeBeforeItsAnswer() throws IOException {
+    for (int i = 0; i < 20; i++) {
+      String id = "declined-%02d".formatted(i);
+      admin
+          .commit("prompt", "{'requestId': '%s', 'baseVersion': 99}".formatted(id))
+          .problem(409, "CONFLICT");
+      assertThat(Files.readString(files.resolve("attempts.jsonl"))).contains(id);
+    }
+  }
+
+  @Test
+  void aCallIsInTheTrailBeforeItHasAnOutcomeAndOnlyOnceAfterwards() throws IOException {
+    String commit =
+        """
+        {'requestId': 'unanswered', 'timeoutMs': 600000,
+         'put': {'rules': [{'switch': 'dead', 'priority': 1, 'action': {'drop': true}}]}}""";
+    var reply =
+        CompletableFuture.supplyAsync(
+            () -> admin.commit("stuck", commit), Thread::startVirtualThread);
+    await()
+        .atMost(TestCluster.PATIENCE)
+        .until(() -> admin.get("/v1/queue").text().contains("unanswered"));
+
+    assertThat(outcomesOfCommit("stuck unanswered")).contains("BEGUN");
+    assertThat(Files.readString(files.resolve("begun.jsonl"))).contains("unanswered");
+
+    admin.send("POST", "/v1/tenants/stuck/commits/unanswered/cancel", "{}").ok();
+    reply.join().problem(422, "CANCELLED");
+    assertThat(outcomesOfCommit("stuck unanswered")).contains("CANCELLED").doesNotContain("BEGUN");
+  }
+
+  private List<String> outcomesOfCommit(String subject) {
+    return admin
+        .get("/v1/audit")
+        .ok()
+        .get("entries")
+        .valueStream()
+        .filter(entry -> entry.path("call").asText().equals("Commit"))
+        .filter(entry -> entry.path("subject").asText().equals(subject))
+        .map(entry -> entry.path("outcome").asText())
+        .toList();
+  }
+
+  @Test
+  void nothingIsChangedWhileNoDiskSaysWhoAsked(@TempDir Path folder) throws Exception {
+    List<NodeSettings> settings = PrivateCluster.in(folder, List.of("c1"));
+    Path audit = settings.getFirst().dataDirectory().resolve("audit");
+    try (var lone = new TestCluster(settings, _ -> {})) {
+      Rest api = lone.api(0);
+      synchronized (lone.node(0).audit) {
+        Files.delete(audit.resolve("administration.jsonl"));
+        Files.createDirectory(audit.resolve("administration.jsonl"));
+        Files.createDirectory(audit.resolve("begun.jsonl"));
       }
 
-      assertThat(log.latest(1)).extracting(AuditEntry::getSubject).containsExactly("hung");
-      KnownBug.shows(
-          "K28", "on the disk", () -> assertThat(written).as("it was on the disk").isTrue());
+      api.sendOnce("POST", "/v1/tokens", token("unseen")).problem(503, "UNKNOWN");
+      api.sendOnce("POST", "/v1/tenants/unseen/commits", "{}").problem(503, "UNKNOWN");
+
+      assertThat(api.get("/v1/tokens").ok().toString()).doesNotContain("unseen");
+      assertThat(api.get("/v1/tenants").ok().toString()).doesNotContain("unseen");
     }
+  }
+
+  private static String token(String name) {
+    return "{'name': '%s', 'role': 'VIEWER'}".formatted(name);
+  }
+
+  @Test
+  void aDenialWaitsForItsEntry() throws IOException {
+    Path file = files.resolve("denials.jsonl");
+    for (int i = 0; i < 20; i++) {
+      String tenant = "denied-%02d".formatted(i);
+      long began = System.nanoTime();
+
+      admin.as("").get("/v1/tenants/" + tenant).problem(401, "UNAUTHENTICATED");
+
+      if (System.nanoTime() - began < AuditLog.MAX_DENIAL_WAIT.toNanos()) {
+        assertThat(file).content().contains(tenant);
+      }
+    }
+  }
+
+  /** A pipe that nobody reads is a file that takes no more. */
+  @Test
+  @Timeout(120)
+  void denialsThatTheDiskCannotKeepUpWithHoldUpNoOtherEntry(@TempDir Path folder) throws Exception {
+    Path pipe = folder.resolve("denials.jsonl");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    var log = new AuditLog(folder, "c1");
+
+    boolean deniedSafely = log.denied(AuditEntry.newBuilder()).join();
+    boolean synced = log.sync(Trail.CHANGES, AuditEntry.newBuilder(), TestCluster.PATIENCE);
+
+    try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+      log.close();
+    }
+    assertThat(synced).isTrue();
+    KnownBug.shows(
+        "K28", "on the disk", () -> assertThat(deniedSafely).as("it was on the disk").isTrue());
   }
 
   @Test
