@@ -161,6 +161,7 @@ a commit of this repository. Read the first two entries first.
 - [A link's answer crashed the built-in switch](answer-crashed-the-switch.md)
 - [A reply could open a TCP connection (K8)](replies-opened-connections.md)
 - [`apply` took the format level from a controller that was starting](level-from-a-ping.md)
+- [A controller that lagged refused a commit for a level that had been raised](level-on-a-lagging-controller.md)
 - [A late snapshot chunk gave two leaders (L1)](late-chunk.md)
 - [A refilled founder elected itself, and a name that returned exited (L2, L9)](founder-elects-itself.md)
 - [A voter that missed a change of members refused the only candidate (L6, L7)](unlisted-candidate.md)

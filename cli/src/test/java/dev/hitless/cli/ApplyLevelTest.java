@@ -8,7 +8,9 @@ import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.EditFabricRequest;
 import dev.hitless.wire.api.FabricDescription;
+import dev.hitless.wire.api.FabricRevision;
 import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.GetFabricRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,8 +62,21 @@ class ApplyLevelTest {
     assertThat(apply.err()).contains("below format level 5");
   }
 
+  @Test
+  void aRepeatedAdditionOfASwitchIsLeftToTheClusterToJudge() throws IOException {
+    var cluster = new Controllers(FormatLevel.SECOND_RELEASE);
+
+    runAt(cluster, "fabric", "add", "s1", "--capacity", "100", "--request-id", "again");
+
+    assertThat(cluster.checksSwitches).isTrue();
+  }
+
   private Finished applyAt(Controllers cluster) throws IOException {
     Path file = Files.writeString(scratch.resolve("net.yaml"), NETWORK);
+    return runAt(cluster, "apply", "-f", file.toString());
+  }
+
+  private static Finished runAt(Controllers cluster, String... command) throws IOException {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
             .addService(cluster)
@@ -68,9 +84,12 @@ class ApplyLevelTest {
             .start();
     try {
       String address = "http://127.0.0.1:" + server.getPort();
-      Finished apply = inProcess("apply", "-f", file.toString(), "--controller", address);
-      apply.succeeded();
-      return apply;
+      Finished run =
+          inProcess(
+              Stream.concat(Stream.of(command), Stream.of("--controller", address))
+                  .toArray(String[]::new));
+      run.succeeded();
+      return run;
     } finally {
       server.shutdownNow();
     }
@@ -79,6 +98,7 @@ class ApplyLevelTest {
   private static final class Controllers extends OperatorGrpc.OperatorImplBase {
     private final int level;
     volatile boolean seesOpenings;
+    volatile boolean checksSwitches;
 
     Controllers(int level) {
       this.level = level;
@@ -106,6 +126,12 @@ class ApplyLevelTest {
           request.getPut().getRulesList().stream()
               .anyMatch(rule -> rule.getMatch().getOpensConnection());
       reply(answer, CommitStatus.newBuilder().setVersion(1).setState(CommitState.IN_FORCE).build());
+    }
+
+    @Override
+    public void editFabric(EditFabricRequest request, StreamObserver<FabricRevision> answer) {
+      checksSwitches = request.getOnlyNewSwitches();
+      reply(answer, FabricRevision.getDefaultInstance());
     }
 
     private static <T> void reply(StreamObserver<T> answer, T message) {

@@ -11,9 +11,6 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.CommitRequest;
-import dev.hitless.wire.api.OperatorGrpc;
-import dev.hitless.wire.api.PingRequest;
-import dev.hitless.wire.api.Pong;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.function.Supplier;
@@ -48,13 +45,6 @@ final class ChangeFile {
             .contains("endpoints:");
   }
 
-  /** A ping is quick, but may be answered by a controller that is starting, or behind. */
-  private static boolean seesOpenings(Session session) {
-    Pong pong = session.call(OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance());
-    return pong.getFormatLevel() >= FormatLevel.SECOND_RELEASE
-        || session.cluster().getLevel() >= FormatLevel.SECOND_RELEASE;
-  }
-
   /** Mistakes that show without the fabric are reported without a cluster. */
   CommitRequest.Builder read(Supplier<Session> session, PrintWriter warnings) {
     String text = TextFiles.read(file);
@@ -73,7 +63,7 @@ final class ChangeFile {
     }
     Network network = NetworkReader.read(file.toString(), text);
     Fabric fabric = session.get().fabric();
-    boolean seesOpenings = seesOpenings(session.get());
+    boolean seesOpenings = session.get().hasLevel(FormatLevel.SECOND_RELEASE);
     Change policy = Compiler.compile(network, fabric, seesOpenings);
     if (!seesOpenings
         && network.clauses().stream().anyMatch(each -> each.allow() && each.reply())) {

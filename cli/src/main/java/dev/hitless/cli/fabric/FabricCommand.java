@@ -7,12 +7,12 @@ import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.TextFiles;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.api.EditFabricRequest;
 import dev.hitless.wire.api.FabricDescription;
 import dev.hitless.wire.api.FabricRevision;
 import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.OperatorGrpc;
-import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.PortSpec;
 import dev.hitless.wire.api.PutFabricRequest;
 import dev.hitless.wire.api.SwitchSpec;
@@ -91,10 +91,7 @@ public final class FabricCommand extends AdminCommand {
           int capacity) {
     Fabric fabric = session().fabric();
     // Only the cluster can tell a repeat from a mistake, and the first release can't be asked to.
-    boolean clusterChecks =
-        session()
-            .call(OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance())
-            .getKeepsRequestIds();
+    boolean clusterChecks = session().hasLevel(FormatLevel.SECOND_RELEASE);
     var edit = EditFabricRequest.newBuilder().setOnlyNewSwitches(clusterChecks);
     for (String item : items) {
       String[] ends = item.split("=", 2);

@@ -15,6 +15,8 @@ import dev.hitless.wire.api.GetFabricRequest;
 import dev.hitless.wire.api.GetTenantRequest;
 import dev.hitless.wire.api.ListSwitchesRequest;
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.PingRequest;
+import dev.hitless.wire.api.Pong;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.TenantPolicy;
 import io.grpc.MethodDescriptor;
@@ -61,6 +63,12 @@ public final class Session {
 
   public ClusterStatus cluster() {
     return call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance());
+  }
+
+  /** A ping is quick, but may be answered by a controller that is starting, or behind. */
+  public boolean hasLevel(int level) {
+    Pong pong = call(OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance());
+    return pong.getFormatLevel() >= level || cluster().getLevel() >= level;
   }
 
   public SwitchList switches() {

@@ -257,7 +257,7 @@ public final class Gateway {
    * How long a call may wait before the core has it. With the margin, a repeat with a very short
    * time-out still gets its first outcome.
    */
-  private static Duration patienceFor(Message request) {
+  public static Duration patienceFor(Message request) {
     return Arrival.leftOf(timeoutOf(request).plusMillis(Answers.MARGIN_MS));
   }
 

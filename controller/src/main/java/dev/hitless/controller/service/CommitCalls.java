@@ -78,7 +78,7 @@ final class CommitCalls {
     return call.setLarge(request.getSerializedSize() >= Fingerprints.LARGE_BYTES).build();
   }
 
-  private static boolean namesOpenings(CommitRequest request) {
+  static boolean namesOpenings(CommitRequest request) {
     return Stream.of(request.getPut(), request.getDelete())
         .flatMap(items -> items.getRulesList().stream())
         .anyMatch(rule -> rule.getMatch().getOpensConnection());

@@ -2,12 +2,15 @@ package dev.hitless.controller.service;
 
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.Arrival;
+import dev.hitless.controller.api.Gateway;
 import dev.hitless.controller.api.LargeAnswers;
 import dev.hitless.controller.api.ProblemException;
+import dev.hitless.controller.api.SharedRun;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Event;
 import dev.hitless.controller.metrics.CommitTimes;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.protocol.Phases;
 import dev.hitless.protocol.PolicyWriter;
@@ -40,18 +43,28 @@ final class Commits {
   private final Desk desk;
   private final CommitTimes times;
   private final Health health;
+  private final SharedRun<Integer> currentLevel;
 
   Commits(Desk desk, CommitTimes times, Health health) {
     this.desk = desk;
     this.times = times;
     this.health = health;
+    currentLevel = new SharedRun<>(() -> desk.read(ledger -> ledger.ownership().level()));
   }
 
   /** What it returns waits for the outcome, and holds the change only in its packed form. */
   Supplier<CommitStatus> start(Principal caller, CommitRequest request) {
     long began = System.nanoTime();
-    Call call = CommitCalls.of(caller, request, health.level());
+    Call call = CommitCalls.of(caller, request, levelFor(request));
     return () -> commit(caller, call, began);
+  }
+
+  /** A refusal for the level is final, so it can't rest on a replica that may be behind. */
+  private int levelFor(CommitRequest request) {
+    int known = health.level();
+    return known < FormatLevel.SECOND_RELEASE && CommitCalls.namesOpenings(request)
+        ? Desk.await(currentLevel.next(), Gateway.patienceFor(request))
+        : known;
   }
 
   private CommitStatus commit(Principal caller, Call call, long began) {
