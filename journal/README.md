@@ -151,6 +151,7 @@ a commit of this repository. Read the first two entries first.
 - [Network files let through what they seemed to deny (K8)](network-file-holes.md)
 - [A distant edge of busy tenants stayed distrusted, or evicted](edge-always-a-flip-behind.md)
 - [A restore reopened a link that was gone](restore-reopened-a-link.md)
+- [Answers were late at the API's front (U8)](late-answers-at-the-front.md)
 - [A commit waited for its audit entry long after its deadline](audit-outlasted-the-deadline.md)
 - [A source that was read back lost a rule](source-read-back.md)
 - [A miss went on to the next table (T4)](miss-went-on.md)

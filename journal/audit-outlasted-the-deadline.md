@@ -19,6 +19,6 @@
 ## A shorter wait
 
 It now ends 0.4 s after the deadline, or after the core's answer if that is later, as the wait for any other silent part does. The 1.5 s were for passing over a silent colleague, and all are now asked at once.
-The own disk gets an eighth of the time before they are. The test's colleague takes 1.3 s, and it fails with the longer wait.
+The own disk gets an eighth of the time before they are. The test's colleague takes 1 s, and it fails with the longer wait.
 
 The cost is the one named above: a success or a refusal that comes at its deadline is a 503 if every disk takes over 0.4 s just then. A repeat gets the outcome.

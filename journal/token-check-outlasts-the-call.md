@@ -18,7 +18,7 @@
 **The cost.** A refusal that would have come after a handover or an election, up to 2 s late, is now a 503, and a repeat gets the refusal. A stranger's small body
 reaches the parser while the ledger is slow. Where every read of the ledger takes over 250 ms, a commit of a few milliseconds with a token from the ledger may get only 503s. No format changed.
 
-**What is left.** `KnownDeadlineBugsTest` shows the first two.
+**What is left.** `KnownDeadlineBugsTest` shows the first two. The others were [mended later](late-answers-at-the-front.md).
 
 - A refusal must not come before the deadline, and must be recorded before it is given, so it comes one write of the ledger late. A fixed limit would turn a dead switch's
   refusal into a 503 whenever a disk is slow. So that write still gets 2 s. So does a ledger that has only just stopped, until a read has waited 0.4 s.

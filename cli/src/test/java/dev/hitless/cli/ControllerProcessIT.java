@@ -46,7 +46,8 @@ class ControllerProcessIT {
             .mapToObj("{\"id\": \"s%d\", \"capacity\": 30000}"::formatted)
             .collect(joining(",", "{\"links\": [], \"switches\": [", "]}")));
     lab.lab(
-            "up --dir DIR --workload w --switches-per-process 10 --controller-jvm=-Xmx2g --agent-jvm=-Xmx1g --switch-jvm=-Xmx1g")
+            "up --dir DIR --workload w --switches-per-process 10 --controller-jvm=-Xmx2g --agent-jvm=-Xmx1g --switch-jvm=-Xmx1g"
+                + " --controller-jvm=-Xlog:class+load:file=classes-%p.log")
         .succeeded();
   }
 
@@ -102,6 +103,16 @@ class ControllerProcessIT {
     lab.lab("restart --dir DIR " + leader).succeeded();
     commit(index, tenant, "again", 3, 6);
     return ending;
+  }
+
+  /** The first would otherwise wait for that, whatever its time-out. */
+  @Test
+  void theCodeThatReadsACommitIsLoadedBeforeOneComes() {
+    lab.lab("restart --dir DIR c3").succeeded();
+
+    assertThat(dir.root().resolve("classes-" + pid(2) + ".log"))
+        .content()
+        .matches(classes -> classes.contains("controller.api.JsonReader "), "has the JSON reader");
   }
 
   @Test

@@ -95,6 +95,10 @@ public final class ApiServer implements AutoCloseable {
         () -> calls.check(System.nanoTime()), periodMs, periodMs, TimeUnit.MILLISECONDS);
   }
 
+  public int port() {
+    return server.activeLocalPort();
+  }
+
   private static void addEndpoints(ServerBuilder builder, Content content, Entrance entrance) {
     for (Endpoint<?, ?> endpoint : content.endpoints()) {
       route(builder, endpoint.httpMethod(), endpoint.httpPath())

@@ -6,7 +6,9 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
+import dev.hitless.wire.api.CommitRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.LongConsumer;
 
 /**
@@ -26,6 +28,24 @@ final class BinaryReader {
     } catch (IOException e) {
       throw ProblemException.invalid(
           "the request is no %s: %s".formatted(type.getName(), e.getMessage()));
+    }
+  }
+
+  /** As {@link Front#skimTimeout}. */
+  static Duration skimTimeout(ByteString commit) {
+    try {
+      CodedInputStream in = commit.newCodedInput();
+      int timeoutMs = 0;
+      for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+        if (WireFormat.getTagFieldNumber(tag) == CommitRequest.TIMEOUT_MS_FIELD_NUMBER) {
+          timeoutMs = in.readUInt32();
+        } else {
+          in.skipField(tag);
+        }
+      }
+      return Gateway.timeoutOf(timeoutMs);
+    } catch (IOException _) {
+      return Duration.ZERO;
     }
   }
 

@@ -37,6 +37,10 @@ public record Endpoint<Q extends Message, A extends Message>(
     return new Endpoint<>(method, permission, starter, false);
   }
 
+  boolean isCommit() {
+    return method.equals(OperatorGrpc.getCommitMethod());
+  }
+
   boolean isLongPoll() {
     return method.equals(OperatorGrpc.getWatchMethod());
   }

@@ -13,7 +13,6 @@ import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.api.CallBudgets.Kind;
 import dev.hitless.trust.Secrets;
 import dev.hitless.trust.limit.Connection;
-import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Problem;
 import java.util.Objects;
 import java.util.Optional;
@@ -127,7 +126,7 @@ final class Entrance {
       try {
         waiting.takeRoom();
         Optional<HeldCommit> commit =
-            endpoint.emptyRequest() instanceof CommitRequest
+            endpoint.isCommit()
                 ? Optional.of(HeldCommit.of(endpoint, front, context, request))
                 : Optional.empty();
         waiting.work(
@@ -191,14 +190,7 @@ final class Entrance {
             request,
             call,
             Limits.maxBytes(endpoint),
-            body ->
-                gateway.call(
-                    endpoint,
-                    caller,
-                    call,
-                    arrivedNanos.getAsLong(),
-                    () -> front.parse(endpoint, context, body, call.memory()::add),
-                    front));
+            body -> gateway.call(endpoint, caller, call, arrivedNanos.getAsLong(), body, front));
       } catch (ProblemException e) {
         call.end(e);
       }

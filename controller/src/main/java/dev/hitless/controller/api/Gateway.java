@@ -3,6 +3,7 @@ package dev.hitless.controller.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import dev.hitless.controller.access.AuditLog;
@@ -111,7 +112,7 @@ public final class Gateway {
       Caller caller,
       OpenCall call,
       long arrivedNanos,
-      Supplier<Message> request,
+      ByteString body,
       Front front) {
     Optional<String> closed = endpoint.needsCluster() ? whyNotServing.get() : Optional.empty();
     if (closed.isPresent()) {
@@ -119,8 +120,9 @@ public final class Gateway {
       return;
     }
     // The body is let go once it is parsed.
-    var unread = new AtomicReference<>(request);
-    Supplier<Message> parser = () -> requireNonNull(unread.getAndSet(null)).get();
+    var unread = new AtomicReference<>(body);
+    Supplier<Message> parser =
+        () -> parse(endpoint, call, requireNonNull(unread.getAndSet(null)), front);
     Supplier<Message> answer = () -> run(endpoint, caller, call, parser);
     Runnable serve =
         Arrival.at(
@@ -138,11 +140,14 @@ public final class Gateway {
     return endpoint.permission().changes() ? OpenCall.Work.COMMIT : OpenCall.Work.READ;
   }
 
-  private static Message parse(OpenCall call, Supplier<Message> parser) {
-    if (call.memory().isSlowToParse()) {
+  private static Message parse(
+      Endpoint<?, ?> endpoint, OpenCall call, ByteString body, Front front) {
+    if (call.memory().isSlowToParse() && endpoint.isCommit()) {
+      LargeAnswers.awaitTurn(() -> front.skimTimeout(call.context(), body));
+    } else if (call.memory().isSlowToParse()) {
       LargeAnswers.awaitTurn();
     }
-    return parser.get();
+    return front.parse(endpoint, call.context(), body, call.memory()::add);
   }
 
   private Message run(
@@ -152,7 +157,7 @@ public final class Gateway {
     Optional<String> callId = Optional.empty();
     Message answer;
     try {
-      request = largeAnswers.resultWithin(caller.secretHash(), () -> parse(call, parser));
+      request = largeAnswers.resultWithin(caller.secretHash(), parser);
       checkToken(endpoint, caller, request);
       authorise(endpoint, caller.principal(), request);
       if (change) {
@@ -227,7 +232,12 @@ public final class Gateway {
       // It says no more than the entry that began the call.
       audit.add(trail, entry);
     } else if (!audit.sync(trail, entry, auditPatience(request))) {
-      return ProblemException.askElsewhere(NO_AUDIT_ENTRY).problem();
+      Problem.Builder unknown = ProblemException.askElsewhere(NO_AUDIT_ENTRY).problem().toBuilder();
+      if (request instanceof CommitRequest) {
+        // The caller needs the request id to ask again, and it may have been made up here.
+        unknown.setTenant(text(answer, "tenant")).setRequestId(text(answer, "requestId"));
+      }
+      return unknown.build();
     }
     return answer;
   }
@@ -258,13 +268,19 @@ public final class Gateway {
    * time-out still gets its first outcome.
    */
   public static Duration patienceFor(Message request) {
-    return Arrival.leftOf(timeoutOf(request).plusMillis(Answers.MARGIN_MS));
+    return patienceWithin(timeoutOf(request));
+  }
+
+  static Duration patienceWithin(Duration timeout) {
+    return Arrival.leftOf(timeout.plusMillis(Answers.MARGIN_MS));
   }
 
   static Duration timeoutOf(Message request) {
-    return request instanceof CommitRequest commit && commit.getTimeoutMs() != 0
-        ? Duration.ofMillis(Integer.toUnsignedLong(commit.getTimeoutMs()))
-        : DEFAULT_PATIENCE;
+    return timeoutOf(request instanceof CommitRequest commit ? commit.getTimeoutMs() : 0);
+  }
+
+  static Duration timeoutOf(int timeoutMs) {
+    return timeoutMs == 0 ? DEFAULT_PATIENCE : Duration.ofMillis(Integer.toUnsignedLong(timeoutMs));
   }
 
   /** A commit may wait long, and its rules take many times more memory parsed than packed. */

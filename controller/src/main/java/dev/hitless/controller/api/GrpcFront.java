@@ -25,6 +25,7 @@ import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -59,18 +60,30 @@ final class GrpcFront implements Front {
     }
     ByteString message = body.substring(PREFIX_BYTES);
     if (body.byteAt(0) != 0) {
-      message = unpack(message, Limits.maxBytes(endpoint), charge);
+      message = unpack(message, endpoint, charge);
     }
     return BinaryReader.read(message, endpoint.emptyRequest(), charge);
   }
 
-  private static ByteString unpack(ByteString packed, int maxBytes, LongConsumer charge) {
+  /** A packed one would have to be unpacked, which is what it may be waiting to do. */
+  @Override
+  public Duration skimTimeout(ServiceRequestContext context, ByteString body) {
+    return body.size() < PREFIX_BYTES || body.byteAt(0) != 0
+        ? Duration.ZERO
+        : BinaryReader.skimTimeout(body.substring(PREFIX_BYTES));
+  }
+
+  private static ByteString unpack(
+      ByteString packed, Endpoint<?, ?> endpoint, LongConsumer charge) {
+    int maxBytes = Limits.maxBytes(endpoint);
     try (var in = new GZIPInputStream(packed.newInput())) {
       var unpacked = ByteString.newOutput();
       var step = new byte[UNPACKING_STEP_BYTES];
       for (int length = in.read(step); length >= 0; length = in.read(step)) {
         Limits.requireBytes(unpacked.size() + length, maxBytes);
-        if (unpacked.size() >= CallBudgets.CALL_BYTES) {
+        if (unpacked.size() >= CallBudgets.CALL_BYTES && endpoint.isCommit()) {
+          LargeAnswers.awaitTurn(() -> Duration.ZERO);
+        } else if (unpacked.size() >= CallBudgets.CALL_BYTES) {
           LargeAnswers.awaitTurn();
         }
         charge.accept(length);

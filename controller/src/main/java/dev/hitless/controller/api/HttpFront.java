@@ -14,6 +14,9 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.PutFabricRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /** The endpoints as HTTP/JSON. A body is read as JSON whatever type the client says that it is. */
@@ -35,6 +38,28 @@ final class HttpFront implements Front {
     context.queryParams().forEach((name, value) -> bind(request, name, value));
     context.pathParams().forEach((name, value) -> bind(request, name, value));
     return request.build();
+  }
+
+  @Override
+  public Duration skimTimeout(ServiceRequestContext context, ByteString body) {
+    FieldDescriptor field =
+        CommitRequest.getDescriptor().findFieldByNumber(CommitRequest.TIMEOUT_MS_FIELD_NUMBER);
+    var names = List.of(field.getJsonName(), field.getName());
+    try {
+      String text =
+          JsonReader.skim(body.newInput(), names::contains)
+              .or(
+                  () ->
+                      names.stream()
+                          .flatMap(name -> context.queryParams(name).stream())
+                          .findFirst())
+              .orElse("0");
+      return Fields.scalar(field, text)
+          .map(ms -> Gateway.timeoutOf((int) ms))
+          .orElse(Duration.ZERO);
+    } catch (IOException _) {
+      return Duration.ZERO;
+    }
   }
 
   private static void bind(Message.Builder request, String name, String text) {

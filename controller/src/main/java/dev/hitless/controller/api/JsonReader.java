@@ -12,8 +12,10 @@ import dev.hitless.wire.api.CommitRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,20 @@ public final class JsonReader {
                   place(e.getLocation()), e.getOriginalMessage().replaceAll(" \\(.*Source.*", "")));
     } catch (IOException e) {
       throw ProblemException.invalid("the body is not valid JSON: " + e.getMessage());
+    }
+  }
+
+  /** The text of a field at the body's top level. It builds nothing of the others. */
+  static Optional<String> skim(InputStream body, Predicate<String> isWanted) throws IOException {
+    try (JsonParser parser = JSON.createParser(body)) {
+      parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).nextToken();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        if (parser.nextToken() != JsonToken.VALUE_NULL && isWanted.test(name)) {
+          return Optional.ofNullable(parser.getText());
+        }
+        parser.skipChildren();
+      }
+      return Optional.empty();
     }
   }
 

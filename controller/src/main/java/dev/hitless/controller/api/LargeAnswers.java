@@ -1,5 +1,6 @@
 package dev.hitless.controller.api;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -20,7 +21,22 @@ public final class LargeAnswers {
   /** A handler calls this before it builds an answer that may be large, or unpacks much. */
   public static void awaitTurn() {
     if (CURRENT.isBound()) {
-      CURRENT.get().take();
+      CURRENT.get().take(() -> OpenCall.TRANSFER_TIMEOUT);
+    }
+  }
+
+  /** For a commit with that time-out, which is asked for only if there is a wait. */
+  public static void awaitTurn(Supplier<Duration> timeout) {
+    if (CURRENT.isBound()) {
+      CURRENT
+          .get()
+          .take(
+              () -> {
+                Duration left = Gateway.patienceWithin(timeout.get());
+                return left.compareTo(OpenCall.TRANSFER_TIMEOUT) < 0
+                    ? left
+                    : OpenCall.TRANSFER_TIMEOUT;
+              });
     }
   }
 
@@ -51,10 +67,10 @@ public final class LargeAnswers {
       this.token = token;
     }
 
-    void take() {
+    void take(Supplier<Duration> patience) {
       if (releases.isEmpty()) {
-        releases.add(byToken.await(token));
-        releases.add(all.await(""));
+        releases.add(byToken.await(token, patience));
+        releases.add(all.await("", patience));
       }
     }
   }

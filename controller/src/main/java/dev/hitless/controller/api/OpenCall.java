@@ -74,6 +74,10 @@ final class OpenCall {
     connection.countCalls(1);
   }
 
+  ServiceRequestContext context() {
+    return context;
+  }
+
   RequestHeaders headers() {
     return context.request().headers();
   }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Lets each holder do so many things at a time. The rest wait in order, for a bounded time. */
 final class Turns {
@@ -23,13 +24,18 @@ final class Turns {
   }
 
   Runnable await(String holder, Duration patience) {
+    return await(holder, () -> patience);
+  }
+
+  /** The patience is worked out only if the turn doesn't come at once. */
+  Runnable await(String holder, Supplier<Duration> patience) {
     Semaphore turns =
         byHolder.merge(
                 holder,
                 new Queue(new Semaphore(maxAtOnce, true), 1),
                 (old, _) -> new Queue(old.turns, old.calls + 1))
             .turns;
-    if (!acquire(turns, patience)) {
+    if (!acquire(turns, Duration.ZERO) && !acquire(turns, patience.get())) {
       leave(holder);
       throw ProblemException.askLater("too many other calls are ahead of this one");
     }
@@ -43,6 +49,7 @@ final class Turns {
     try {
       return turns.tryAcquire(patience.toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
       return false;
     }
   }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.node;
 
+import dev.hitless.controller.rehearsal.FrontRehearsal;
 import dev.hitless.controller.rehearsal.Rehearsal;
 import dev.hitless.controller.service.Restoration;
 import dev.hitless.ledger.log.LogFailure;
@@ -95,11 +96,12 @@ public final class ControllerCommand implements Callable<Integer> {
     for (InetSocketAddress address : List.of(at.api(), at.agents(), at.peers(), at.ledger())) {
       requireFree(address);
     }
-    var node = new Node(settings, ControllerCommand::halt);
+    Path scratch = settings.dataDirectory().resolve("rehearsal");
+    var node = new Node(settings, ControllerCommand::halt, own -> FrontRehearsal.run(scratch, own));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(node), "shutdown"));
     Duration limit = options.warmUp();
     if (limit.isPositive() && node.isDispensable()) {
-      warmUp(node, settings.dataDirectory().resolve("rehearsal"), limit);
+      warmUp(node, scratch, limit);
     }
     node.joinWhenCaughtUp();
     Thread.currentThread().join();

@@ -82,6 +82,12 @@ public final class Node implements AutoCloseable {
    * @param onFatal told, on any thread, of a failure after which the node must not carry on
    */
   public Node(NodeSettings settings, Consumer<Throwable> onFatal) throws IOException, LogFailure {
+    this(settings, onFatal, _ -> {});
+  }
+
+  /** {@code beforeApi} runs while the log is already followed, and the API's port still closed. */
+  Node(NodeSettings settings, Consumer<Throwable> onFatal, Consumer<Credentials> beforeApi)
+      throws IOException, LogFailure {
     this.settings = settings;
     this.onFatal = onFatal;
     String name = settings.name().value();
@@ -152,6 +158,7 @@ public final class Node implements AutoCloseable {
             health::whyNotReady,
             health::restrictions,
             scrapes::text);
+    beforeApi.accept(credentials);
     api = new ApiServer(settings.listening().api(), credentials, content);
   }
 

@@ -66,7 +66,7 @@ public final class Rehearsal implements AutoCloseable {
     long began = System.nanoTime();
     var rehearsal = new Rehearsal(folder, limit);
     try (rehearsal) {
-      rehearsal.clearFolder();
+      clear(folder);
       rehearsal.setUp();
       rehearsal.commitUntil(commits / 4, () -> {});
       rehearsal.commitUntil(commits, rehearsal::handOver);
@@ -166,10 +166,10 @@ public final class Rehearsal implements AutoCloseable {
   public void close() throws IOException {
     channels.forEach(ManagedChannel::shutdownNow);
     nodes.forEach(Node::close);
-    clearFolder();
+    clear(folder);
   }
 
-  private void clearFolder() throws IOException {
+  static void clear(Path folder) throws IOException {
     PrivateFiles.createFolder(folder);
     try (var files = Files.walk(folder)) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {

@@ -73,7 +73,7 @@ final class Commits {
       return status(call)
           .setState(CommitState.VALIDATED)
           .setVersion(answer.getPreview().getBaseVersion())
-          .setPlan(plan(answer.getPreview()))
+          .setPlan(plan(answer.getPreview(), Duration.ofMillis(call.getTimeoutMs())))
           .build();
     }
     if (answer.hasTimeSpent()) {
@@ -159,9 +159,9 @@ final class Commits {
     return CommitStatus.newBuilder().setTenant(call.getTenant()).setRequestId(call.getRequestId());
   }
 
-  private static Plan plan(Preview preview) {
+  private static Plan plan(Preview preview, Duration timeout) {
     if (preview.getSerializedSize() > LARGE_PREVIEW_BYTES) {
-      LargeAnswers.awaitTurn();
+      LargeAnswers.awaitTurn(() -> timeout);
     }
     var plan =
         Plan.newBuilder()

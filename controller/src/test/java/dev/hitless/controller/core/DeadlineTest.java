@@ -103,6 +103,19 @@ class DeadlineTest extends ThreeSwitches {
         .isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
   }
 
+  /** Which is why no refusal can be recorded ahead of its deadline. */
+  @Test
+  void aCommitSucceedsIfItsSwitchReturnsJustBeforeTheDeadline() {
+    bench.disconnect(CORE);
+    bench.run(5_000);
+    CallId call = submit(change().setTimeoutMs(3_000));
+    bench.run(2_900);
+
+    bench.connect(CORE);
+
+    assertThat(bench.await(call).hasCommitted()).isTrue();
+  }
+
   private void assertUnknownAfter(long timeoutMs, CallId call) {
     bench.run(timeoutMs);
     assertThat(bench.isAnswered(call)).as("answered early").isFalse();

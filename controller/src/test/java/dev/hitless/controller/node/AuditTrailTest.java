@@ -153,13 +153,23 @@ class AuditTrailTest {
   }
 
   @Test
-  void aRefusalsEntryIsSafeBeforeItsAnswer() throws IOException {
-    for (int i = 0; i < 20; i++) {
-      String id = "declined-%02d".formatted(i);
-      admin
-          .commit("prompt", "{'requestId': '%s', 'baseVersion': 99}".formatted(id))
-          .problem(409, "CONFLICT");
-      assertThat(Files.readString(files.resolve("attempts.jsonl"))).contains(id);
+  void aRefusalsEntryIsSafeBeforeItsAnswer(@TempDir Path folder) throws Exception {
+    List<NodeSettings> settings = PrivateCluster.in(folder, List.of("c1"));
+    Path file = settings.getFirst().dataDirectory().resolve("audit/attempts.jsonl");
+    try (var lone = new TestCluster(settings, _ -> {})) {
+      Files.createDirectory(file);
+      String commit = "{'requestId': 'declined', 'baseVersion': 99}";
+      Rest.Reply withheld =
+          await()
+              .atMost(TestCluster.PATIENCE)
+              .until(
+                  () -> lone.api(0).sendOnce("POST", "/v1/tenants/shop/commits", commit),
+                  reply -> reply.problem(503, "UNKNOWN").contains("audit entry."));
+      assertThat(withheld.json().path("requestId").asText()).isEqualTo("declined");
+
+      Files.delete(file);
+      lone.api(0).commit("shop", commit).problem(409, "CONFLICT");
+      assertThat(Files.readString(file)).contains("declined");
     }
   }
 
