@@ -35,6 +35,22 @@ Seed 2903 [still fails](../docs/runs.md#while-late-answers-and-reboots-were-mend
 In the strict `chaos` on four cores, one switch's agent took about 7 s to start and 7 s more to be admitted, and 17,000 entries then took 2 s. Another switch stayed blank for 28 s after
 its agent served, while stalled controllers passed the shards round. That run's seven probes "out of order" all entered at that blank switch, and fit only an older version.
 
+**A third look**, by the times at which one agent loaded its classes. It served after 3.1 s, on three cores of a machine whose load average was about 100, and no retry or timer was on its way.
+
+| s | for |
+|---|---|
+| 0.45 | The JVM, and the command line's parser |
+| 0.4 | Reading the log's configuration |
+| 0.25 | Its key and certificate |
+| 0.25 | **Verifying the signatures of Bouncy Castle's jars**, which it never uses |
+| 0.3 | The native TLS library |
+| 0.55 | Netty, OpenFlow and the connection to the switch |
+| 0.9 | gRPC, three handshakes, and admission |
+
+The jars were opened because the name of `ca.pem` came from `Authority`. It no longer does (`CredentialsTest`, which fails without that). But the gain is lost in the noise: five starts of each kind, in turn, took 2.4 to 3.6 s of CPU, against 2.3 to 3.5 s.
+Later compilation, and no huge pages, changed nothing in three starts each. With the verification of bytecode off, five starts took 2.0 to 2.9 s. That is not used: it gives up a check of the JVM's for a sixth, and bounds nothing.
+All else is needed before the first rule, or is the log that says why there is none.
+
 **Why it stays open.** The rest is a JVM's start, which takes as long as the machine gives it. Only the agent can write to its switch, so nothing bounds that time.
 
 **A second reader** of the shorter rehearsal killed Open vSwitch and its agent together, once. With 80,000 rules to put back, on three cores, the switch forwarded again after 7.9 s. Agents that replaced a serving one still refused no commit.

@@ -36,7 +36,8 @@ final class KindTrust extends X509ExtendedTrustManager {
 
   KindTrust(Path folder, Identity.Kind kind, Revocations revocations) {
     this.revocations = revocations;
-    Path file = Authority.certificateFile(folder);
+    // Not through Authority, whose library is signed, and would be verified at every start.
+    Path file = PemFiles.certificateFile(folder, PemFiles.AUTHORITY);
     authorities = new Reloading<>(List.of(file), () -> load(file));
     this.kind = kind;
   }
