@@ -29,7 +29,7 @@ and `StalledTransit` also freezes a switch for 10 s with its agent alive, dead, 
 - A pause loses packets if a commit that can't wait needs their room or row. With bounded tables one of the two must give way. `KnownStalledSwitchBugsTest` shows that.
 - A stall of under 250 ms doesn't count as late. So a packet that it delayed could still meet a second switch that stalled just after answering. That is [mended for one such stall](#a-short-pause-and-then-a-long-one).
 - A restore's own collection asks its switches once, so it allows for one pause on a path and not for two.
-- A packet that waits in a link, while every switch answers, has only the plain period. That stays open, and `KnownCablingBugsIT` shows it.
+- A packet that waits in a link, while every switch answers, has only the plain period. That has [since been mended](slow-links.md).
 
 **The slow link.** Only a frame that crosses each link could show that it has drained, and agents can't send one. We tried the other way: keep every version for 4 s, unless a client waits for `COLLECTED` or
 a commit for room. Five of the core's tests then failed, two of them older ones that give collection a second. And one waiting client would bring the loss back. That trial was dropped before it met real processes.
@@ -51,7 +51,7 @@ All switches were asked at once. So the last edge could answer, stall, and then 
 Each round now first hears the switches that have none of the tenant's hosts, and only then asks all. `StalledSwitchTest.aShortPauseAndThenALongOneFurtherOnLoseNoPacket` failed for 7 of its 11 lengths without that.
 It costs one more echo for each such switch and version, unless another order does as well, and leaves the period at half a second.
 
-Each further short pause on one path would take one more asking. So would one on a switch that has hosts and also passes on other switches' packets. Those stay open.
+Each further short pause on one path would take one more asking. So would one on a switch that has hosts and also passes on other switches' packets. A round now has [four such askings](slow-links.md).
 
 ## Why the rest stays
 
@@ -62,6 +62,6 @@ a tenant that doesn't change it. If they don't, the pause has lost a packet. The
 **A pause of over a minute.** Likewise, any time after which a dead switch's versions go is one that a pause can outlast. With none, a dead switch would fill the tables.
 
 **The slow link.** Every order is answered at once whether or not a packet waits in a link, so no rule of the controllers can tell the two apart, and a link can be slower than any period. This is no proof for agents that send frames across
-each link, behind the tenants' packets. That needs packet-out and packet-in in both kinds of switch, and links that keep the order, and was not tried.
+each link, behind the tenants' packets. That needs packet-out and packet-in in both kinds of switch, and links that keep the order, and has [since been built](slow-links.md).
 
 **A second reader** of the short pause read the change, and found no way for a version to go earlier than before. A round now takes two round trips to a distant spine, so its versions are collected later. No short pause was aimed at on real processes.

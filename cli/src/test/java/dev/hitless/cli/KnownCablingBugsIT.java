@@ -185,8 +185,7 @@ class KnownCablingBugsIT implements PlaneListener {
     lab.committed(request("slow", sameWay).setWait(CommitState.IN_FORCE));
     Thread.sleep(2_000);
 
-    KnownBug.mayShow(
-        "K10", NOWHERE, () -> assertThat(send("spine-2", 2, held)).isEqualTo("spine-2 vlan 15"));
+    assertThat(send("spine-2", 2, held)).isEqualTo("spine-2 vlan 15");
   }
 
   @Test

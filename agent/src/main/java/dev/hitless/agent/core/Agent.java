@@ -89,7 +89,7 @@ public final class Agent {
       case Event.StreamOpened(long stream, String controller) -> streams.open(stream, controller);
       case Event.StreamEnded(long stream) -> streams.end(stream);
       case Event.Received(long stream, List<Order> orders) ->
-          streams.receive(stream, proofs.hear(identification.hear(orders)));
+          streams.receive(stream, proofs.hear(stream, identification.hear(orders)));
       case Event.RereadDue _ -> {
         upkeep.advanceCycle();
         identification.lookAgain();

@@ -35,6 +35,7 @@ final class Answers {
             .addAllLinkPorts(upkeep.linkPorts())
             .setSwitch(claim.getSwitch())
             .setClaim(claim)
+            .setDrainsLinks(upkeep.proofs().passesFrames())
             .setEpoch(epoch.value())
             .setEpochSeal(epochSeal)
             .setMark(tables.mark());

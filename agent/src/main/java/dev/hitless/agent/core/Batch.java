@@ -130,7 +130,7 @@ final class Batch {
       case SURVEY -> Answers.surveyed(order.getSurvey(), tables);
       case LIST_SLICES -> Answers.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite(), order.getMark());
-      case RELEASE, ADMIT, TURN_AWAY, NEIGHBOUR, KIND_NOT_SET ->
+      case RELEASE, ADMIT, TURN_AWAY, NEIGHBOUR, DRAIN, KIND_NOT_SET ->
           throw new InvalidPolicyException("this agent doesn't know the order");
     };
   }

@@ -3,6 +3,8 @@ package dev.hitless.agent.core;
 import dev.hitless.agent.pipeline.LinkFrames;
 import dev.hitless.wire.agent.LinkFinding;
 import dev.hitless.wire.agent.LinkFinding.State;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.OptionalLong;
 
 /** What is known of the far end of one link. Only an answer closes it, or opens it again. */
@@ -12,12 +14,20 @@ final class LinkProof {
   /** The link is called silent when it is asked again after that many have had no answer. */
   private static final int MAX_UNANSWERED = 4;
 
+  /** Enough for as long as it takes to call a link silent. */
+  private static final int MAX_OPEN_QUESTIONS = 8;
+
   final int port;
   final long expected;
 
   /** Of the last question, until it is answered. So no frame counts twice, or on another link. */
   private OptionalLong nonce = OptionalLong.empty();
 
+  /** An answer to any of these shows that the link is slow rather than cut, and no more. */
+  private final Deque<Long> open = new ArrayDeque<>();
+
+  private long lastDrain;
+  private int askedSinceHeard;
   private long wrongFarEnd;
   private long expectedInstance;
   private long provenInstance;
@@ -65,16 +75,24 @@ final class LinkProof {
 
   void onAsked(long question) {
     nonce = OptionalLong.of(question);
-    unanswered = Math.min(unanswered + 1, MAX_UNANSWERED + 1);
+    if (open.size() == MAX_OPEN_QUESTIONS) {
+      open.removeFirst();
+    }
+    open.addLast(question);
+    askedSinceHeard = Math.min(askedSinceHeard + 1, MAX_UNANSWERED + 1);
+    unanswered = Math.min(unanswered + 1, MAX_UNANSWERED);
     boolean awaited = answered != State.RIGHT && unanswered < MAX_UNANSWERED;
     checksToWait = awaited ? 1 : CHECKS_PER_QUESTION;
   }
 
-  /** Returns whether it answers the last question. */
-  boolean take(LinkFrames.Answer answer) {
-    if (!nonce.equals(OptionalLong.of(answer.nonce()))) {
-      return false;
+  void take(LinkFrames.Answer answer) {
+    if (open.remove(answer.nonce())) {
+      onHeard(answer);
     }
+    if (!nonce.equals(OptionalLong.of(answer.nonce()))) {
+      return;
+    }
+    askedSinceHeard = 0;
     nonce = OptionalLong.empty();
     unanswered = 0;
     wrongFarEnd = answer.farEnd() == expected ? 0 : answer.farEnd();
@@ -85,14 +103,27 @@ final class LinkProof {
       answered = isBound ? State.RIGHT : State.OTHER_INSTANCE;
       provenInstance = isBound ? expectedInstance : 0;
     }
+  }
+
+  /** Returns whether it is news, so that no frame counts twice. */
+  boolean takeDrained(LinkFrames.Answer answer) {
+    if (answer.errand().number() <= lastDrain) {
+      return false;
+    }
+    lastDrain = answer.errand().number();
+    onHeard(answer);
     return true;
+  }
+
+  private void onHeard(LinkFrames.Answer answer) {
+    askedSinceHeard = answer.farEnd() == expected ? 0 : askedSinceHeard;
   }
 
   State state() {
     if (wrongFarEnd != 0) {
       return State.WRONG;
     }
-    return unanswered > MAX_UNANSWERED ? State.SILENT : answered;
+    return askedSinceHeard > MAX_UNANSWERED ? State.SILENT : answered;
   }
 
   /** 0 unless the last answer was that of the instance which was bound at the time. */

@@ -12,6 +12,8 @@ import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.wire.agent.Cable;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Claim;
+import dev.hitless.wire.agent.Drain;
+import dev.hitless.wire.agent.Drained;
 import dev.hitless.wire.agent.LinkFinding.State;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks over each link which port is at its far end, closes a link at which another than the
  * fabric's answers, and tells the controllers. The tables hold what is expected and what is closed,
- * so the next agent carries on without a controller.
+ * so the next agent carries on without a controller. It also asks when a controller wants to know
+ * that a link has drained.
  */
 final class LinkProofs {
   /** Time enough for this agent's neighbours to ask too, and to tell the controllers. */
@@ -64,6 +67,10 @@ final class LinkProofs {
     nonces = new DigestKey(secret, secret);
   }
 
+  boolean passesFrames() {
+    return nonces != null;
+  }
+
   /** Goes on from where those fixtures' author was. */
   void recall(List<Flow> fixtures) {
     expect(LinkEntries.expectedAmong(fixtures), LinkEntries.wrongAmong(fixtures));
@@ -92,13 +99,36 @@ final class LinkProofs {
     hasNews = true;
   }
 
-  /** Notes which instances are bound, and returns the orders that are to be answered. */
-  List<Order> hear(List<Order> orders) {
+  /**
+   * Notes which instances are bound, drains links, and returns the orders that are to be answered.
+   */
+  List<Order> hear(long stream, List<Order> orders) {
     for (Order order : orders) {
       order.getSurvey().getCablesList().forEach(cable -> note(cable, order.getMark()));
       order.getNeighbour().getCablesList().forEach(cable -> note(cable, order.getMark()));
+      if (order.hasDrain() && nonces != null) {
+        drain(stream, order.getDrain(), nonces);
+      }
     }
-    return orders.stream().filter(order -> !order.hasNeighbour()).toList();
+    return orders.stream().filter(order -> !order.hasNeighbour() && !order.hasDrain()).toList();
+  }
+
+  private void drain(long stream, Drain drain, DigestKey key) {
+    var errand = new LinkFrames.Errand(++questions, stream, drain.getAskedMs());
+    List<PortFrame> frames =
+        drain.getPortsList().stream()
+            .distinct()
+            .filter(byPort::containsKey)
+            .map(port -> new PortFrame(port, LinkFrames.question(seal(key, port, errand), errand)))
+            .toList();
+    if (!frames.isEmpty()) {
+      outbox.emit(new Effect.SendFrames(frames));
+    }
+  }
+
+  /** So that the far end can't make up an answer to a question that is yet to be asked. */
+  private static long seal(DigestKey key, int port, LinkFrames.Errand errand) {
+    return key.seal(key.seal(port, errand.number(), 0), errand.stream(), errand.askedMs());
   }
 
   /** Controllers lag differently. */
@@ -140,19 +170,26 @@ final class LinkProofs {
 
   void onFrame(PortFrame frame) {
     LinkProof link = byPort.get(frame.port());
-    if (link != null) {
-      long wrongBefore = link.wrongFarEnd();
-      State before = link.state();
-      long provenBefore = link.provenInstance();
-      if (LinkFrames.answerIn(frame.bytes()).filter(link::take).isPresent()) {
-        if (link.wrongFarEnd() != wrongBefore) {
-          entriesAreStale = true;
-          outbox.emit(new Effect.LinkJudged(link.port, link.wrongFarEnd() != 0));
-        }
-        hasNews |=
-            entriesAreStale || link.state() != before || link.provenInstance() != provenBefore;
-      }
+    LinkFrames.Answer answer = LinkFrames.answerIn(frame.bytes()).orElse(null);
+    if (link == null || answer == null || nonces == null) {
+      return;
     }
+    long wrongBefore = link.wrongFarEnd();
+    State before = link.state();
+    long provenBefore = link.provenInstance();
+    LinkFrames.Errand errand = answer.errand();
+    if (errand.equals(LinkFrames.Errand.NONE)) {
+      link.take(answer);
+    } else if (answer.nonce() == seal(nonces, link.port, errand) && link.takeDrained(answer)) {
+      streams.tellOfDrain(
+          errand.stream(),
+          Drained.newBuilder().setPort(link.port).setAskedMs(errand.askedMs()).build());
+    }
+    if (link.wrongFarEnd() != wrongBefore) {
+      entriesAreStale = true;
+      outbox.emit(new Effect.LinkJudged(link.port, link.wrongFarEnd() != 0));
+    }
+    hasNews |= entriesAreStale || link.state() != before || link.provenInstance() != provenBefore;
   }
 
   /** Whether the links' entries are to be written anew, which the caller must then do. */
@@ -187,7 +224,7 @@ final class LinkProofs {
       if (link.isDue()) {
         long nonce = key.seal(link.port, ++questions, 0);
         link.onAsked(nonce);
-        frames.add(new PortFrame(link.port, LinkFrames.question(nonce)));
+        frames.add(new PortFrame(link.port, LinkFrames.question(nonce, LinkFrames.Errand.NONE)));
       }
     }
     if (!frames.isEmpty()) {

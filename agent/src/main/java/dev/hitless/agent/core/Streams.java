@@ -1,6 +1,7 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.wire.agent.Demoted;
+import dev.hitless.wire.agent.Drained;
 import dev.hitless.wire.agent.Drifted;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -90,6 +91,13 @@ final class Streams {
       inbox.noteToldOfDrift();
       emit(inbox, List.of(drifted));
     }
+  }
+
+  /** This says nothing of the tables, so it is never held back. */
+  void tellOfDrain(long stream, Drained drained) {
+    find(stream)
+        .filter(this::hasSentHello)
+        .ifPresent(inbox -> emit(inbox, List.of(Report.newBuilder().setDrained(drained).build())));
   }
 
   /** The controllers accept no successor while this agent may still be serving. */

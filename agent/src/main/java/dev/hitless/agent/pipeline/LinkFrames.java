@@ -9,7 +9,7 @@ import java.util.Optional;
  *
  * <pre>
  *            destination         source                   type    payload
- * question   03:00:00:00:00:00   02:00:00:00:00:00        88b5    a nonce
+ * question   03:00:00:00:00:00   02:00:00:00:00:00        88b5    a nonce, and an errand
  * answer     xx:xx:00:00:00:00   the far port's address   88b5    the same
  * </pre>
  *
@@ -26,7 +26,21 @@ public final class LinkFrames {
   private static final int ADDRESS_BYTES = 6;
   private static final int FRAME_BYTES = 60;
 
-  public record Answer(long farEnd, long destination, long nonce) {
+  private static final int NUMBER_AT = Headers.ETHERNET_BYTES + Long.BYTES;
+  private static final int STREAM_AT = NUMBER_AT + Long.BYTES;
+  private static final int ASKED_AT = STREAM_AT + Long.BYTES;
+
+  /**
+   * Which controller wants to know that the link has drained. The frame carries this, so the agent
+   * keeps nothing for it, however long it takes.
+   *
+   * @param number rises with each question
+   */
+  public record Errand(long number, long stream, long askedMs) {
+    public static final Errand NONE = new Errand(0, 0, 0);
+  }
+
+  public record Answer(long farEnd, long destination, long nonce, Errand errand) {
     public boolean isOf(long instance) {
       return destination == addressOf(instance);
     }
@@ -38,12 +52,15 @@ public final class LinkFrames {
     return (instance & 0xffff) << Integer.SIZE;
   }
 
-  public static byte[] question(long nonce) {
+  public static byte[] question(long nonce, Errand errand) {
     byte[] frame = new byte[FRAME_BYTES];
     Headers.write(frame, 0, ADDRESS_BYTES, ANYBODY);
     Headers.write(frame, ADDRESS_BYTES, ADDRESS_BYTES, ASKER);
     Headers.write(frame, Headers.TYPE_AT, Short.BYTES, ETH_TYPE);
     Headers.write(frame, Headers.ETHERNET_BYTES, Long.BYTES, nonce);
+    Headers.write(frame, NUMBER_AT, Long.BYTES, errand.number());
+    Headers.write(frame, STREAM_AT, Long.BYTES, errand.stream());
+    Headers.write(frame, ASKED_AT, Long.BYTES, errand.askedMs());
     return frame;
   }
 
@@ -56,7 +73,11 @@ public final class LinkFrames {
         new Answer(
             Headers.read(frame, ADDRESS_BYTES, ADDRESS_BYTES),
             Headers.read(frame, 0, ADDRESS_BYTES),
-            Headers.read(frame, Headers.ETHERNET_BYTES, Long.BYTES));
+            Headers.read(frame, Headers.ETHERNET_BYTES, Long.BYTES),
+            new Errand(
+                Headers.read(frame, NUMBER_AT, Long.BYTES),
+                Headers.read(frame, STREAM_AT, Long.BYTES),
+                Headers.read(frame, ASKED_AT, Long.BYTES)));
     return Optional.of(answer).filter(_ -> (short) answer.farEnd() != 0);
   }
 }

@@ -20,6 +20,7 @@ import dev.hitless.softswitch.pipeline.Verdict.Departure;
 import dev.hitless.softswitch.table.FlowTables;
 import dev.hitless.wire.agent.Cable;
 import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.agent.Drain;
 import dev.hitless.wire.agent.LinkFinding;
 import dev.hitless.wire.agent.LinkFinding.State;
 import dev.hitless.wire.agent.Mark;
@@ -93,6 +94,48 @@ class LinkProofsTest {
     answerFrom(RIGHT, INSTANCE);
     arrive(second);
     assertOpen();
+  }
+
+  @Test
+  void aLinkThatAnswersLateIsNotCalledSilent() {
+    for (int i = 0; i < 20; i++) {
+      byte[] late = answerOf(RIGHT, INSTANCE);
+      pass(3);
+      arrive(late);
+    }
+
+    assertThat(agent.reports.stream().flatMap(each -> each.getCabling().getLinksList().stream()))
+        .isEmpty();
+  }
+
+  @Test
+  void aLinkHasDrainedWhenTheFrameIsBackHoweverLateAndOnlyOnce() {
+    assertThat(agent.reports).anyMatch(report -> report.getHello().getDrainsLinks());
+    drain(1_000);
+    byte[] first = answerOf(RIGHT, INSTANCE);
+    drain(2_000);
+    pass(30);
+    assertThat(drained()).isEmpty();
+
+    arrive(first);
+    arrive(first);
+
+    assertThat(drained()).containsExactly(1_000L);
+    assertThat(states()).isEmpty();
+  }
+
+  @Test
+  void theFarEndCannotMakeUpThatALinkHasDrained() {
+    drain(1_000);
+    byte[] answer = answerOf(RIGHT, INSTANCE);
+
+    for (int at = 14; at < 46; at++) {
+      byte[] altered = answer.clone();
+      altered[at] ^= 1;
+      arrive(altered);
+    }
+
+    assertThat(drained()).isEmpty();
   }
 
   @Test
@@ -307,6 +350,20 @@ class LinkProofsTest {
       agent.tell(new Event.Checked(true));
       agent.settle();
     }
+  }
+
+  /** Port 1 is a host's, and gets no frame. */
+  private void drain(long askedMs) {
+    var drain = Drain.newBuilder().addPorts(1).addPorts(LINK).setAskedMs(askedMs);
+    agent.tell(new Event.Received(1, List.of(Order.newBuilder().setDrain(drain).build())));
+    assertThat(questions()).allMatch(frame -> frame.port() == LINK);
+  }
+
+  private List<Long> drained() {
+    return agent.reports.stream()
+        .filter(Report::hasDrained)
+        .map(report -> report.getDrained().getAskedMs())
+        .toList();
   }
 
   private List<PortFrame> questions() {

@@ -38,6 +38,8 @@ public final class Counters {
     EDGES_PINNED("Times that a silent edge began to keep old versions live"),
     PINS_WIDENED("Times that a pin was made to cover a later version"),
     GRACE_ECHOES("Echoes sent to see whether a switch may be holding an old version's packets"),
+    GRACE_DRAINS(
+        "Frames sent over a link to see whether it may be holding an old version's packets"),
     GRACE_PERIODS_STRETCHED("Old versions that were kept longer, since a switch was slow"),
     VERSIONS_COLLECTED("Old versions given up"),
     SHARDS_GAINED("Shards that came to this controller"),

@@ -188,6 +188,12 @@ public final class LinkFindings {
     return misplaced.contains(id);
   }
 
+  /** Its agent has heard nothing over that link for some seconds, so it is taken for cut. */
+  boolean isSilent(Port end) {
+    return findings.getOrDefault(end.switchId(), List.of()).stream()
+        .anyMatch(each -> each.getPort() == end.number() && each.getState() == State.SILENT);
+  }
+
   /** It came blank a moment ago, and may yet turn out to be misplaced. */
   public boolean awaitsProof(SwitchId id) {
     return awaitingProof.contains(id);

@@ -47,6 +47,7 @@ public final class Switchboard {
   private final Surveys surveys;
   private final Doubts doubts;
   private final LinkFindings links;
+  private final LinkDrains drains;
   private final AnswerTimes answerTimes = new AnswerTimes();
   private final Silences silences = new Silences();
   private final Map<SwitchId, Line> lines = new LinkedHashMap<>();
@@ -71,6 +72,9 @@ public final class Switchboard {
     quarantines = new QuarantineKeeper(replica);
     doubts = new Doubts(replica, this::reaches);
     links = new LinkFindings(replica);
+    drains =
+        new LinkDrains(
+            replica, out, links, id -> Optional.ofNullable(lines.get(id)).filter(_ -> reaches(id)));
     surveys = new Surveys(replica, this::send, onFindings);
   }
 
@@ -182,6 +186,10 @@ public final class Switchboard {
     return links;
   }
 
+  public LinkDrains drains() {
+    return drains;
+  }
+
   public List<String> linkAlarms() {
     return links.alarms(this::reaches);
   }
@@ -235,6 +243,8 @@ public final class Switchboard {
       surveys.repeat(line);
     } else if (report.hasCabling()) {
       onCabling(line.switchId, report.getCabling());
+    } else if (report.hasDrained()) {
+      drains.onDrained(line, report.getDrained());
     } else {
       Consumer<Optional<Report>> then = line.awaited.remove(report.getId());
       if (report.hasFenced()) {

@@ -2,6 +2,7 @@ package dev.hitless.controller.rollout;
 
 import dev.hitless.controller.event.Counters;
 import dev.hitless.controller.reach.AnswerTimes;
+import dev.hitless.controller.reach.LinkDrains;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Fabric;
@@ -9,18 +10,20 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Order;
-import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time that one version's last packets get to arrive (rule 5). A switch that stalls holds its
- * packets and its answers alike, so silence is no good news. In each round, every switch of the
- * version must answer an order that was sent during it. One that was late has only now passed its
- * packets on, so another round follows. A shorter pause doesn't show, so the switches between the
- * edges are also heard before each round's orders are sent: what they held has then got to the next
- * switch.
+ * packets and its answers alike, so silence is no good news. A round first drives the packets on,
+ * hop by hop: each link of the version must drain, and each switch that no such link vouches for
+ * must answer, before all are asked again. So no hold-up is missed for being short. Then every
+ * switch must answer an order. Paths can be longer than that, and whatever was late has only now
+ * passed its packets on, so another round follows.
  */
 final class GracePeriod {
   /** A pause of 10 s, and time for the packets to finish their way. */
@@ -32,13 +35,17 @@ final class GracePeriod {
   /** However late its answers are, each round takes the packets one hop further. */
   private static final int MAX_ROUNDS = 8;
 
+  /** Of the first round: the links from a leaf over the core of three tiers to another leaf. */
+  private static final int HOPS = 4;
+
+  private static final long MIN_POLL_MS = 10;
   private static final long MAX_POLL_MS = 250;
 
   /** Of a round. */
   private enum Step {
     START,
-    ASKING_TRANSIT,
-    TRANSIT_HEARD,
+    HOP,
+    BETWEEN_HOPS,
     ASKING_ALL
   }
 
@@ -46,7 +53,11 @@ final class GracePeriod {
   private final Policy version;
   private final long beganMs;
   private final long lengthMs;
-  private final List<SwitchId> unheard = new ArrayList<>();
+  private final Set<SwitchId> unheard = new LinkedHashSet<>();
+  private final Set<LinkDrains.Link> undrained = new LinkedHashSet<>();
+  private @Nullable List<LinkDrains.Link> links;
+  private int hopsLeft;
+  private boolean doubtsLinkEnds;
   private int rounds;
   private long roundBeganMs;
   private Step step = Step.START;
@@ -96,34 +107,77 @@ final class GracePeriod {
   }
 
   private boolean hasAskedAll(Tenant tenant, Timer timer) {
-    if (step == Step.START && timer.reached(roundBeganMs + lengthMs / 4)) {
-      step = Step.ASKING_TRANSIT;
-      sinceMs = roundBeganMs + lengthMs / 8;
-      await(id -> version.sliceOn(id).attachmentCount() == 0);
+    if (step == Step.START) {
+      step = Step.BETWEEN_HOPS;
+      sinceMs = roundBeganMs + lengthMs / (rounds == 0 ? 16 : 8);
+      hopsLeft = rounds == 0 ? HOPS : 1;
+      hopsLeft = version.switches().size() > 1 && rounds < MAX_ROUNDS ? hopsLeft : 0;
     }
-    if (step == Step.ASKING_TRANSIT) {
+    if (step == Step.BETWEEN_HOPS
+        && hopsLeft > 0
+        && timer.reached(Math.max(roundBeganMs + lengthMs / 8, sinceMs + 1))) {
+      beginHop();
+    }
+    if (step == Step.HOP) {
+      askUndrained(tenant, timer);
       askUnheard(tenant);
-      if (unheard.isEmpty()) {
-        step = Step.TRANSIT_HEARD;
+      if (unheard.isEmpty() && undrained.isEmpty()) {
+        step = Step.BETWEEN_HOPS;
+        hopsLeft--;
         sinceMs = around.nowMs() + lengthMs / 16;
+        timer.reached(sinceMs + 1);
       } else {
         waitOn(timer);
       }
     }
-    if (step == Step.TRANSIT_HEARD
+    if (step == Step.BETWEEN_HOPS
+        && hopsLeft == 0
         && timer.reached(Math.max(roundBeganMs + lengthMs / 2, sinceMs + 1))) {
       step = Step.ASKING_ALL;
-      await(_ -> true);
+      awaitAll();
       askUnheard(tenant);
     }
     return step == Step.ASKING_ALL;
   }
 
-  private void await(Predicate<SwitchId> which) {
+  private void beginHop() {
+    step = Step.HOP;
+    doubtsLinkEnds = false;
+    awaitAll();
+    if (links == null) {
+      links = around.switches().drains().usedBy(version);
+    }
+    undrained.addAll(links);
+    links.forEach(link -> link.switches().forEach(unheard::remove));
+  }
+
+  private void awaitAll() {
     askedMs = around.nowMs();
     heardMs = askedMs;
     if (rounds < MAX_ROUNDS) {
-      version.switches().stream().filter(which).forEach(unheard::add);
+      unheard.addAll(version.switches());
+    }
+  }
+
+  /** For a link that can't be asked, or that leads to a switch not waited for, its ends answer. */
+  private void askUndrained(Tenant tenant, Timer timer) {
+    LinkDrains drains = around.switches().drains();
+    Predicate<SwitchId> excused = excused(tenant);
+    for (Iterator<LinkDrains.Link> each = undrained.iterator(); each.hasNext(); ) {
+      LinkDrains.Link link = each.next();
+      if (drains.hasDrained(link, sinceMs)) {
+        each.remove();
+      } else if (!drains.canAsk(link) || link.switches().stream().anyMatch(excused)) {
+        each.remove();
+        unheard.addAll(link.switches());
+      }
+    }
+    drains.ask(undrained, sinceMs);
+    // Only an order that is overdue shows a stall, which even a pressing commit waits for.
+    if (!undrained.isEmpty() && !doubtsLinkEnds && timer.reached(askedMs + lengthMs / 8)) {
+      doubtsLinkEnds = true;
+      askedMs = around.nowMs();
+      undrained.forEach(link -> unheard.addAll(link.switches()));
     }
   }
 
@@ -134,7 +188,7 @@ final class GracePeriod {
       stretch();
     }
     over = nowMs - beganMs >= MAX_SILENCE_MS;
-    timer.reached(nowMs + 1 + Math.min((nowMs - roundBeganMs) / 8, MAX_POLL_MS));
+    timer.reached(nowMs + Math.clamp((nowMs - askedMs) / 8, MIN_POLL_MS, MAX_POLL_MS));
   }
 
   /** The answer to any order will do, so a busy switch needs no echo. */
@@ -144,15 +198,18 @@ final class GracePeriod {
     if (unheard.isEmpty()) {
       return;
     }
-    Set<SwitchId> evicted = around.ledger().evicted();
-    unheard.removeIf(
-        id -> !around.switches().reaches(id) && (evicted.contains(id) || isHarmless(tenant, id)));
+    unheard.removeIf(excused(tenant));
     for (SwitchId id : unheard) {
       if (around.switches().reaches(id) && !answers.owesAnswerToOrderSentAfter(id, sinceMs)) {
         around.switches().send(id, Order.newBuilder().setEcho(Echo.getDefaultInstance()), _ -> {});
         around.out().count(Counters.Name.GRACE_ECHOES);
       }
     }
+  }
+
+  private Predicate<SwitchId> excused(Tenant tenant) {
+    Set<SwitchId> evicted = around.ledger().evicted();
+    return id -> !around.switches().reaches(id) && (evicted.contains(id) || isHarmless(tenant, id));
   }
 
   /** An edge that passes nothing on and loses no rule serves its packets whenever it wakes. */

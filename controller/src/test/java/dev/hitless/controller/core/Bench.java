@@ -21,6 +21,8 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.agent.Drain;
+import dev.hitless.wire.agent.Drained;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -372,6 +374,8 @@ final class Bench {
         } else if (nowMs < pausedUntilMs.getOrDefault(agent, 0L)
             || nowMs < sentMs + delaysMs.getOrDefault(agent, 0L)) {
           inFlight.add(() -> carryOut(from, effect, sentMs));
+        } else if (agent.connected && order.hasDrain()) {
+          drain(from, stream, agent, order.getDrain());
         } else if (agent.connected) {
           long delayMs = order.hasWrite() ? writeDelaysMs.getOrDefault(agent, 0L) : 0;
           at(nowMs + delayMs, () -> tell(from, new Event.AgentSaid(stream, agent.answer(order))));
@@ -391,6 +395,21 @@ final class Bench {
       }
       case Effect.RolledBack rollback -> rollbacks.add(rollback);
       default -> {}
+    }
+  }
+
+  /** The far switch answers whether or not its agent runs, but not while it is paused. */
+  private void drain(ControllerId to, StreamId stream, FakeAgent agent, Drain drain) {
+    Fabric.Switch near = ledger().fabric().require(new SwitchId(agent.claim.getSwitch()));
+    for (int port : drain.getPortsList()) {
+      if (agent.linkDelaysMs.get(port) instanceof Long delayMs) {
+        SwitchId far = Objects.requireNonNull(near.links().get(port)).peer().switchId();
+        var drained = Drained.newBuilder().setPort(port).setAskedMs(drain.getAskedMs());
+        Report report = Report.newBuilder().setDrained(drained).build();
+        at(
+            Math.max(nowMs + delayMs, pausedUntilMs.getOrDefault(agent(far), 0L)),
+            () -> tell(to, new Event.AgentSaid(stream, report)));
+      }
     }
   }
 

@@ -43,6 +43,10 @@ final class FakeAgent {
   boolean declinesWrites;
   int level = FormatLevel.SUPPORTED;
   int surveys;
+
+  /** By port, how long a frame takes over that link and back. Other links answer none. */
+  final Map<Integer, Long> linkDelaysMs = new HashMap<>();
+
   private DigestKey key = new DigestKey(0, 0);
   List<Integer> openLinks = List.of();
 
@@ -64,7 +68,7 @@ final class FakeAgent {
 
   Report hello() {
     var hello = Hello.newBuilder().setSwitch(claim.getSwitch()).setClaim(claim);
-    hello.addAllLinkPorts(openLinks).setLevel(level);
+    hello.addAllLinkPorts(openLinks).setLevel(level).setDrainsLinks(!linkDelaysMs.isEmpty());
     return Report.newBuilder()
         .setHello(hello.setEpoch(epoch).setEpochSeal(epochSeal).setMark(mark))
         .build();

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.peer.Stage;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -54,13 +56,15 @@ class KnownStalledSwitchBugsTest extends ThreeSwitches {
     assertStillLive(held);
   }
 
-  /** West passes on other edges' packets too, and east has answered by the time that it does. */
+  /** The packets go to and fro, over six links, and no pause but the last makes an answer late. */
   @Test
-  void aShortPauseOfAnEdgeAndThenALongOneFurtherOnLoseNoPacket() {
+  void fiveShortPausesOnOnePathAndThenALongOneLoseNoPacket() {
     Version held = acme().version();
     commit(rulesOnEast(100, 101), Stage.IN_FORCE);
-    bench.pause(WEST, 300);
-    bench.run(280);
+    for (SwitchId id : List.of(CORE, EAST, CORE, WEST, CORE)) {
+      bench.pause(id, 240);
+      bench.run(238);
+    }
 
     bench.pause(EAST, PAUSE_MS);
     bench.run(PAUSE_MS - 100);

@@ -84,6 +84,19 @@ class StalledSwitchTest extends ThreeSwitches {
     assertSettles();
   }
 
+  /** West passes on other edges' packets too, and east has answered by the time that it does. */
+  @Test
+  void aShortPauseOfAnEdgeAndThenALongOneFurtherOnLoseNoPacket() {
+    commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    bench.pause(WEST, 300);
+    bench.run(280);
+
+    bench.pause(EAST, 10_000);
+    bench.run(9_900);
+
+    assertThat(oldest()).isEqualTo(FIRST);
+  }
+
   @Test
   void aNewOwnerWaitsForAPausedSwitchToo() {
     bench.disconnect(CORE);

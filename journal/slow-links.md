@@ -1,0 +1,34 @@
+# A version was collected while a link, or one short pause after another, held its packets (K10)
+
+**Found by** the review of `9aeba45`, and by reading [the first fix](silence-taken-for-good-news.md).
+
+**How it showed.** With every process running, a link held a packet for 2 s, its tenant committed, and the packet was dropped, 3 times of 3. In a core, a version also went
+if a switch paused just after it had answered, while an edge before it on the path was pausing too briefly to be late.
+
+**The cause.** Nothing asked the links. And each asking shows only that a packet has got one hop further, but there were two, of which the first left out the edges.
+
+**The fix.** The controller has an agent send a [question](proving-links.md) over each link that the version uses. It goes behind the packets, and its answer comes back behind those of the other direction.
+So when it is back, both switches have handled all that was in the link, and one end's agent is enough. The frame carries whom to tell, under a seal, so it may take any time and the agent keeps nothing.
+
+`GracePeriod` does that four times in turn, within the same half second, before it asks all switches as before. Where a link can't be asked, as at format level 4, its two switches answer an echo each time instead.
+A link that is late brings another round, as a switch does. Commits that need the room or row get it as they do from a silent switch.
+
+A cut link never answers. It is waited for until its agents call it silent, so one that was cut long ago delays nothing. An agent used to call a link silent whose answers merely came after the next question. It no longer does.
+
+**Turned down,** by reasoning. The questions that agents ask anyway come every 2.4 s, so four in turn would take 10 s. A longer period for all only moves the bound.
+
+**The tests.** `HeldUpPacketTest`, three of `LinkProofsTest`, `StalledSwitchTest.aShortPauseOfAnEdgeAndThenALongOneFurtherOnLoseNoPacket`, and `KnownCablingBugsIT` with real frames.
+The simulation carries the frames through its faults, but none of its links is slow. The review's script lost 0 of 3 in the slow link, and none in its other four cases.
+
+**The cost.**
+
+- For each version, four frames and reports for each link, shared among tenants, and at most 40 a second for a link from one controller. They replace the echo that went to the switches between the edges. At level 4, a switch gets five echoes and not one or two, unless other orders do as well.
+- Collection takes five round trips to the farthest switch where it took two, so it outlasts the half second once one takes over about 30 ms. See [the runs](../docs/runs.md#while-links-were-first-drained). It was not measured at full size.
+- Just after a link is cut, its tenants are `COLLECTED` up to 12 s later, also those that move off it.
+
+## What is left
+
+- **A path of over four links**, on which a packet is held up five times in a row, the first four too briefly to show. Each further hop takes one more asking of every link at every commit, and a packet's time to live allows 255. `KnownStalledSwitchBugsTest` shows it.
+- **A link that passes nothing for 10 s** can't be told from a cut one. Nor is a mended one waited for until its next question, up to 2.4 s later.
+- **A link that lets the frame overtake packets**, as queues by DSCP may, or that joins two built-in switches of the release before, has only the plain period.
+- A restore's own collection asks no link.
