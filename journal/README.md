@@ -210,6 +210,7 @@ a commit of this repository. Read the first two entries first.
 - [`cluster hold` and a restore revoked no token](hold-and-restore-kept-tokens.md)
 - [A token ended the hold, and made one that outlived the restore (T2)](token-outlived-a-restore.md)
 - [Confirm windows that ended early, or in no rollback](windows-that-failed.md)
+- [A hold for lost records left rollbacks without their way back](way-back-over-a-lost-link.md)
 - [`IN_FORCE` was said while a switch was in doubt (K9)](switches-in-doubt.md)
 - [A wrong switch was forgotten after a handover, and `evict` was no way past it (K9)](wrong-switch-forgotten.md)
 - [Alarms advised evicting a healthy switch (T7)](false-alarms.md)

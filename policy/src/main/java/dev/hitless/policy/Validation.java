@@ -84,6 +84,27 @@ public final class Validation {
         .forEach((id, edit) -> checkPlaces(fabric, fabric.require(id), edit, result.sliceOn(id)));
   }
 
+  /**
+   * For exact edits that are to be undone unless they are confirmed. A link can go from under a
+   * policy only before a restore, and nothing else that it uses can.
+   */
+  public static void examineWayBack(Fabric fabric, Change difference) {
+    for (var each : difference.edits().entrySet()) {
+      Fabric.Switch on = fabric.require(each.getKey());
+      for (Rule rule : each.getValue().delete().rules()) {
+        if (rule.action() instanceof Action.Output to
+            && !to.delivers()
+            && !on.links().containsKey(to.port())) {
+          throw invalid(
+              on,
+              rule,
+              "could not be put back by a rollback, as port %d is in no link any more. Commit without confirmWithinMs, or add the link again"
+                  .formatted(to.port()));
+        }
+      }
+    }
+  }
+
   /** Whether two fabrics agree in all that checking those exact edits reads of them. */
   public static boolean isAlike(Fabric one, Fabric other, Change difference) {
     return difference.edits().keySet().stream()

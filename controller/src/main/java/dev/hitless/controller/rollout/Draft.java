@@ -153,6 +153,8 @@ sealed interface Draft {
       boolean examined = Rollback.isReserved(call.getRequestId());
       if (examined) {
         Validation.examineReturn(basis.fabric().undrained(), difference, result);
+      } else if (call.getConfirmWithinMs() != 0) {
+        Validation.examineWayBack(basis.fabric(), difference);
       }
       return new Edits(
           basis, asked, source, difference, PackedChanges.pack(difference), result, examined);

@@ -23,6 +23,9 @@ import org.junit.jupiter.api.Test;
 
 /** Each test starts with core linked to west and east, and a start that no agent has joined yet. */
 class RestoredLinksTest extends ThreeSwitches {
+  private static final Rule UP =
+      new Rule(5, Match.ALL, new Action.Output(49, 0, Action.Output.KEEP_DSCP));
+
   @BeforeEach
   void startWithoutAgents() {
     Fabric fabric =
@@ -118,10 +121,56 @@ class RestoredLinksTest extends ThreeSwitches {
     assertSettles();
   }
 
+  @Test
+  void aCommitGetsNoWindowIfItsRollbackWouldNeedALinkThatIsGone() {
+    List.of(WEST, CORE, EAST).forEach(this::connect);
+    commit(new Change.Builder().put(WEST, UP), Stage.COLLECTED);
+    holdForLostRecords();
+    assertThat(removeWestsLink().hasDone()).isTrue();
+    confirm();
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
+
+    Answer answer = commitWithAWindow(new Change.Builder().delete(WEST, UP));
+
+    assertThat(answer.getRefused().getMessage()).contains("could not be put back by a rollback");
+    assertThat(commitWithAWindow(new Change.Builder().put(WEST, rule(6))).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void beforeARestoreARollbackLosesNothingButLinks() {
+    List.of(WEST, CORE, EAST).forEach(this::connect);
+    var many = new Change.Builder().put(WEST, UP);
+    var none = new Change.Builder().delete(WEST, UP);
+    for (int priority = 10; priority < 30; priority++) {
+      many.put(WEST, rule(priority));
+      none.delete(WEST, rule(priority));
+    }
+    commit(many, Stage.COLLECTED);
+    commitWithAWindow(none);
+    holdForLostRecords();
+
+    assertThat(removeWestsLink(10).getRefused().getMessage()).contains("rollback of tenant acme");
+    assertThat(removeWestsLink().hasDone()).isTrue();
+  }
+
+  private Answer commitWithAWindow(Change.Builder change) {
+    return bench.await(submit(call(change, Stage.COLLECTED).setConfirmWithinMs(600_000)));
+  }
+
+  private void holdForLostRecords() {
+    bench.startFrom(bench.copyLedger());
+    bench.run(15_000);
+    List.of(WEST, CORE, EAST).forEach(this::returnAhead);
+  }
+
   private Answer removeWestsLink() {
+    return removeWestsLink(100);
+  }
+
+  private Answer removeWestsLink(int westsCapacity) {
     Fabric fabric =
         new Fabric.Builder()
-            .add(WEST, 100, false)
+            .add(WEST, westsCapacity, false)
             .add(CORE, 100, false)
             .add(EAST, 100, false)
             .link(new Port(EAST, 49), new Port(CORE, 2), false)

@@ -325,8 +325,8 @@ final class Administration {
     // restore.
     boolean mayCut = level >= FormatLevel.SECOND_RELEASE && quarantines.mayHaveLostRecords();
     Optional<Obstacle> obstacle = change.obstacle(mayCut);
-    if (level >= FormatLevel.SECOND_RELEASE && !mayCut) {
-      obstacle = obstacle.or(change::obstacleOfRollbacks);
+    if (level >= FormatLevel.SECOND_RELEASE) {
+      obstacle = obstacle.or(() -> change.obstacleOfRollbacks(mayCut));
     }
     if (obstacle.isEmpty()) {
       Set<SwitchId> removed = change.removed();

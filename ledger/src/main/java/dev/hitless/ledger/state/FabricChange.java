@@ -114,8 +114,7 @@ record FabricChange(
               + next.capacity()
               + ". Move tenants off it first");
     }
-    Set<Integer> changed = changedPorts(old, next);
-    changed.removeIf(port -> mayCut && !next.links().containsKey(port));
+    Set<Integer> changed = changedPorts(old, next, mayCut);
     Set<Integer> linked = linked(old);
     Holdings held = tenants.on(id);
     if (changed.stream().noneMatch(held::sendsTo)
@@ -135,19 +134,22 @@ record FabricChange(
   }
 
   /** What the rollbacks of unconfirmed commits have against it. */
-  Optional<Obstacle> obstacleOfRollbacks() {
+  Optional<Obstacle> obstacleOfRollbacks(boolean mayCut) {
     return before.switches().stream()
-        .flatMap(old -> rollbacksHarmedOn(old).map(tenant -> keptFor(tenant, old)))
+        .flatMap(old -> rollbacksHarmedOn(old, mayCut).map(tenant -> keptFor(tenant, old, mayCut)))
         .min(Comparator.naturalOrder())
         .map(message -> Obstacle.lasting(Refusal.Reason.CONFLICT, message));
   }
 
-  private static String keptFor(Tenant tenant, Fabric.Switch on) {
-    return "the rollback of tenant %s's unconfirmed commit needs %s as it is. Wait for the end of its window, or first: hitless confirm %s"
-        .formatted(tenant.id(), on.id(), tenant.id());
+  private static String keptFor(Tenant tenant, Fabric.Switch on, boolean mayCut) {
+    return "the rollback of tenant %s's unconfirmed commit needs %s as it is. "
+            .formatted(tenant.id(), on.id())
+        + (mayCut
+            ? "Until the restore is over, only its links can be removed"
+            : "Wait for the end of its window, or first: hitless confirm " + tenant.id());
   }
 
-  private Stream<Tenant> rollbacksHarmedOn(Fabric.Switch old) {
+  private Stream<Tenant> rollbacksHarmedOn(Fabric.Switch old, boolean mayCut) {
     Holdings held = tenants.on(old.id());
     if (held.reservations.tenants().isEmpty()) {
       return Stream.empty();
@@ -163,12 +165,14 @@ record FabricChange(
     return old.equals(next)
         ? Stream.empty()
         : waiting.filter(
-            tenant -> uses(tenant.reservedOn(old.id()), changedPorts(old, next), linked(old)));
+            tenant ->
+                uses(tenant.reservedOn(old.id()), changedPorts(old, next, mayCut), linked(old)));
   }
 
-  private Set<Integer> changedPorts(Fabric.Switch old, Fabric.Switch next) {
+  private Set<Integer> changedPorts(Fabric.Switch old, Fabric.Switch next, boolean mayCut) {
     var changed = new TreeSet<>(namedPorts.getOrDefault(old.id(), Set.of()));
     changed.removeIf(port -> peerOf(old, port).equals(peerOf(next, port)));
+    changed.removeIf(port -> mayCut && !next.links().containsKey(port));
     return changed;
   }
 
