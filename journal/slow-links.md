@@ -17,7 +17,7 @@ A cut link never answers. It is waited for until its agents call it silent, so o
 
 **Turned down,** by reasoning. The questions that agents ask anyway come every 2.4 s, so four in turn would take 10 s. A longer period for all only moves the bound.
 
-**The tests.** `HeldUpPacketTest`, three of `LinkProofsTest`, `StalledSwitchTest.aShortPauseOfAnEdgeAndThenALongOneFurtherOnLoseNoPacket`, and `KnownCablingBugsIT` with real frames.
+**The tests.** `HeldUpPacketTest`, three of `LinkProofsTest`, `StalledSwitchTest.aShortPauseOfAnEdgeAndThenALongOneFurtherOnLoseNoPacket`, and `KnownCablingBugsIT` with real frames. Seven of the first one's nine cases fail without the fix, and so does the short pause.
 The simulation carries the frames through its faults, but none of its links is slow. The review's script lost 0 of 3 in the slow link, and none in its other four cases.
 
 **The cost.**
