@@ -32,6 +32,11 @@ those entries as leftovers. Other tools may read them so too, so the answer now 
 **Tests.** `LinkProofsTest`, `OpenVswitchCableTest`, `WrongLinkTest` and `KnownCablingBugsIT`. The last two keep a test of K5 and of K4 that is expected to fail.
 The simulation carries the questions through all its faults, so a link that is closed wrongly shows as a dropped packet. None of its faults moves a cable, and an answer that is held up is lost there, never late.
 
+**Without the fix.** Another reader took out 30 of its lines and conditions, one at a time, and `LinkProofsTest` or `WrongLinkTest` failed for 23. Six more now fail four new tests: that a blank switch says it is blank, and early;
+that it is pending for commits that leave it alone, until it falls silent; that a corrected fabric ends the alarm; and that a switch whose own cables are swapped is written to. The last, the voiding of a question
+when another instance is bound, changes nothing, since a new question replaces it at once. With no link closed and nothing held back, `OpenVswitchCableTest` failed, and so did the four tests
+of swapped cables, swapped agents and a clone in `KnownCablingBugsIT`: three on a packet at the wrong host, and one on `IN_FORCE`.
+
 **Cost.** Two entries for each end of a link, and from each end a frame of 60 bytes and its answer every 2.4 s. That was not measured at full size. A blank switch's commits wait for one answer,
 or up to 2.4 s if none comes. A leaf whose only uplink is in the wrong port takes no commits.
 

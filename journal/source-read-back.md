@@ -10,4 +10,6 @@
 
 **The test.** `OperatorIT.aSourceThatIsReadBackIsAppliedAsItWasOrRefused`. **The cost.** A comment can't spell out those two escapes.
 
+**Without the fix.** The test was seen to fail with either half taken out. Without the refusal, its one-line source is all comment and is refused as empty, so it shows the missing refusal and not a lost rule.
+
 **A second reader** read a source back and applied it, with five kinds of line break after a comment. The two that are printed as escapes were refused, and the others kept the deny. The brace style and the odd ids were only read.

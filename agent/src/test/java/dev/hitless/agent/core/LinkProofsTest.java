@@ -83,6 +83,16 @@ class LinkProofsTest {
   }
 
   @Test
+  void aSwitchThatCameBlankSaysSoAndIsEarlyForThreeChecks() {
+    pass(2);
+    assertThat(told().getWasBlank()).isTrue();
+    assertThat(told().getEarly()).isTrue();
+
+    pass(1);
+    assertThat(told().getEarly()).isFalse();
+  }
+
+  @Test
   void anAnswerCountsOnlyOnceAndOnlyToTheLastQuestion() {
     byte[] earlier = answerOf(WRONG, INSTANCE);
     pass(1);

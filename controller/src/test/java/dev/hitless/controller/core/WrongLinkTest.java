@@ -87,6 +87,16 @@ class WrongLinkTest extends ThreeSwitches {
   }
 
   @Test
+  void aCorrectedFabricEndsTheAlarmBeforeTheAgentSpeaksAgain() {
+    say(WEST, Cabling.newBuilder().addLinks(wrong(49, TO_EAST)));
+    assertThat(alarms()).hasSize(1);
+
+    putFabric(TO_EAST, TO_WEST);
+
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
   void aSilentLinkHoldsNothingUpAndIsAnAlarmOnceBothEndsTellOfIt() {
     say(WEST, Cabling.newBuilder().addLinks(silent(49)));
     assertThat(alarms()).isEmpty();
@@ -111,6 +121,28 @@ class WrongLinkTest extends ThreeSwitches {
     assertRefused(bench.await(waiting));
     assertThat(deny(EAST).getCommitted().getPendingSwitchesList()).containsExactly("west");
     assertThat(alarms()).singleElement().asString().contains("core:1", "west:49", "clone");
+  }
+
+  @Test
+  void aBlankSwitchIsPendingForCommitsThatLeaveItAloneUntilItIsProvenOrSilent() {
+    comeBlank(CORE);
+    bench.run(500);
+    assertThat(deny(WEST).getCommitted().getPendingSwitchesList()).containsExactly("core");
+
+    bench.disconnect(CORE);
+
+    assertThat(deny(WEST).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
+  }
+
+  @Test
+  void aSwitchWhoseOwnCablesAreSwappedIsStillWrittenTo() {
+    say(
+        CORE,
+        Cabling.newBuilder()
+            .addLinks(wrong(1, new Port(EAST, 49)))
+            .addLinks(wrong(2, new Port(WEST, 49))));
+
+    assertThat(deny(CORE).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
   }
 
   @Test
