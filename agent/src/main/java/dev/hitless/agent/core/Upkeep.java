@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.pipeline.BehindRows;
 import dev.hitless.agent.pipeline.ByPriority;
 import dev.hitless.agent.pipeline.Fixtures;
 import dev.hitless.agent.pipeline.FlowDiff;
@@ -7,6 +8,7 @@ import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.agent.pipeline.Pages;
 import dev.hitless.agent.pipeline.RestoreLatch;
+import dev.hitless.agent.pipeline.Splitter;
 import dev.hitless.agent.tables.Holding;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Reading;
@@ -73,6 +75,13 @@ final class Upkeep {
   private int nextInCycle;
   private boolean maySweep = true;
   private boolean needsGuards;
+
+  /**
+   * No mend goes {@link BehindRows} until all suspicion has passed. Either the whole switch is
+   * down, and pauses would keep it so for longer; or a write is undone whose slice forwards
+   * rightly.
+   */
+  private boolean mendsAtOnce;
 
   /** How many readings of the fixtures in a row have left the latch closed. */
   private int latchedReadings;
@@ -230,6 +239,7 @@ final class Upkeep {
 
   /** The agent's own write may have been done in part, of which the monitor says nothing. */
   void doubt(Part part) {
+    mendsAtOnce = true;
     suspicion.add(part);
   }
 
@@ -335,23 +345,40 @@ final class Upkeep {
           onRead.accept(reading);
           if (part.equals(Part.FIXTURES)) {
             seeLatch(reading.unowned().contains(RestoreLatch.CLOSED));
+            mendsAtOnce |=
+                latchedReadings > 0
+                    || reading.unowned().stream().noneMatch(flow -> flow.table() == Layout.PORTS);
           }
           List<Reading> readings = withPostponed(reading);
+          var found = new ArrayList<Flow>();
+          var wanted = new ArrayList<Flow>();
+          readings.forEach(each -> gather(each, found, wanted));
           var bundle = new ArrayList<FlowMod>();
-          FlowDiff diff = compare(readings);
+          FlowDiff diff = FlowDiff.between(found, wanted);
           diff.addTo(bundle);
           var foreign = readings.stream().flatMap(each -> each.foreign().stream()).toList();
           int entries = bundle.size() + foreign.size();
+          Optional<Splitter> splitter = splitter(reading, diff, new BehindRows(found, wanted));
+          mendsAtOnce &= suspicion.exists();
           if (entries > 0) {
-            // One bundle deletes before it adds, so a second try may get through a full table.
-            boolean maySplit = foreign.isEmpty() && !refused.get(part.index());
             outbox.apply(
-                new Effect.Apply(
-                    bundle, foreign, pagedIn(bundle), ByPriority.of(diff).filter(_ -> maySplit)),
+                new Effect.Apply(bundle, foreign, pagedIn(bundle), splitter),
                 () -> onMended.accept(entries),
                 error -> onRefusal.accept(reading, error));
           }
         });
+  }
+
+  /** One bundle deletes before it adds, so a second try may get through a full table. */
+  private Optional<Splitter> splitter(Reading reading, FlowDiff diff, BehindRows otherwise) {
+    if (diff.size() < Splitter.MIN_CHANGES || refused.get(reading.part().index())) {
+      return Optional.empty();
+    } else if (reading.part().equals(Part.FIXTURES)) {
+      return Optional.of(new ByPriority(diff));
+    }
+    return ByPriority.of(diff)
+        .filter(_ -> reading.foreign().isEmpty())
+        .or(() -> mendsAtOnce ? Optional.empty() : Optional.of(otherwise));
   }
 
   /** Until a controller has been heard, all that the agent knows may have come from saved flows. */
@@ -374,13 +401,6 @@ final class Upkeep {
       return List.of(reading);
     }
     return Stream.concat(Stream.of(reading), postponed.values().stream()).toList();
-  }
-
-  private FlowDiff compare(List<Reading> readings) {
-    var found = new ArrayList<Flow>();
-    var wanted = new ArrayList<Flow>();
-    readings.forEach(reading -> gather(reading, found, wanted));
-    return FlowDiff.between(found, wanted);
   }
 
   /** What puts a part right. A slice that was never known whole is left to the controllers. */

@@ -321,12 +321,44 @@ class OpenVswitchTest {
 
   @Test
   void rulesThatAStrangerDeletedWithTheirRowsArePutBackInSmallBundles() throws Exception {
-    int largest = largestBundleAfterDeleting("cookie=7/0xffffffff");
+    assertThat(largestBundleAfterDeleting("cookie=7/0xffffffff")).isLessThan(2_000);
+  }
+
+  @Test
+  void tablesThatWereFlushedAreRefilledWithoutPauses() throws Exception {
+    assertThat(largestBundleAfterDeleting("")).isGreaterThan(5_000);
+  }
+
+  @Test
+  void straysOutsideTheRuleTableGoInSmallBundles() throws Exception {
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    site.startAgent(tap.endpoint());
+    site.surveyed(1, CAPACITY);
+    List<String> strays =
+        IntStream.range(0, 5_000)
+            .mapToObj(n -> "table=2,cookie=%d,metadata=%d,actions=drop".formatted(n % 2, n))
+            .toList();
+    ofctl("add-flows", "--bundle", Files.write(folder.resolve("strays"), strays).toString());
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ofctl("dump-aggregate", "table=2").contains("flow_count=0"));
+
+    assertThat(tap.largestBundle()).isLessThan(2_000);
+  }
+
+  @Test
+  void manyAttachmentsAreWrittenInSmallBundles() throws Exception {
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    site.startAgent(tap.endpoint());
+    Slice slice =
+        Slice.of(IntStream.rangeClosed(1, 3_000).mapToObj(n -> attachment(1, n)).toList());
+    assertThat(site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, slice))).join().hasWritten())
+        .isTrue();
 
     KnownBug.shows(
         "S3",
         "entries in one bundle",
-        () -> assertThat(largest).as("entries in one bundle").isLessThan(2_000));
+        () -> assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000));
   }
 
   private int largestBundleAfterDeleting(String flows) throws Exception {
