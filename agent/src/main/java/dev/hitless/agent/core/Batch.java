@@ -15,6 +15,7 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Echo;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.stream.Stream;
@@ -60,6 +62,7 @@ final class Batch {
   private final Tally tally = new Tally();
   private Optional<Splitter> staging = Optional.empty();
   private int peakRules;
+  private int peakAttachments;
 
   Batch(Tables tables, Upkeep upkeep, Epoch epoch, long epochSeal) {
     this.tables = tables;
@@ -168,10 +171,17 @@ final class Batch {
     FlowDiff diff = held.changesFor(tenant, placement);
     diff.addTo(bundle);
     peakRules = Math.max(peakRules, tables.usage().rules());
+    peakAttachments = Math.max(peakAttachments, tables.usage().attachments());
     if (diff.size() >= Splitter.MIN_CHANGES) {
       int room = Math.max(0, upkeep.ruleLimit() - peakRules);
+      OptionalInt attachmentRoom =
+          settings.level() < FormatLevel.SECOND_RELEASE
+              ? OptionalInt.empty()
+              : OptionalInt.of(Math.max(0, settings.capacity() - peakAttachments));
       staging =
-          Optional.of(new Staging(tenant, diff, held.generationBits(), placement.bits(), room));
+          Optional.of(
+              new Staging(
+                  tenant, diff, held.generationBits(), placement.bits(), room, attachmentRoom));
     }
     if (diff.size() > 0) {
       tables.raiseMark(mark);

@@ -5,6 +5,7 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.pipeline.Pages;
 import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
@@ -302,9 +303,17 @@ public final class Device implements AutoCloseable {
         () -> {
           for (List<FlowMod> bundle : apply.staging().get().split(apply.bundle())) {
             GentleDumps.withPause(() -> commit(bundle, apply.paged()));
+            if (bundle.stream().anyMatch(Device::isFlip)) {
+              vendor.settle().join();
+            }
           }
         },
         Thread::startVirtualThread);
+  }
+
+  /** Cached flows would go on writing the old stamp beside the new until the last bundle. */
+  private static boolean isFlip(FlowMod mod) {
+    return mod instanceof FlowMod.Add(Flow flow) && flow.table() == Layout.STAMPS;
   }
 
   /** A flip is one change, which is atomic by itself, and a bundle takes two round trips. */

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 
 /** The flow entries of one tenant on one switch. */
 public final class SliceFlows {
+  static final int STAMP_PRIORITY = 1;
   static final int OPEN_ROW_PRIORITY = 1;
   static final int SERIES_ROW_PRIORITY = 2;
   static final int EXACT_ROW_PRIORITY = 3;
@@ -75,7 +76,8 @@ public final class SliceFlows {
   private static Flow stamp(TenantNumber tenant, Stamp stamp) {
     List<Action> actions =
         List.of(new SetField(Field.ETH_SRC, Layout.source(stamp)), new GotoTable(Layout.VERSIONS));
-    return new Flow(Layout.STAMPS, 1, Layout.cookie(tenant), Layout.packetsOf(tenant), actions);
+    return new Flow(
+        Layout.STAMPS, STAMP_PRIORITY, Layout.cookie(tenant), Layout.packetsOf(tenant), actions);
   }
 
   private static Slice sharedBy(Placement before, Placement after) {

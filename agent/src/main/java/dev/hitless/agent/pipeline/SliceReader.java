@@ -41,7 +41,8 @@ public final class SliceReader {
     }
     try {
       Attachment place = AttachmentFlows.readIngress(flow);
-      return flow.equals(AttachmentFlows.ingress(tenant, place, !flow.actions().isEmpty()));
+      return flow.equals(AttachmentFlows.ingress(tenant, place, !flow.actions().isEmpty()))
+          || IngressMark.isMarked(tenant, flow);
     } catch (InvalidPolicyException noSuchPlace) {
       return false;
     }

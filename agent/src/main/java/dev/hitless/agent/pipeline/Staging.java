@@ -4,14 +4,20 @@ import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.Match;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.TenantNumber;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -21,20 +27,46 @@ import java.util.stream.Stream;
  * One bundle then changes the rows, and all else. The last take out what only the old rows saw. An
  * agent that finds the tables in between takes the slice for damaged, and has it written again.
  *
+ * <p>Many attachments are spread too: their delivery entries like rules, and their ingress entries
+ * under an {@link IngressMark}.
+ *
  * @param oldBits the generations that the rows name before the write
  * @param newBits those that they name afterwards
  * @param room how many more rules the table takes
+ * @param attachmentRoom how many more attachments. It is empty if they must change at once, since
+ *     the release before would delete marked entries
  */
-public record Staging(TenantNumber tenant, FlowDiff diff, int oldBits, int newBits, int room)
+public record Staging(
+    TenantNumber tenant,
+    FlowDiff diff,
+    int oldBits,
+    int newBits,
+    int room,
+    OptionalInt attachmentRoom)
     implements Splitter {
-  private record Place(int priority, Match packets) {
+  private record Place(int table, int priority, Match packets) {
     Place(Flow flow) {
-      this(flow.priority(), flow.match().with(Field.METADATA, 0, 0));
+      this(flow.table(), flow.priority(), lacking(flow, 0).match());
     }
   }
 
   /** The entries that change for one priority and match. Each step of theirs is in one bundle. */
-  private record Change(List<Flow> old, List<Flow> fresh) {}
+  private record Change(int table, List<Flow> old, List<Flow> fresh) {}
+
+  private record Target(int table, Match match) {
+    static Target of(Flow flow) {
+      return new Target(flow.table(), flow.match());
+    }
+
+    static Target of(FlowMod mod) {
+      return switch (mod) {
+        case FlowMod.Add(Flow flow) -> of(flow);
+        case FlowMod.DeleteStrict delete ->
+            new Target(delete.filter().table(), delete.filter().match());
+        default -> throw new IllegalArgumentException("no diff has " + mod);
+      };
+    }
+  }
 
   /**
    * The bundles that have the effect of this one, which holds the diff and no other change of the
@@ -42,42 +74,97 @@ public record Staging(TenantNumber tenant, FlowDiff diff, int oldBits, int newBi
    */
   @Override
   public List<List<FlowMod>> split(List<FlowMod> whole) {
+    if (attachmentRoom.isPresent()
+        && changedIn(Layout.ATTACHMENTS).count() + changedIn(Layout.DELIVERY).count()
+            >= CHANGES_PER_BUNDLE) {
+      Plan plan = plan(whole, withAttachments(whole));
+      if (plan.fits(Layout.RULES, room)
+          && plan.fits(Layout.ATTACHMENTS, attachmentRoom.getAsInt())
+          && plan.fits(Layout.DELIVERY, attachmentRoom.getAsInt())) {
+        return plan.bundles();
+      }
+    }
+    Plan plan = plan(whole, target -> isOwn(target, Layout.RULES));
+    return plan.fits(Layout.RULES, room) ? plan.bundles() : List.of(whole);
+  }
+
+  private boolean isOwn(Target target, int table) {
+    return target.table() == table && Layout.tenantMatchedBy(target.match()) == tenant.value();
+  }
+
+  private Stream<Flow> changedIn(int table) {
+    return Stream.concat(diff.deleted().stream(), diff.put().stream())
+        .filter(flow -> flow.table() == table);
+  }
+
+  private Stream<Flow> old() {
+    return Stream.concat(diff.deleted().stream(), diff.replaced().stream());
+  }
+
+  /** A place that another tenant gives up in the same bundle can't be taken ahead of that. */
+  private Predicate<Target> withAttachments(List<FlowMod> whole) {
+    Set<Match> places =
+        changedIn(Layout.ATTACHMENTS)
+            .map(Flow::match)
+            .collect(Collectors.toCollection(HashSet::new));
+    var seen = new HashSet<Match>();
+    for (FlowMod mod : whole) {
+      Target target = Target.of(mod);
+      if (target.table() == Layout.ATTACHMENTS && !seen.add(target.match())) {
+        places.remove(target.match());
+      }
+    }
+    return target ->
+        target.table() == Layout.ATTACHMENTS
+            ? places.contains(target.match())
+            : isOwn(target, Layout.RULES) || isOwn(target, Layout.DELIVERY);
+  }
+
+  private Plan plan(List<FlowMod> whole, Predicate<Target> spread) {
     var plan = new Plan();
-    whole.stream().filter(mod -> !isOwnRule(mod)).forEach(plan.atOnce::add);
-    forEachChange(change -> plan.add(change, serveBoth(change)));
-    return plan.growth > room
-        ? List.of(whole)
-        : Stream.of(plan.ahead, List.of(plan.atOnce), plan.behind)
-            .flatMap(List::stream)
-            .filter(bundle -> !bundle.isEmpty())
-            .toList();
+    whole.stream().filter(mod -> !spread.test(Target.of(mod))).forEach(plan.atOnce::add);
+    // The stamp table has room for one more entry if a tenant has two attachments.
+    boolean marks =
+        changedIn(Layout.ATTACHMENTS).map(Target::of).filter(spread).count() > 1
+            && old().noneMatch(this::isLeftFromMarking);
+    if (marks) {
+      lastWithRoom(plan.ahead).add(FlowMod.add(IngressMark.JOINING.dropping(tenant)));
+      plan.atOnce.add(FlowMod.deleteStrict(IngressMark.JOINING.dropping(tenant)));
+      plan.atOnce.add(FlowMod.add(IngressMark.LEAVING.dropping(tenant)));
+    }
+    forEachChange(
+        spread,
+        change ->
+            plan.add(
+                change,
+                change.table() == Layout.ATTACHMENTS
+                    ? admitBoth(change, marks)
+                    : serveBoth(change)));
+    if (marks) {
+      lastWithRoom(plan.behind).add(FlowMod.deleteStrict(IngressMark.LEAVING.dropping(tenant)));
+    }
+    return plan;
   }
 
-  private boolean isOwnRule(FlowMod mod) {
-    return switch (mod) {
-      case FlowMod.Add(Flow flow) -> isOwnRule(flow.table(), flow.match());
-      case FlowMod.DeleteStrict delete ->
-          isOwnRule(delete.filter().table(), delete.filter().match());
-      default -> false;
-    };
+  private boolean isLeftFromMarking(Flow flow) {
+    return flow.table() == Layout.STAMPS
+        ? flow.priority() > SliceFlows.STAMP_PRIORITY
+        : flow.table() == Layout.ATTACHMENTS && IngressMark.isMarked(tenant, flow);
   }
 
-  private boolean isOwnRule(int table, Match match) {
-    return table == Layout.RULES && Layout.tenantMatchedBy(match) == tenant.value();
-  }
-
-  private void forEachChange(Consumer<Change> action) {
+  private void forEachChange(Predicate<Target> spread, Consumer<Change> action) {
     var changes = new LinkedHashMap<Place, Change>();
-    for (Flow flow : ownRules(Stream.concat(diff.deleted().stream(), diff.replaced().stream()))) {
+    for (Flow flow : among(old(), spread)) {
       changes
-          .computeIfAbsent(new Place(flow), _ -> new Change(new ArrayList<>(1), new ArrayList<>()))
+          .computeIfAbsent(
+              new Place(flow), _ -> new Change(flow.table(), new ArrayList<>(1), new ArrayList<>()))
           .old()
           .add(flow);
     }
-    for (Flow flow : ownRules(diff.put().stream())) {
+    for (Flow flow : among(diff.put().stream(), spread)) {
       Change change = changes.get(new Place(flow));
       if (change == null) {
-        action.accept(new Change(List.of(), List.of(flow)));
+        action.accept(new Change(flow.table(), List.of(), List.of(flow)));
       } else {
         change.fresh().add(flow);
       }
@@ -85,8 +172,22 @@ public record Staging(TenantNumber tenant, FlowDiff diff, int oldBits, int newBi
     changes.values().forEach(action);
   }
 
-  private List<Flow> ownRules(Stream<Flow> flows) {
-    return flows.filter(flow -> isOwnRule(flow.table(), flow.match())).toList();
+  private static List<Flow> among(Stream<Flow> flows, Predicate<Target> selection) {
+    return flows.filter(flow -> selection.test(Target.of(flow))).toList();
+  }
+
+  /** The ingress entry that does as the old one until the rows change, and then as the new. */
+  private Optional<List<Flow>> admitBoth(Change change, boolean marks) {
+    boolean admitted = change.old().stream().anyMatch(flow -> !flow.actions().isEmpty());
+    boolean admits = change.fresh().stream().anyMatch(flow -> !flow.actions().isEmpty());
+    Attachment place =
+        AttachmentFlows.readIngress(
+            (change.old().isEmpty() ? change.fresh() : change.old()).getFirst());
+    if (!admitted && !admits) {
+      return Optional.of(List.of(AttachmentFlows.ingress(tenant, place, false)));
+    }
+    IngressMark mark = admits ? IngressMark.JOINING : IngressMark.LEAVING;
+    return marks ? Optional.of(List.of(mark.ingress(tenant, place))) : Optional.empty();
   }
 
   /**
@@ -131,15 +232,28 @@ public record Staging(TenantNumber tenant, FlowDiff diff, int oldBits, int newBi
   }
 
   private static Flow lacking(Flow flow, int bits) {
-    Match match = flow.match().with(Field.METADATA, 0, Layout.generationMetadata(bits));
+    long port = flow.table() == Layout.DELIVERY ? Layout.PORT_MASK : 0;
+    Match match =
+        flow.match()
+            .with(
+                Field.METADATA,
+                flow.match().value(Field.METADATA) & port,
+                port | Layout.generationMetadata(bits));
     return new Flow(flow.table(), flow.priority(), flow.cookie(), match, flow.actions());
+  }
+
+  private static List<FlowMod> lastWithRoom(List<List<FlowMod>> bundles) {
+    if (bundles.isEmpty() || bundles.getLast().size() >= CHANGES_PER_BUNDLE) {
+      bundles.add(new ArrayList<>());
+    }
+    return bundles.getLast();
   }
 
   private static final class Plan {
     final List<List<FlowMod>> ahead = new ArrayList<>();
     final List<FlowMod> atOnce = new ArrayList<>();
     final List<List<FlowMod>> behind = new ArrayList<>();
-    int growth;
+    final int[] growth = new int[Layout.TABLE_COUNT];
 
     void add(Change change, Optional<List<Flow>> between) {
       if (between.isPresent()) {
@@ -148,14 +262,19 @@ public record Staging(TenantNumber tenant, FlowDiff diff, int oldBits, int newBi
       } else {
         FlowDiff.between(change.old(), change.fresh()).addTo(atOnce);
       }
-      growth += Math.max(0, between.orElse(change.fresh()).size() - change.old().size());
+      growth[change.table()] +=
+          Math.max(0, between.orElse(change.fresh()).size() - change.old().size());
     }
 
-    private static List<FlowMod> lastWithRoom(List<List<FlowMod>> bundles) {
-      if (bundles.isEmpty() || bundles.getLast().size() >= CHANGES_PER_BUNDLE) {
-        bundles.add(new ArrayList<>());
-      }
-      return bundles.getLast();
+    boolean fits(int table, int room) {
+      return growth[table] <= room;
+    }
+
+    List<List<FlowMod>> bundles() {
+      return Stream.of(ahead, List.of(atOnce), behind)
+          .flatMap(List::stream)
+          .filter(bundle -> !bundle.isEmpty())
+          .toList();
     }
   }
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -90,7 +91,9 @@ class StagingTest {
     diff.addTo(whole);
     int room = capacity - tables.size(Layout.RULES);
     List<List<FlowMod>> bundles =
-        new Staging(TENANT, diff, held.generationBits(), next.bits(), room).split(whole);
+        new Staging(
+                TENANT, diff, held.generationBits(), next.bits(), room, OptionalInt.of(CAPACITY))
+            .split(whole);
 
     List<Flow> wanted = SliceFlows.of(TENANT, next);
     var allowed = List.of(effectOf(found), effectOf(wanted));

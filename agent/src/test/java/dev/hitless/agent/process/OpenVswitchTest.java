@@ -350,15 +350,64 @@ class OpenVswitchTest {
   void manyAttachmentsAreWrittenInSmallBundles() throws Exception {
     var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
     site.startAgent(tap.endpoint());
-    Slice slice =
-        Slice.of(IntStream.rangeClosed(1, 3_000).mapToObj(n -> attachment(1, n)).toList());
-    assertThat(site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, slice))).join().hasWritten())
-        .isTrue();
+    Peer peer = site.surveyed(1, CAPACITY);
+    for (LiveSlice next :
+        List.of(
+            settled(1, trunk(1)),
+            live(1, trunk(1), trunk(2)),
+            live(2, trunk(1), trunk(2)),
+            settled(2, trunk(2)))) {
+      assertThat(peer.ask(write(1, 7, next)).join().hasWritten()).isTrue();
+    }
 
+    assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000);
+    assertThat(ofctl("dump-aggregate", "table=1")).contains("flow_count=3000");
+    assertThat(ofctl("dump-aggregate", "table=2")).contains("flow_count=1");
+  }
+
+  @Test
+  void aFlipOfManyAttachmentsThatIsBrokenOffLosesNoneAndIsFinishedByTheNextAgent()
+      throws Exception {
+    ovs.addPorts(List.of(1, 2, LINK), Map.of());
+    var breaking = site.own(new DumpTap(ovs.openflow(), folder.resolve("breaking")));
+    Host first = site.startAgent(breaking.endpoint());
+    Peer peer = site.surveyed(1, CAPACITY);
+    LiveSlice flipped = live(2, trunk(1), trunk(2));
+    peer.ask(write(1, 7, live(1, trunk(1), trunk(2)))).join();
+    breaking.endAfterBundles(5);
+    var _ = peer.ask(write(1, 7, flipped));
+    peer.ended.join();
+    first.stop(Site.ID);
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    site.startAgent(tap.endpoint());
+    Peer next = site.surveyed(1, CAPACITY);
+    assertThat(ofctl("dump-aggregate", "table=1")).contains("flow_count=6000");
+    assertThat(ofctl("dump-aggregate", "table=2")).contains("flow_count=2");
+    assertThat(portsThatAdmit()).containsExactly(1);
+
+    assertThat(next.ask(write(1, 7, flipped)).join().hasWritten()).isTrue();
+    assertThat(portsThatAdmit()).containsExactly(2);
     KnownBug.shows(
         "S3",
         "entries in one bundle",
         () -> assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000));
+  }
+
+  private static Slice trunk(int port) {
+    return Slice.of(
+            IntStream.rangeClosed(1, 3_000).mapToObj(vlan -> attachment(port, vlan)).toList())
+        .with(forwarding(0, 1));
+  }
+
+  private List<Integer> portsThatAdmit() throws IOException {
+    var ports = new ArrayList<Integer>();
+    for (int port = 1; port <= 2; port++) {
+      String frame = "in_port=%d,dl_vlan=20,icmp,nw_ttl=64,nw_dst=10.0.0.0".formatted(port);
+      if (!fatesOf(List.of(frame)).get(frame).endsWith("drop")) {
+        ports.add(port);
+      }
+    }
+    return ports;
   }
 
   private int largestBundleAfterDeleting(String flows) throws Exception {
