@@ -40,15 +40,36 @@ the agent killed in each lost none, and the longest delay was 49 ms, in one run.
 
 **A large write behind a small one of the same tenant** shared its bundle, and was not split. A tester read that, and `OrdersTest.aLargeWriteIsStagedThough...` showed it. A tenant's second write now waits for the next bundle.
 
-**What is left.** These still take one bundle:
-
-- A mend that changes more than rules, or follows an entry that the agent can't read. A packet could meet the right rules under a wrong row. That includes a slice that somebody has deleted with its rows, which could be split,
-  but looks like the refill after a restart, where pauses would keep the whole switch down for longer. `OpenVswitchTest` has a test of it that is expected to fail.
-- A write whose old and new rules don't fit the table together, and a slice's attachments, whose ingress entries name no generation.
-- The second try of a write or a mend that the switch has [refused in stages](overfull-table.md).
-- The tables that an agent puts back from memory after a restart. The bridge's ports are shut then, so that stalls only other bridges.
-
 **A second reader** replaced 3,000 to 4,500 rules at a time on two bridges under traffic, while agents were killed, paused and replaced, and controllers and switches killed, also with nearly full tables and with agents of `9aeba45` in between.
 No packet met a mix or passed a deny, none was lost but while its switch restarted, and the tables came right each time. But [a write that frees an overfull table](overfull-table.md) no longer got through, which is mended.
 
 **A second reader** of `ByPriority` deleted 3,000 rules under other tenants' packets and commits. They were back within a second, and no packet was lost. The order of the steps, and a tenant's second write, were only read.
+
+## Whole slices, and attachments
+
+Two more kinds of write were one bundle. The same hosts sent meanwhile, on four cores at a load average of about 80:
+
+| | lost before | lost now | its time before | its time now |
+|---|---|---|---|---|
+| 80,000 rules that a stranger deleted with their row are put back, twice | 1,304 and 797 | 0 and 0 | 0.7 to 1.2 s | 2.4 s |
+| 16,000 attachments are added; removed | 164; 1,361 | 0; 0 | 0.9; 2.4 s | 2.6; 5.7 s |
+| 48,000 | 1,624; 7,023 | 0; 0 | 2.4; 5.4 s | 6.3; 12.3 s |
+
+**A mend that changes more than rules**, or follows an entry that the agent can't read, could let a packet meet the right rules under a wrong row. So it first takes the damaged slices' rows out, and puts the right ones
+in last (`BehindRows`). Those tenants' packets are dropped meanwhile, also any that the damage had spared, and stay so if the switch refuses the mend. Strays without a tenant go `ByPriority` in any table.
+
+**Attachments.** Delivery entries name generations, so they are staged like rules. Ingress entries name none, and a flip changes which of them admit. Changing them a thousand at a time was not built, since one edge would
+go back and forth between versions. Instead they all admit for the moment, and mark the packet as joining or leaving. One entry above the stamp drops one mark, and the flip's bundle swaps it (`IngressMark`).
+The flow cache is purged straight after that bundle. It begins with format level 5, since the release before would delete marked entries as strays.
+
+**Tests.** `BehindRowsTest`; `AttachmentStagingTest`, which sends packets after every bundle of writes that may be broken off; and in `OpenVswitchTest`, `rulesThatAStrangerDeletedWithTheirRows...` and the four after it.
+
+## What is left
+
+These still take one bundle:
+
+- The write that finishes a flip of many attachments which an agent's death broke off. The marks would have to be taken off first. `OpenVswitchTest` has a test of it that is expected to fail.
+- A write whose old and new entries don't fit the table together. No order of steps keeps one of the two whole.
+- The second try of a write or a mend that the switch has [refused in stages](overfull-table.md), and the undoing of such a write if it had changed more than rules.
+- Each part of the tables that an agent puts back after a restart or a flush of them all, where pauses would keep the whole switch down for longer. That stalls other bridges, and the tenants that are back already.
+- Attachments, at format level 4.

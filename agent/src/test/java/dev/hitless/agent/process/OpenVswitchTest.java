@@ -403,7 +403,7 @@ class OpenVswitchTest {
     var ports = new ArrayList<Integer>();
     for (int port = 1; port <= 2; port++) {
       String frame = "in_port=%d,dl_vlan=20,icmp,nw_ttl=64,nw_dst=10.0.0.0".formatted(port);
-      if (!fatesOf(List.of(frame)).get(frame).endsWith("drop")) {
+      if (!fatesOf(List.of(frame)).containsValue("Datapath actions: drop")) {
         ports.add(port);
       }
     }
