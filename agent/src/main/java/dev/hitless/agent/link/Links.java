@@ -92,6 +92,8 @@ public final class Links implements AutoCloseable {
         .filter(relay -> relay.inUse().isPresent())
         .forEach(relay -> sign.putRelays(relay.controller(), relay.via()));
     calls().forEach(call -> call.sendSignOfLife(sign.build()));
+    // A controller that was silent when another spoke counts once it is heard again.
+    vouching.countVoters();
     links.values().forEach(Link::beat);
   }
 
