@@ -225,3 +225,9 @@ a commit of this repository. Read the first two entries first.
 - [Commits that failed undid a rollback or a patient commit, and a bound stopped a confirmation](commits-that-undid-others.md)
 - [Two new alarms named their tenant to every token](alarms-named-a-tenant.md)
 - [A hello from before a forced start was believed after it](hello-outlived-a-forced-start.md)
+- [A new link at a silent switch stopped commits over its old links](new-link-at-a-silent-switch.md)
+- [`cancel` exited with 0, and the commit took effect](cancel-that-missed.md)
+- [A command exited with 0 though its output was cut off](output-that-was-lost.md)
+- [The HTTP API wrote maps as lists](maps-as-lists.md)
+- [A watch skipped new commits after lost ones were given up](watch-after-a-release.md)
+- [The format level was raised while a controller was on its way back](level-raised-without-a-controller.md)

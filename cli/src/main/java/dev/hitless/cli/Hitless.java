@@ -33,6 +33,7 @@ import dev.hitless.lab.command.LabCommand;
 import dev.hitless.simulation.run.SimulateCommand;
 import dev.hitless.trust.CertsCommand;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
     exitCodeListHeading = "%nExit codes of the operator commands:%n",
     footer = "%nEach command has its own help, with examples: hitless apply --help")
 public final class Hitless {
+  /** What the JVM makes of an argument's bytes that the locale has no character for. */
+  private static final String UNDECODABLE = Character.toString(0xFFFD);
+
   /** In the order of the help. */
   static final List<Map.Entry<String, Class<?>>> COMMANDS =
       List.of(
@@ -91,7 +95,9 @@ public final class Hitless {
   private Hitless() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine(args).execute(args));
+    // Picocli's own writer hides failures, and in an ASCII locale spoils the files that it prints.
+    var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+    System.exit(commandLine(args).setOut(out).execute(args));
   }
 
   /**
@@ -109,7 +115,11 @@ public final class Hitless {
       exitCodes.put(String.valueOf(exit.code()), exit.meaning());
     }
     root.getCommandSpec().usageMessage().exitCodeList(exitCodes);
-    return root.setCaseInsensitiveEnumValuesAllowed(true)
+    // An operator's request id or comment may begin with an @.
+    boolean readsArgumentFiles =
+        named.stream().noneMatch(each -> OperatorCommand.class.isAssignableFrom(each.getValue()));
+    return root.setExpandAtFiles(readsArgumentFiles)
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionStrategy(Hitless::execute)
         .setParameterExceptionHandler(Hitless::explain)
         .setExecutionExceptionHandler(new FailureHandler());
@@ -149,6 +159,26 @@ public final class Hitless {
   }
 
   private static int execute(ParseResult parsed) {
+    CommandLine command = parsed.asCommandLineList().getLast();
+    if (parsed.originalArgs().stream().anyMatch(word -> word.contains(UNDECODABLE))) {
+      throw new ParameterException(
+          command, "an argument is not text in this locale. For UTF-8, set LC_ALL=C.UTF-8");
+    }
+    int code = runAndDisconnect(parsed);
+    boolean isOperators =
+        parsed.asCommandLineList().stream()
+            .anyMatch(each -> each.getCommand() instanceof OperatorCommand);
+    if (code == Exit.OK.code() && isOperators && command.getOut().checkError()) {
+      command
+          .getErr()
+          .println(
+              "error: the command was carried out, but its output could not be written in full");
+      return Exit.NOT_PRINTED.code();
+    }
+    return code;
+  }
+
+  private static int runAndDisconnect(ParseResult parsed) {
     try {
       return new RunLast().execute(parsed);
     } finally {

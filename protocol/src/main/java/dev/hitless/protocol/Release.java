@@ -2,7 +2,7 @@ package dev.hitless.protocol;
 
 import java.util.Objects;
 
-/** Tells operators how far an upgrade has got. Behaviour depends on {@link FormatLevel} alone. */
+/** Tells operators how far an upgrade has got. Formats depend on {@link FormatLevel} alone. */
 public final class Release {
   /** The version in the jar's manifest. */
   public static final String NAME =

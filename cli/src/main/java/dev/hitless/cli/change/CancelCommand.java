@@ -6,10 +6,13 @@ import dev.hitless.cli.output.Words;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.ledger.state.Rollback;
 import dev.hitless.wire.api.Cancellation;
 import dev.hitless.wire.api.Cancellation.Result;
 import dev.hitless.wire.api.Cancellations;
+import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.QueueRequest;
+import dev.hitless.wire.api.QueuedCommit;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -78,13 +81,29 @@ public final class CancelCommand extends OperatorCommand implements Runnable {
       throw new CommandFailure(Exit.UNKNOWN, "some may still be waiting. Run this again");
     }
     requireNoneCommitted(results);
+    requireNoRollback(session().client().queue(filter.build()).join(), results);
+  }
+
+  private static void requireNoRollback(QueuePage left, List<Cancellation> results) {
+    for (QueuedCommit commit : left.getCommitsList()) {
+      if (Rollback.isReserved(commit.getRequestId())) {
+        throw new CommandFailure(
+            failureAfter(results),
+            "an automatic rollback is waiting, and can't be cancelled. To keep the version: hitless confirm "
+                + commit.getTenant());
+      }
+    }
+  }
+
+  private static Exit failureAfter(List<Cancellation> results) {
+    return count(results, Result.CANCELLED) > 0 ? Exit.PARTLY_DONE : Exit.REFUSED;
   }
 
   static void requireNoneCommitted(List<Cancellation> results) {
     long committed = count(results, Result.ALREADY_COMMITTED);
     if (committed > 0) {
       throw new CommandFailure(
-          count(results, Result.CANCELLED) > 0 ? Exit.PARTLY_DONE : Exit.REFUSED,
+          failureAfter(results),
           "too late for " + Words.count(committed, "commit") + ". See: hitless rollback --help");
     }
   }

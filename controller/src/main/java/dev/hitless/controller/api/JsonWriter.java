@@ -55,10 +55,25 @@ final class JsonWriter {
   private static void writeObject(JsonGenerator out, Message message) throws IOException {
     out.writeStartObject();
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-      if (!field.hasPresence() || message.hasField(field)) {
+      if (field.isMapField()) {
+        out.writeFieldName(field.getJsonName());
+        writeMap(out, message, field);
+      } else if (!field.hasPresence() || message.hasField(field)) {
         out.writeFieldName(field.getJsonName());
         writeValue(out, message.getField(field));
       }
+    }
+    out.writeEndObject();
+  }
+
+  private static void writeMap(JsonGenerator out, Message message, FieldDescriptor field)
+      throws IOException {
+    List<FieldDescriptor> keyAndValue = field.getMessageType().getFields();
+    out.writeStartObject();
+    for (int i = 0; i < message.getRepeatedFieldCount(field); i++) {
+      var entry = (Message) message.getRepeatedField(field, i);
+      out.writeFieldName(entry.getField(keyAndValue.getFirst()).toString());
+      writeValue(out, entry.getField(keyAndValue.getLast()));
     }
     out.writeEndObject();
   }

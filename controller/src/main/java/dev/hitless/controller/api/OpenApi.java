@@ -98,6 +98,11 @@ final class OpenApi {
 
   private void describe(FieldDescriptor field, ObjectNode into) {
     comments.on(field).ifPresent(comment -> into.put("description", comment));
+    if (field.isMapField()) {
+      FieldDescriptor value = field.getMessageType().getFields().getLast();
+      describe(value, into.put("type", "object").putObject("additionalProperties"));
+      return;
+    }
     ObjectNode schema = field.isRepeated() ? into.put("type", "array").putObject("items") : into;
     switch (field.getType()) {
       case MESSAGE -> refer(field.getMessageType(), schema);

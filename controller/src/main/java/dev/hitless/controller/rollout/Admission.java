@@ -214,8 +214,9 @@ final class Admission {
     for (SwitchId unready : around.ledger().unready()) {
       Edit edit = difference.edits().get(unready);
       boolean sentTo =
-          fabric.require(unready).links().values().stream()
-              .map(Fabric.LinkEnd::peer)
+          fabric.require(unready).links().entrySet().stream()
+              .filter(link -> around.ledger().isUnready(unready, link.getKey()))
+              .map(link -> link.getValue().peer())
               .anyMatch(
                   peer -> {
                     Edit there = difference.edits().get(peer.switchId());

@@ -28,7 +28,7 @@ import java.util.Optional;
 
 /** The controllers: how they are, and adding, removing and handing over. */
 final class Cluster {
-  private static final Duration ROLL_CALL_PATIENCE = Duration.ofSeconds(5);
+  static final Duration ROLL_CALL_PATIENCE = Duration.ofSeconds(5);
   private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(15);
 
   /** A new controller copies the whole ledger before it may vote. */

@@ -2,14 +2,17 @@ package dev.hitless.controller.service;
 
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.decider.Desk;
 import dev.hitless.controller.link.AgentLink;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.protocol.Release;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.ledger.OwnershipRecord;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -28,7 +31,11 @@ record LevelRaise(Parts parts) {
         .forEach(id -> older.add(id.value()));
     Set<SwitchId> evicted = parts.desk().read(Ledger::evicted);
     // An absent agent was found to understand it when it was raised the first time.
-    int ofAbsent = parts.desk().peek(Controller::hasLostLevel) ? FormatLevel.SECOND_RELEASE : 0;
+    boolean isRaisedAgain = parts.desk().peek(Controller::hasLostLevel);
+    int ofAbsent = isRaisedAgain ? FormatLevel.SECOND_RELEASE : 0;
+    if (!isRaisedAgain) {
+      older.addAll(notOnThisRelease());
+    }
     for (Fabric.Switch each : parts.desk().read(Ledger::fabric).switches()) {
       if (!evicted.contains(each.id())
           && parts.agents().find(each.id()).map(AgentLink::level).orElse(ofAbsent) < level) {
@@ -44,5 +51,13 @@ record LevelRaise(Parts parts) {
     OwnershipRecord.Builder raised = map.again(map.epoch().value() + 1);
     raised.getMembersBuilderList().forEach(member -> member.setLevel(level));
     return raised;
+  }
+
+  /** The map has the level that each joined with, and one may have gone back a release since. */
+  private List<String> notOnThisRelease() {
+    return Desk.await(parts.log().members(), Cluster.ROLL_CALL_PATIENCE).stream()
+        .filter(each -> !each.reachable() || !each.release().equals(Release.NAME))
+        .map(each -> each.member().name())
+        .toList();
   }
 }

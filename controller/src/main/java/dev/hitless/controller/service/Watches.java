@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 
 /** Long polls for commits. The cursor counts the cluster's commits, so any controller takes it. */
 final class Watches {
-  private static final Pattern CURSOR = Pattern.compile("(\\d{1,18})(-\\d{1,18}|)");
+  private static final Pattern CURSOR = Pattern.compile("(\\d{1,18})(-[\\d-]{1,40}|)");
   private static final int FIRST_BATCH = 20;
   private static final int LARGEST_BATCH = 1_000;
   private static final Duration POLL_PERIOD = Duration.ofMillis(100);
@@ -29,20 +29,25 @@ final class Watches {
   /**
    * All the commits that the ledger remembers, of which the last has that number.
    *
-   * @param history ends every cursor, since a restore takes the count back. It is empty before the
-   *     first restore, and while an older release may be given the cursor
+   * @param history ends every cursor, since old disks take the count back. It is empty until a
+   *     restore or a switch has shown such a loss, and while an older release may be given the
+   *     cursor
    */
-  private record Look(
-      List<RecentCommits.Made> commits, long through, String history, boolean held) {
+  private record Look(List<RecentCommits.Made> commits, long through, String history) {
     static Look at(Ledger ledger) {
       RecentCommits recent = ledger.recentCommits();
       long accepted = ledger.quarantines().acceptedEpoch().value();
-      boolean named = accepted > 0 && ledger.ownership().level() >= FormatLevel.SECOND_RELEASE;
+      int skipped = ledger.skippedToVersion().value();
+      boolean named =
+          accepted + skipped > 0 && ledger.ownership().level() >= FormatLevel.SECOND_RELEASE;
       return new Look(
           recent.after(recent.forgotten(), Integer.MAX_VALUE),
           recent.count(),
-          named ? "-" + accepted : "",
-          ledger.quarantines().isHeld());
+          named ? "-" + accepted + "-" + skipped : "");
+    }
+
+    WatchBatch afterLoss() {
+      return WatchBatch.newBuilder().setMissedSome(true).setCursor(through + history).build();
     }
 
     long forgotten() {
@@ -59,7 +64,7 @@ final class Watches {
   private final BooleanSupplier ready;
   // All who ask or wait share their looks, so that their number costs the deciding thread nothing.
   private final SharedRun<Look> current;
-  private Look shared = new Look(List.of(), 0, "", false);
+  private Look shared = new Look(List.of(), 0, "");
   private long sharedAtNanos = System.nanoTime() - SHARED_LOOK_AGE.toNanos();
 
   Watches(Desk desk, BooleanSupplier ready) {
@@ -77,7 +82,7 @@ final class Watches {
             ? OptionalLong.of(Math.max(0, latest - FIRST_BATCH))
             : cursor(request.getCursor(), look);
     if (start.isEmpty()) {
-      return WatchBatch.newBuilder().setMissedSome(true).setCursor(latest + look.history).build();
+      return look.afterLoss();
     }
     long cursor = start.getAsLong();
     long patienceMs =
@@ -103,7 +108,11 @@ final class Watches {
             .build();
       }
       Desk.pause(POLL_PERIOD);
+      String history = look.history;
       look = sharedLook();
+      if (!look.history.equals(history)) {
+        return look.afterLoss();
+      }
     }
   }
 
@@ -142,14 +151,12 @@ final class Watches {
   /** Empty if it counts the commits of a history that has been lost. */
   private static OptionalLong cursor(String text, Look look) {
     Matcher parts = CURSOR.matcher(text);
-    if (parts.matches()) {
-      long count = Long.parseLong(parts.group(1));
-      if (!parts.group(2).equals(look.history) || (look.held && count > look.through)) {
-        return OptionalLong.empty();
-      } else if (count <= look.through) {
-        return OptionalLong.of(count);
-      }
+    if (!parts.matches()) {
+      throw ProblemException.invalid("cursor must be from an earlier answer of this cluster");
     }
-    throw ProblemException.invalid("cursor must be from an earlier answer of this cluster");
+    long count = Long.parseLong(parts.group(1));
+    return parts.group(2).equals(look.history) && count <= look.through
+        ? OptionalLong.of(count)
+        : OptionalLong.empty();
   }
 }

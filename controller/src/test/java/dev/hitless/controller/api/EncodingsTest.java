@@ -14,6 +14,7 @@ import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.MatchSpec;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.RuleSpec;
+import dev.hitless.wire.api.SwitchStatus;
 import java.io.ByteArrayInputStream;
 import java.util.Collections;
 import java.util.List;
@@ -51,6 +52,16 @@ class EncodingsTest {
     assertThat(request).isEqualTo(readWithProtobuf(SAMPLE.getBytes(UTF_8)));
     assertThat(request.getPut().getRules(0).getMatch().hasDscp()).isTrue();
     assertThat(readWithProtobuf(JsonWriter.write(request))).isEqualTo(request);
+  }
+
+  @Test
+  void aMapIsWrittenAsProtobufsOwnMappingDoes() throws Exception {
+    var status = SwitchStatus.newBuilder().putLinks(49, "proven").putRelayed("c1", "c2").build();
+    var read = SwitchStatus.newBuilder();
+
+    JsonFormat.parser().merge(new String(JsonWriter.write(status), UTF_8), read);
+
+    assertThat(read.build()).isEqualTo(status);
   }
 
   @Test

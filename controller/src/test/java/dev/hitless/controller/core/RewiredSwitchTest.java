@@ -4,19 +4,63 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.Counters;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import org.junit.jupiter.api.Test;
 
 class RewiredSwitchTest {
   private static final int SWITCHES = 300;
+  private static final SwitchId OLD = new SwitchId("old-leaf");
+  private static final SwitchId NEW = new SwitchId("new-leaf");
+  private static final SwitchId SPINE = new SwitchId("spine");
+
+  @Test
+  void whileItIsSilentOnlyItsNewLinkIsWaitedFor() {
+    Fabric.Builder fabric =
+        new Fabric.Builder()
+            .add(OLD, 100, false)
+            .add(NEW, 100, false)
+            .add(SPINE, 100, false)
+            .link(new Port(OLD, 49), new Port(SPINE, 1), false);
+    var bench = new Bench(fabric.build());
+    assertThat(sendToSpine(bench, OLD, 1).hasCommitted()).isTrue();
+    bench.disconnect(SPINE);
+
+    fabric.link(new Port(NEW, 49), new Port(SPINE, 2), false);
+    var put = PutFabric.newBuilder().setFabric(FabricSpecs.write(fabric.build()));
+    bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put)));
+    bench.runUntil(() -> !bench.ledger().isUnready(NEW));
+
+    assertThat(sendToSpine(bench, OLD, 2).hasCommitted()).as("over the old link").isTrue();
+    assertThat(sendToSpine(bench, NEW, 3).hasCommitted()).as("over the new link").isFalse();
+    bench.startFrom(bench.copyLedger());
+    assertThat(bench.ledger().isUnready(SPINE, 1)).isFalse();
+    assertThat(bench.ledger().isUnready(SPINE, 2)).isTrue();
+  }
+
+  private static Answer sendToSpine(Bench bench, SwitchId leaf, int priority) {
+    var rule =
+        new Rule(
+            priority,
+            Match.ALL,
+            new Action.Output(49, Action.Output.NO_VLAN, Action.Output.KEEP_DSCP));
+    Change change = new Change.Builder().put(leaf, rule).build(false);
+    return bench.await(
+        bench.call(
+            new ControllerId("c1"),
+            Bench.commitOf(new TenantId("a"), "r" + priority, change, Stage.COLLECTED)));
+  }
 
   @Test
   void itHearsOfItsLinksBeforeTheRestOfTheFabricDoes() {

@@ -325,6 +325,28 @@ class MembershipApiTest {
     }
   }
 
+  @Test
+  void formatLevelDoesNotRiseWhileAControllerIsAbsent() throws Exception {
+    try (var cluster =
+        new TestCluster(folder, MembershipApiTest::foundAtLevelOne, "c1", "c2", "c3")) {
+      Rest api = cluster.api(0);
+      api.send("POST", "/v1/switches/dead/evict", "{}").ok();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () ->
+                  api.get("/v1/cluster").ok().at("/controllers/2/level").asInt()
+                      == FormatLevel.SUPPORTED);
+      cluster.node(2).close();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> !api.get("/v1/cluster").ok().at("/controllers/2/reachable").asBoolean());
+
+      assertThat(api.send("POST", "/v1/cluster/raise-level", "{}").problem(409, "CONFLICT"))
+          .contains("c3");
+    }
+  }
+
   /** Writes the first map as the oldest release would have. */
   private static void foundAtLevelOne(Node node) {
     var map =

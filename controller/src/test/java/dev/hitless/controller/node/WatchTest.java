@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hitless.controller.service.Parts;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Quarantine;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -55,5 +60,48 @@ class WatchTest {
       assertThat(next.get("missedSome").asBoolean()).isFalse();
       assertThat(next.findValuesAsText("tenant")).containsExactly("bolt");
     }
+  }
+
+  @Test
+  void aCursorThatIsAheadOfTheLedgerHasMissedSome() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1")) {
+      JsonNode batch = cluster.api(0).get("/v1/watch?timeoutMs=1&cursor=6").ok();
+
+      assertThat(batch.get("missedSome").asBoolean()).isTrue();
+    }
+  }
+
+  @Test
+  void aCursorFromBeforeASwitchShowedLostCommitsHasMissedSome() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1")) {
+      Rest api = cluster.api(0);
+      api.commit("acme", "{}").ok();
+      String cursor = api.get("/v1/watch").ok().get("cursor").asText();
+      Parts parts = cluster.node(0).parts;
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () -> {
+                parts.log().append(parts.desk().read(WatchTest::quarantineForLostCommits));
+                return parts.desk().read(Ledger::skippedToVersion).value() > 0;
+              });
+
+      JsonNode batch = api.get("/v1/watch?timeoutMs=1&cursor=" + cursor).ok();
+
+      assertThat(batch.get("missedSome").asBoolean()).isTrue();
+    }
+  }
+
+  private static byte[] quarantineForLostCommits(Ledger ledger) {
+    var record = LedgerRecord.newBuilder().setAuthor("c1").setLevel(FormatLevel.SUPPORTED);
+    record
+        .getAdminBuilder()
+        .setReadRevision(ledger.adminRevision())
+        .getQuarantineBuilder()
+        .addSwitchesBuilder()
+        .setSwitch("dead")
+        .setReason(Quarantine.Reason.UNKNOWN_MARK)
+        .setHighestVersion(6);
+    return record.build().toByteArray();
   }
 }

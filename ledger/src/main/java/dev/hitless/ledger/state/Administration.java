@@ -62,7 +62,7 @@ final class Administration {
   private Fabric fabric;
   private final SortedSet<SwitchId> evicted;
   private final SortedSet<SwitchId> evictedAtRaise;
-  private final SortedSet<SwitchId> unready;
+  private final UnreadySwitches unready;
   private final SortedSet<SwitchId> distrusted;
   private final SortedMap<String, ByteString> settings = new TreeMap<>();
   private final List<Reinstatement> reinstatements;
@@ -77,7 +77,7 @@ final class Administration {
     fabricRevision = stored.getFabricRevision();
     evicted = Tenant.idsOf(stored.getEvictedList());
     evictedAtRaise = Tenant.idsOf(stored.getEvictedAtRaiseList());
-    unready = Tenant.idsOf(stored.getUnreadyList());
+    unready = new UnreadySwitches(stored);
     distrusted = Tenant.idsOf(stored.getDistrustedList());
     cutOffs = new CutOffs(stored);
     reinstatements = new ArrayList<>(stored.getReinstatementsList());
@@ -141,7 +141,7 @@ final class Administration {
     }
   }
 
-  SortedSet<SwitchId> unready() {
+  UnreadySwitches unready() {
     return unready;
   }
 
@@ -197,7 +197,7 @@ final class Administration {
       switch (record.getKindCase()) {
         case PUT_FABRIC -> obstacle = put(record.getPutFabric(), tenants, level);
         case EVICT -> evict(fabric.require(new SwitchId(record.getEvict())), tenants, level);
-        case SWITCHES_READY -> admit(record.getSwitchesReady(), tenants);
+        case SWITCHES_READY -> admit(record.getSwitchesReady(), tenants, level);
         case SETTING -> put(record.getSetting(), level);
         case QUARANTINE -> quarantine(record.getQuarantine(), tenants, timeMs);
         case RELEASE -> obstacle = release(record.getRelease());
@@ -221,7 +221,7 @@ final class Administration {
     var stored = StoredAdmin.newBuilder().setRevision(revision).setFabricRevision(fabricRevision);
     evicted.forEach(each -> stored.addEvicted(each.value()));
     evictedAtRaise.forEach(each -> stored.addEvictedAtRaise(each.value()));
-    unready.forEach(each -> stored.addUnready(each.value()));
+    unready.addTo(stored);
     distrusted.forEach(each -> stored.addDistrusted(each.value()));
     cutOffs.addTo(stored);
     stored.addAllReinstatements(reinstatements);
@@ -296,7 +296,7 @@ final class Administration {
   /** Closes the links to these switches until they are reconciled. */
   private void distrust(Collection<SwitchId> switches) {
     distrusted.addAll(switches);
-    unready.addAll(switches);
+    unready.addWhole(switches);
     surveyRevision++;
   }
 
@@ -344,7 +344,7 @@ final class Administration {
       distrusted.removeAll(removed);
       cutOffs.removeAll(removed);
       if (!tenants.all().isEmpty() || skippedToNumber.value() > 0) {
-        unready.addAll(change.rewired());
+        change.rewired().forEach((id, ports) -> unready.addPorts(id, ports, level));
         distrust(change.entered());
       }
       fabric = change.after();
@@ -388,7 +388,7 @@ final class Administration {
     return obstacle;
   }
 
-  private void admit(SwitchesReady ready, Tenants tenants) {
+  private void admit(SwitchesReady ready, Tenants tenants, int level) {
     if (ready.getSurveyRevision() == surveyRevision) {
       Set<SwitchId> switches = Tenant.idsOf(ready.getSwitchesList());
       // Commits may be going on without it, and its digests may be older than an aborted wave.
@@ -401,6 +401,7 @@ final class Administration {
       evicted.removeAll(switches);
       evictedAtRaise.removeAll(switches);
       trust(switches.stream().filter(distrusted::contains).toList());
+      trust(switches.stream().filter(distrusted::contains).toList(), level);
     }
   }
 
@@ -409,10 +410,12 @@ final class Administration {
   }
 
   /** Opens the links to these switches. Commits that would use one wait until its end has heard. */
-  private void trust(List<SwitchId> reconciled) {
+  private void trust(List<SwitchId> reconciled, int level) {
     for (SwitchId id : reconciled) {
       distrusted.remove(id);
-      fabric.require(id).links().values().forEach(link -> unready.add(link.peer().switchId()));
+      for (Fabric.LinkEnd link : fabric.require(id).links().values()) {
+        unready.addPorts(link.peer().switchId(), List.of(link.peer().number()), level);
+      }
     }
     surveyRevision += reconciled.isEmpty() ? 0 : 1;
   }

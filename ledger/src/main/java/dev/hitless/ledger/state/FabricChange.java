@@ -70,12 +70,11 @@ record FabricChange(
         .toList();
   }
 
-  /** The switches that are new or have a new link, and must hear of it before anything uses it. */
-  List<SwitchId> rewired() {
-    return after.switches().stream()
-        .filter(next -> before.find(next.id()).map(old -> !linked(old).isEmpty()).orElse(true))
-        .map(Fabric.Switch::id)
-        .toList();
+  /** The new links of the switches that stay, which must hear of them before anything uses them. */
+  Map<SwitchId, Set<Integer>> rewired() {
+    return before.switches().stream()
+        .filter(old -> after.find(old.id()).isPresent() && !linked(old).isEmpty())
+        .collect(Collectors.toMap(Fabric.Switch::id, this::linked));
   }
 
   /**

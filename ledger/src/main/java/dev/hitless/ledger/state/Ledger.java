@@ -572,11 +572,16 @@ public final class Ledger {
 
   /** Switches that have not yet confirmed their new links. Commits that would use them wait. */
   public Set<SwitchId> unready() {
-    return copyOf(administration.unready());
+    return copyOf(administration.unready().switches());
   }
 
   public boolean isUnready(SwitchId switchId) {
-    return administration.unready().contains(switchId);
+    return administration.unready().switches().contains(switchId);
+  }
+
+  /** Whether that end of a link is one that its switch has yet to confirm. */
+  public boolean isUnready(SwitchId switchId, int port) {
+    return administration.unready().mayBeClosed(switchId, port);
   }
 
   public Optional<ByteString> setting(String key) {
