@@ -231,3 +231,7 @@ a commit of this repository. Read the first two entries first.
 - [The HTTP API wrote maps as lists](maps-as-lists.md)
 - [A watch skipped new commits after lost ones were given up](watch-after-a-release.md)
 - [The format level was raised while a controller was on its way back](level-raised-without-a-controller.md)
+- [After the controllers had moved, new agents found none](controllers-that-moved.md)
+- [Shards stayed with a dead controller while the others had handed over](handed-over-and-needed.md)
+- [`status` did not find a tenant that exists](status-of-a-forgotten-request.md)
+- [A revision of the fabric was used twice after lost records were given up](fabric-revision-used-twice.md)

@@ -8,8 +8,9 @@ And `cancel --all` passed over a waiting automatic rollback without a word.
 **The cause.** The JVM decodes arguments by the locale, picocli takes `@` for a file of arguments, and the API leaves rollbacks out.
 
 **The fix.** An argument that could not be decoded is a usage error. Operators' commands read no files of arguments; `controller` and `agent` still do.
-`cancel --all` lists the queue afterwards, and fails if a rollback is in it.
+`cancel --all` lists the queue afterwards, and fails if a rollback is in it, or the tenant's window has ended by the caller's clock.
+The queue alone was not enough: the tester's script found the gap between two attempts.
 
 **The test.** `TrueExitCodesTest`.
 
-**The cost.** One more call for `cancel --all`. No argument can hold U+FFFD.
+**The cost.** Two more calls for `cancel --all`. No argument can hold U+FFFD.

@@ -95,7 +95,7 @@ public final class Hitless {
   private Hitless() {}
 
   public static void main(String[] args) {
-    // Picocli's own writer hides failures, and in an ASCII locale spoils the files that it prints.
+    // Picocli's own writer can't tell that the standard output has failed.
     var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
     System.exit(commandLine(args).setOut(out).execute(args));
   }

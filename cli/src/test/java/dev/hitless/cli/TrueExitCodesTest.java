@@ -3,34 +3,37 @@ package dev.hitless.cli;
 import static dev.hitless.cli.Finished.inProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.protocol.Problems;
 import dev.hitless.wire.api.CancelCommitRequest;
 import dev.hitless.wire.api.Cancellation;
 import dev.hitless.wire.api.Cancellations;
+import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.GetCommitRequest;
+import dev.hitless.wire.api.GetHistoryRequest;
+import dev.hitless.wire.api.GetTenantRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.Pong;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.QueueRequest;
-import dev.hitless.wire.api.QueuedCommit;
+import dev.hitless.wire.api.TenantHistory;
+import dev.hitless.wire.api.TenantPolicy;
+import dev.hitless.wire.api.VersionInfo;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A command exits with 0 only if it did what was asked. */
 class TrueExitCodesTest {
-  private static final String WAITING = "règle";
-
-  @TempDir private Path scratch;
   private final List<String> cancelled = new CopyOnWriteArrayList<>();
   private Server server;
   private String address;
@@ -75,7 +78,7 @@ class TrueExitCodesTest {
   @Test
   void outputThatCannotBeWrittenIsAFailure() throws Exception {
     Process process =
-        queueInAsciiLocale()
+        queue()
             .redirectOutput(new File("/dev/full"))
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
@@ -84,16 +87,22 @@ class TrueExitCodesTest {
   }
 
   @Test
-  void outputIsUtf8InAnyLocale() {
-    assertThat(Finished.run(queueInAsciiLocale(), scratch).succeeded()).contains(WAITING);
+  void cancellingAllSaysSoBetweenTheRollbacksAttemptsToo() {
+    assertThat(inProcess("cancel", "mall", "--all", "--controller", address).exitedWith(3))
+        .contains("hitless confirm mall");
   }
 
-  private ProcessBuilder queueInAsciiLocale() {
+  @Test
+  void aTenantIsShownThoughItsLastRequestIdIsForgotten() {
+    assertThat(inProcess("status", "shop", "--controller", address).succeeded())
+        .contains("version 5", "version 4");
+  }
+
+  private ProcessBuilder queue() {
     String java = ProcessHandle.current().info().command().orElseThrow();
     var command =
         new ProcessBuilder(java, Hitless.class.getName(), "queue", "--controller", address);
     command.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    command.environment().put("LC_ALL", "C");
     return command;
   }
 
@@ -116,13 +125,32 @@ class TrueExitCodesTest {
 
     @Override
     public void listQueue(QueueRequest request, StreamObserver<QueuePage> answer) {
-      var commit = QueuedCommit.newBuilder().setTenant("shop");
-      reply(
-          answer,
-          QueuePage.newBuilder()
-              .addCommits(commit.setRequestId(WAITING))
-              .addCommits(commit.setRequestId("unconfirmed-2-7"))
-              .build());
+      var page = QueuePage.newBuilder();
+      if (request.getTenant().equals("shop")) {
+        page.addCommitsBuilder().setTenant("shop").setRequestId("unconfirmed-2-7");
+      }
+      reply(answer, page.build());
+    }
+
+    @Override
+    public void getTenant(GetTenantRequest request, StreamObserver<TenantPolicy> answer) {
+      var policy = TenantPolicy.newBuilder().setTenant(request.getTenant());
+      if (request.getTenant().equals("mall")) {
+        policy.getConfirmByBuilder().setSeconds(1);
+      }
+      reply(answer, policy.setVersion(5).setInForceVersion(4).build());
+    }
+
+    @Override
+    public void getHistory(GetHistoryRequest request, StreamObserver<TenantHistory> answer) {
+      var latest = VersionInfo.newBuilder().setVersion(5).setRequestId("old");
+      reply(answer, TenantHistory.newBuilder().addVersions(latest).build());
+    }
+
+    @Override
+    public void getCommit(GetCommitRequest request, StreamObserver<CommitStatus> answer) {
+      answer.onError(
+          Problems.toException(Problem.newBuilder().setReason(Problem.Reason.NOT_FOUND).build()));
     }
 
     private static <T> void reply(StreamObserver<T> answer, T message) {

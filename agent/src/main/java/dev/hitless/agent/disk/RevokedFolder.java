@@ -39,6 +39,7 @@ public final class RevokedFolder {
 
   private final ReceiptFolder receipts;
   private final VotersNote voters;
+  private final ControllersNote controllers;
   private boolean saving;
 
   /** Blocks while it reads the folder. */
@@ -46,6 +47,7 @@ public final class RevokedFolder {
     this.folder = folder.toAbsolutePath();
     receipts = new ReceiptFolder(this.folder.resolve("receipts"));
     voters = new VotersNote(this.folder);
+    controllers = new ControllersNote(this.folder);
     try {
       files().forEach(name -> revoked.merge(serialIn(name), revisionIn(name), Math::min));
     } catch (IOException e) {
@@ -59,6 +61,10 @@ public final class RevokedFolder {
 
   public VotersNote voters() {
     return voters;
+  }
+
+  public ControllersNote controllers() {
+    return controllers;
   }
 
   public ReceiptFolder receipts() {

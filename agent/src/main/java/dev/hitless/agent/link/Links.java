@@ -65,9 +65,9 @@ public final class Links implements AutoCloseable {
       LongSupplier coreProgress) {
     this.coreProgress = coreProgress;
     this.dialer = dialer;
-    this.controllers = controllers;
+    this.controllers = controllers.andThoseIn(dialer.revoked().controllers());
     this.core = core;
-    vouching = new Vouching(dialer, controllers.givenCount(), this::clearances);
+    vouching = new Vouching(dialer, controllers.given().size(), this::clearances);
     long phase = ThreadLocalRandom.current().nextLong(BEAT_MS);
     beat = dialer.loop().scheduleWithFixedDelay(this::beat, phase, BEAT_MS, TimeUnit.MILLISECONDS);
     dialer.loop().execute(this::dialMissing);
@@ -277,7 +277,8 @@ public final class Links implements AutoCloseable {
                 .limit(2 * MOST_CONTROLLERS)
                 .toList(),
             false,
-            controllers.givenCount());
+            controllers.given());
+    controllers.writeTo(dialer.revoked().controllers(), dialer.disk());
     dialMissing();
   }
 

@@ -239,6 +239,24 @@ class HostTest {
   }
 
   @Test
+  void aNewAgentWithTheSameFlagsFindsControllersThatHaveMoved() throws Exception {
+    FakeController moved = site.newController(0);
+    List<ControllerAddress> flags = List.of(site.controller.address());
+    Host first = site.startAgent(openflow, flags);
+    site.nextHello().send(Orders.newBuilder().addControllers(moved.address().toString()).build());
+    site.nextHello();
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> Files.exists(folder.resolve("disk/revoked/controllers")));
+    first.stop(Site.ID);
+    site.controller.close();
+
+    site.startAgent(openflow, flags);
+
+    site.nextHello();
+  }
+
+  @Test
   void aSilentNameServerKeepsItFromNoControllerWhoseAddressItHasKnown() throws Exception {
     var never = new CompletableFuture<Void>();
     var answered = new AtomicBoolean();

@@ -6,14 +6,17 @@ import dev.hitless.cli.output.Words;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.cli.session.Session;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.wire.api.Cancellation;
 import dev.hitless.wire.api.Cancellation.Result;
 import dev.hitless.wire.api.Cancellations;
-import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.QueueRequest;
 import dev.hitless.wire.api.QueuedCommit;
+import dev.hitless.wire.api.TenantPolicy;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -81,18 +84,29 @@ public final class CancelCommand extends OperatorCommand implements Runnable {
       throw new CommandFailure(Exit.UNKNOWN, "some may still be waiting. Run this again");
     }
     requireNoneCommitted(results);
-    requireNoRollback(session().client().queue(filter.build()).join(), results);
+    Optional<String> rollingBack = rollingBack(filter.build());
+    if (rollingBack.isPresent()) {
+      throw new CommandFailure(
+          failureAfter(results),
+          "an automatic rollback is waiting, and can't be cancelled. To keep the version: hitless confirm "
+              + rollingBack.get());
+    }
   }
 
-  private static void requireNoRollback(QueuePage left, List<Cancellation> results) {
-    for (QueuedCommit commit : left.getCommitsList()) {
-      if (Rollback.isReserved(commit.getRequestId())) {
-        throw new CommandFailure(
-            failureAfter(results),
-            "an automatic rollback is waiting, and can't be cancelled. To keep the version: hitless confirm "
-                + commit.getTenant());
-      }
-    }
+  /** The tenant of a rollback that is due. Between its attempts, one is not in the queue. */
+  private Optional<String> rollingBack(QueueRequest filter) {
+    return session().client().queue(filter).join().getCommitsList().stream()
+        .filter(commit -> Rollback.isReserved(commit.getRequestId()))
+        .map(QueuedCommit::getTenant)
+        .findFirst()
+        .or(() -> Optional.of(tenant).filter(_ -> token.isEmpty() && hasWindowEnded()));
+  }
+
+  private boolean hasWindowEnded() {
+    return Session.ifFound(() -> session().summary(tenant, null))
+        .filter(TenantPolicy::hasConfirmBy)
+        .filter(policy -> policy.getConfirmBy().getSeconds() <= Instant.now().getEpochSecond())
+        .isPresent();
   }
 
   private static Exit failureAfter(List<Cancellation> results) {

@@ -4,6 +4,7 @@ import dev.hitless.cli.output.Json;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
 import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.cli.session.Session;
 import dev.hitless.wire.api.Activity;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.CommitStatus;
@@ -13,6 +14,7 @@ import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.TenantPolicy;
 import dev.hitless.wire.api.VersionInfo;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -55,18 +57,28 @@ public final class StatusCommand extends OperatorCommand implements Runnable {
             .row("Committed", "version " + policy.getVersion())
             .row("In force", "version " + policy.getInForceVersion());
     if (policy.getInForceVersion() < policy.getVersion()) {
-      var newest = GetHistoryRequest.newBuilder().setTenant(policy.getTenant()).setPageSize(1);
-      VersionInfo latest =
-          session().call(OperatorGrpc.getGetHistoryMethod(), newest.build()).getVersions(0);
-      CommitStatus status =
-          session().client().progress(policy.getTenant(), latest.getRequestId()).join();
-      table.row(
-          "Flipped", Words.tally(status.getEdgeCount(), "edge", status.getPendingSwitchesList()));
+      progressOfLatest(policy.getTenant())
+          .map(
+              status -> Words.tally(status.getEdgeCount(), "edge", status.getPendingSwitchesList()))
+          .ifPresent(edges -> table.row("Flipped", edges));
     }
     if (policy.hasConfirmBy()) {
       table.row("Rolls back", Words.time(policy.getConfirmBy()) + ", unless confirmed");
     }
     return table.toString();
+  }
+
+  /** Empty if its request id is no longer kept, or it had none. */
+  private Optional<CommitStatus> progressOfLatest(String name) {
+    var newest = GetHistoryRequest.newBuilder().setTenant(name).setPageSize(1);
+    return session()
+        .call(OperatorGrpc.getGetHistoryMethod(), newest.build())
+        .getVersionsList()
+        .stream()
+        .findFirst()
+        .map(VersionInfo::getRequestId)
+        .filter(id -> !id.isEmpty())
+        .flatMap(id -> Session.ifFound(() -> session().client().progress(name, id).join()));
   }
 
   private void showNetwork() {

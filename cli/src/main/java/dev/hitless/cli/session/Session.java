@@ -3,6 +3,7 @@ package dev.hitless.cli.session;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.MessageLite;
+import dev.hitless.client.CallFailure;
 import dev.hitless.client.ClientSettings;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.policy.Fabric;
@@ -17,11 +18,14 @@ import dev.hitless.wire.api.ListSwitchesRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.Pong;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.TenantPolicy;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking calls to a cluster, for the length of one command. */
@@ -96,6 +100,19 @@ public final class Session {
         .clearAttachments()
         .clearNextPageToken()
         .build();
+  }
+
+  /** Empty if the cluster doesn't know what the call asks for. */
+  public static <T> Optional<T> ifFound(Supplier<T> call) {
+    try {
+      return Optional.of(call.get());
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof CallFailure failure
+          && failure.problem().getReason() == Problem.Reason.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   /** All the pages of a version. The latest if null. */

@@ -3,6 +3,7 @@ package dev.hitless.controller.ownership;
 import dev.hitless.controller.event.Answers;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.controller.event.Effect;
+import dev.hitless.controller.health.Symptom;
 import dev.hitless.controller.health.Verdict;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.ControllerId;
@@ -35,6 +36,9 @@ public final class Steward {
   private static final long LOOK_EVERY_MS = 10;
   private static final long HANDOVER_TIMEOUT_MS = 2_000;
 
+  /** A controller that handed over in order to stop is gone by then. */
+  private static final long RESUME_AFTER_MS = 5_000;
+
   /** A controller that some agents can't reach must still come to count as there. */
   private static final long LONGEST_ARRIVAL_MS = 15_000;
 
@@ -62,6 +66,7 @@ public final class Steward {
   private OptionalLong joinedMs = OptionalLong.empty();
   private boolean arrived;
   private long unwillingUntilMs;
+  private long sparedMs;
   private long fitToLeadMs;
   private Epoch seenEpoch = Epoch.NONE;
   private long nextStepMs;
@@ -117,7 +122,22 @@ public final class Steward {
       decide(around.ledger().ownership());
     }
     handovers.removeIf(this::answerIfOver);
+    resumeIfNobodyElseCanOwn(nowMs);
     arrived = arrived || countsAsThere(nowMs);
+  }
+
+  private void resumeIfNobodyElseCanOwn(long nowMs) {
+    boolean isNeeded =
+        isLeaving()
+            && around.replica().isInTouch()
+            && verdict().bestOwners(members).isEmpty()
+            && around.ledger().ownership().owners().stream()
+                .anyMatch(id -> !verdict().of(id).symptom().equals(Optional.of(Symptom.LEAVING)));
+    if (!isNeeded) {
+      sparedMs = nowMs;
+    } else if (nowMs - sparedMs > RESUME_AFTER_MS) {
+      unwillingUntilMs = nowMs;
+    }
   }
 
   /** Whether, since it started, the agents have found this controller, so that another may stop. */

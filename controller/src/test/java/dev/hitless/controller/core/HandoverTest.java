@@ -13,6 +13,7 @@ import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import dev.hitless.wire.peer.Standing;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +27,21 @@ class HandoverTest extends ThreeSwitches {
             id ->
                 assertThat(Collections.frequency(bench.ledger().ownership().owners(), id))
                     .isEqualTo(20));
+  }
+
+  @Test
+  void aHandoverEndsWhenTheLastWillingOwnerDies() {
+    ControllerId last = bench.controllers.lastKey();
+    List.copyOf(bench.controllers.headMap(last).keySet()).forEach(bench::handOver);
+    bench.run(10_000);
+    assertThat(bench.ledger().ownership().owners()).containsOnly(last);
+
+    bench.kill(last);
+    bench.run(10_000);
+
+    assertThat(bench.ledger().ownership().owners()).doesNotContain(last);
+    assertThat(commit(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE).hasCommitted())
+        .isTrue();
   }
 
   @Test

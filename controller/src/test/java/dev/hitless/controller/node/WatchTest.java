@@ -89,6 +89,9 @@ class WatchTest {
       JsonNode batch = api.get("/v1/watch?timeoutMs=1&cursor=" + cursor).ok();
 
       assertThat(batch.get("missedSome").asBoolean()).isTrue();
+      assertThat(api.get("/v1/fabric").ok().get("revision").asInt())
+          .as("the fabric's revision, which has skipped those of lost edits too")
+          .isGreaterThan(10_000);
     }
   }
 

@@ -41,6 +41,9 @@ final class Administration {
   /** For lost commits that only clients or silent switches saw. A restore's margin covers it. */
   private static final int VERSION_MARGIN = 10_000;
 
+  /** For lost edits of the fabric, whose revisions a client may still name as its base. */
+  private static final int REVISION_MARGIN = 10_000;
+
   /** One agent's word must not use up the versions. */
   private static final int MAX_VERSIONS_BELIEVED = 10_000_000;
 
@@ -252,6 +255,7 @@ final class Administration {
       long lost = Math.clamp(shown.getAsLong(), known, known + MAX_VERSIONS_BELIEVED);
       long target = Math.min(lost + VERSION_MARGIN, MAX_VERSION_SKIPPED_TO);
       skippedToVersion = skippedToVersion.max(new Version((int) target));
+      fabricRevision += REVISION_MARGIN;
     }
     quarantines.add(found, record.getAgreeing(), fabric, timeMs);
   }
@@ -400,7 +404,6 @@ final class Administration {
       unready.removeAll(switches);
       evicted.removeAll(switches);
       evictedAtRaise.removeAll(switches);
-      trust(switches.stream().filter(distrusted::contains).toList());
       trust(switches.stream().filter(distrusted::contains).toList(), level);
     }
   }

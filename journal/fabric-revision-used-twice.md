@@ -1,0 +1,13 @@
+# A revision of the fabric was used twice after lost records were given up
+
+**Found by** a tester.
+
+**How it showed.** Old disks lacked an edit of the fabric. After `cluster resume` and `switch release --overwrite`, another edit got the same revision, and a `PUT` that was based on the lost one overwrote it.
+
+**The cause.** Only a restore made the revision skip.
+
+**The fix.** It skips 10,000 whenever a switch's mark makes the versions skip, so from format level 5.
+
+**The test.** `WatchTest.aCursorFromBeforeASwitchShowedLostCommitsHasMissedSome`.
+
+**The cost.** An edit that was based on the revision before such a quarantine must be read again.
