@@ -149,6 +149,31 @@ class FrontDeadlineTest {
         () -> assertThat(readFor.join()).as("read in time").isLessThan(Duration.ofMillis(251)));
   }
 
+  /** As in a starved JVM that has just started, where that thread is slow to load code. */
+  @Test
+  void aCommitIsAnsweredByItsDeadlineThoughItsOwnThreadDoesNotGetOn() {
+    var stalled = new CompletableFuture<Boolean>();
+    whileCommitting =
+        () -> {
+          stalled.complete(true);
+          turnsEnd.join();
+        };
+    var answered =
+        CompletableFuture.supplyAsync(
+            () -> {
+              while (!stalled.isDone()) {
+                http.sendOnce("POST", COMMITS, "{'timeoutMs': 1}");
+              }
+              return true;
+            },
+            Thread::startVirtualThread);
+    stalled.join();
+
+    boolean inTime = answered.completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
+
+    KnownBug.shows("U8", "answered", () -> assertThat(inTime).as("answered").isTrue());
+  }
+
   private void takeBothTurns() {
     var taken = new Semaphore(0);
     whileCommitting =
