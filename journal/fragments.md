@@ -29,7 +29,7 @@ rule table, so the workloads' counts are as they were.
   and UDP from port 0 to port 0. So a real datagram with those ports passes only whole. Open vSwitch also wants the whole TCP header
   before it reads the ports, which is what RFC 1858 asks for.
 - **Overlaps.** Ports are in a datagram's first eight bytes, so only another first fragment can overwrite them, and that one is judged by
-  its own. A fragment at offset 1 can change TCP's flags, which no rule sees. A rule on flags would have to drop it, and OpenFlow can't.
+  its own. A fragment at offset 1 can change TCP's flags, unseen. `opensConnection`, which came later, would have to drop it, and OpenFlow can't. That is by reading, and was not tried.
 - **The mode is lost when Open vSwitch restarts.** We expected a window in which denies leak again. But in the default mode every first
   fragment has ports of zero, so the same two entries drop them all until the agent is back. `OpenVswitchTest` shows this.
 - **The built-in switch starts in the default mode too**, so that a lab notices an agent that forgets to set it.
