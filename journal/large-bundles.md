@@ -72,4 +72,8 @@ These still take one bundle:
 - A write whose old and new entries don't fit the table together. No order of steps keeps one of the two whole.
 - The second try of a write or a mend that the switch has [refused in stages](overfull-table.md), and the undoing of such a write if it had changed more than rules.
 - Each part of the tables that an agent puts back after a restart or a flush of them all, where pauses would keep the whole switch down for longer. That stalls other bridges, and the tenants that are back already.
+- A mend of more than rules just after the agent has connected again, which [may be of its own broken-off write](mend-after-a-reconnection.md).
 - Attachments, at format level 4.
+
+**A second reader** of the last two fixes swapped 5,700 attachments on each of two bridges eleven times, on dummy ports, while agents were upgraded, or killed with marks in the tables.
+No packet was lost or met a mix, and no mark was left. But [a connection that broke during a large commit](mend-after-a-reconnection.md) dropped that tenant's packets for seconds, which is mended.

@@ -27,3 +27,6 @@ No packet misses in table 6, since a rule delivers only to an attachment of its 
 **Tests.** `OpenVswitchTest.aHostForgesNoTenant...`, and `noPacketFaresOtherwiseWhenEveryMissGoesOn`, which traces 36 frames under both settings.
 
 **Cost.** Two more entries, and 34 that change in one bundle when the level is raised. The agent still can't see the setting.
+
+**A second reader** of the rest raised the level under traffic, and then set all eight tables to go on after a miss, with the agent up and down. No packet was lost, and no agent repaired anything.
+Forged frames were left to the two tests, which were read.

@@ -65,3 +65,7 @@ With the agent killed before each restart, the review's script counts no packet,
 
 **Cost.** `ovs-ctl restart` without a running agent is now a plain restart, even if the saved flows were right: nothing is forwarded until the controllers have refilled the switch. The same goes for `ovs-ofctl replace-flows` with a dump,
 and under a running agent that loses packets until it has mended. Each restore counts as a repair. A dump shows an entry that seems to drop everything.
+
+**A second reader** of the latch restarted a bridge of 12,000 rules in `ovs-ctl`'s order, with the real `ovs-save`, while its agent ran, was paused, was killed or was being upgraded, and while the controllers were paused.
+None of 5,260 denied packets arrived, it forwarded again each time, and another program's table came back. No packet was lost to an upgrade from `9aeba45`, going back, raising the level, or changes with `ovs-vsctl` while the agent was up or down.
+`ovs-ctl` itself, a restart of `ovsdb-server` and the kernel's datapath were not tried.

@@ -78,8 +78,8 @@ final class Upkeep {
 
   /**
    * No mend goes {@link BehindRows} until all suspicion has passed. Either the whole switch is
-   * down, and pauses would keep it so for longer; or a write is undone whose slice forwards
-   * rightly.
+   * down, and pauses would keep it so for longer; or a write of the agent's own was refused or
+   * broken off, and its slice forwards rightly.
    */
   private boolean mendsAtOnce;
 
@@ -163,6 +163,7 @@ final class Upkeep {
     capacity = memory.capacity();
     level = memory.level();
     limitsInDoubt = true;
+    mendsAtOnce = true;
     suspicion.add(Part.FIXTURES);
     tables.revertTo(memory.tables()).forEach(suspicion::add);
   }

@@ -7,14 +7,17 @@ import static dev.hitless.agent.Examples.forwarding;
 import static dev.hitless.agent.Examples.live;
 import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.Examples.survey;
+import static dev.hitless.agent.Examples.tagged;
 import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
+import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.wire.agent.Declined.Cause;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Order;
@@ -61,6 +64,35 @@ class OrdersTest {
             apply ->
                 assertThat(apply.staging().map(staging -> staging.split(apply.bundle())))
                     .hasValueSatisfying(bundles -> assertThat(bundles).hasSizeGreaterThan(2)));
+  }
+
+  @Test
+  void aLargeWriteThatALostConnectionBrokeOffIsFinishedWithNoPacketDropped() {
+    Order.Builder roomy = survey(1, 10_000);
+    roomy.getSurveyBuilder().setRevision(2);
+    rig.tables.setLimit(Layout.RULES, 10_000);
+    agent.ask(roomy);
+    Slice old = forwarding(0, 3_000);
+    agent.ask(write(1, 7, settled(1, old)));
+    agent.send(1, write(1, 7, live(0, old, forwarding(3_000, 3_000))));
+    agent.runUntil(Effect.Apply.class::isInstance);
+    rig.tables.apply(stagesPendingAt(agent).getFirst());
+
+    Rig.Running again = agent.reconnected();
+    while (again.pending != null) {
+      for (List<FlowMod> bundle : stagesPendingAt(again)) {
+        rig.tables.apply(bundle);
+        assertThat(Pipeline.process(rig.tables, LINK, tagged(1, 0)).departures()).hasSize(1);
+      }
+      again.step();
+    }
+    assertThat(rig.flowsIn(Layout.RULES)).hasSize(6_000);
+  }
+
+  private static List<List<FlowMod>> stagesPendingAt(Rig.Running agent) {
+    return agent.pending instanceof Effect.Apply apply
+        ? apply.staging().map(each -> each.split(apply.bundle())).orElse(List.of(apply.bundle()))
+        : List.of();
   }
 
   @Test
