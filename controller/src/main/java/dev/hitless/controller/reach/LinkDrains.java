@@ -108,7 +108,7 @@ public final class LinkDrains {
         .isPresent();
   }
 
-  /** Not if it is cut or gone, or if neither end has an agent that can send frames. */
+  /** Not if it is cut, wrong or gone, or if neither end has an agent that can send frames. */
   public boolean canAsk(Link link) {
     return askerOf(link).isPresent();
   }
@@ -125,7 +125,7 @@ public final class LinkDrains {
 
   private boolean canAskAt(Port end) {
     return reachable.apply(end.switchId()).filter(line -> line.hello.getDrainsLinks()).isPresent()
-        && !findings.isSilent(end);
+        && !findings.leadsNowhere(end);
   }
 
   /** To be called until they have drained since that time, as a frame can get lost. */

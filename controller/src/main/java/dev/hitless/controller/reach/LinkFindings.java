@@ -188,10 +188,14 @@ public final class LinkFindings {
     return misplaced.contains(id);
   }
 
-  /** Its agent has heard nothing over that link for some seconds, so it is taken for cut. */
-  boolean isSilent(Port end) {
+  /**
+   * Its agent takes that link for cut, or has closed it. One that is closed is never called silent,
+   * even if its cable is pulled out.
+   */
+  boolean leadsNowhere(Port end) {
     return findings.getOrDefault(end.switchId(), List.of()).stream()
-        .anyMatch(each -> each.getPort() == end.number() && each.getState() == State.SILENT);
+        .filter(each -> each.getPort() == end.number())
+        .anyMatch(each -> each.getState() == State.SILENT || each.getState() == State.WRONG);
   }
 
   /** It came blank a moment ago, and may yet turn out to be misplaced. */

@@ -109,13 +109,27 @@ class HeldUpPacketTest {
     bench.run(9_000);
     assertThat(acme(bench).live()).hasSize(2);
 
-    callSilent(bench, ROW.get(1), ON);
-    callSilent(bench, ROW.get(2), BACK);
+    call(bench, ROW.get(1), ON, LinkFinding.State.SILENT);
+    call(bench, ROW.get(2), BACK, LinkFinding.State.SILENT);
     bench.run(1_500);
     assertThat(acme(bench).live()).hasSize(1);
 
     commit(bench);
     bench.run(550);
+    assertThat(acme(bench).live()).hasSize(1);
+  }
+
+  /** Its agents go on calling it wrong, and never silent, until a right cable answers. */
+  @Test
+  void aWrongCableThatWasPulledOutIsNotWaitedFor() {
+    Bench bench = start(FormatLevel.SUPPORTED);
+    cut(bench);
+    commit(bench);
+
+    call(bench, ROW.get(1), ON, LinkFinding.State.WRONG);
+    call(bench, ROW.get(2), BACK, LinkFinding.State.WRONG);
+    bench.run(1_500);
+
     assertThat(acme(bench).live()).hasSize(1);
   }
 
@@ -170,9 +184,9 @@ class HeldUpPacketTest {
     bench.agent(ROW.get(2)).linkDelaysMs.remove(BACK);
   }
 
-  private static void callSilent(Bench bench, SwitchId id, int port) {
-    var silent = LinkFinding.newBuilder().setPort(port).setState(LinkFinding.State.SILENT);
-    var cabling = Cabling.newBuilder().setAnswered(true).addLinks(silent);
+  private static void call(Bench bench, SwitchId id, int port, LinkFinding.State state) {
+    var finding = LinkFinding.newBuilder().setPort(port).setState(state);
+    var cabling = Cabling.newBuilder().setAnswered(true).addLinks(finding);
     Report report = Report.newBuilder().setCabling(cabling).build();
     bench.tellAll(new Event.AgentSaid(bench.streamsOf(id).getLast(), report));
   }
