@@ -56,11 +56,17 @@ class Alarm:
     def stayed_wrong(self, switch, t):
         """Dumps have lacked flows for long enough, with no time between or after them in which a repair would have been confirmed."""
         period, since = (self.judge.run["leaves"] + len(model.SPINES)) / 8, t
-        for seen in sorted((d["t0"] for d in self.judge.whole if d["switch"] == switch and d["lacks"] and d["t0"] <= t), reverse=True):
-            if self.calm(switch, seen, since) > period + CONFIRMED:
+        dumps = [d for d in self.judge.whole if d["switch"] == switch and d["t0"] <= t]
+        for seen in sorted((d["t0"] for d in dumps if d["lacks"]), reverse=True):
+            if self.calm(switch, seen, since) > period + CONFIRMED or self.heard_right(switch, dumps, seen, since) > SILENT:
                 break
             since = seen
         return since < t and self.awake(since - period, t) >= (SILENT if self.was_silent(switch, t) else WRONG)
+
+    def heard_right(self, switch, dumps, t0, t1):
+        """The seconds in which dumps found it right and that controller could hear it, however slowly and whatever ailed the others."""
+        right = [d["t0"] for d in dumps if t0 < d["t0"] < t1]
+        return sum(not self.silences(switch, t, t) and not self.judge.during("controller", t, t, [self.at]) for t in tenths(min(right), max(right))) / 10 if right else 0
 
     def may_hold_failed_commit(self, tenant, switch, t):
         for (owner, id), refusal in self.judge.refused.items():

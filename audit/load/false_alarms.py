@@ -78,6 +78,9 @@ FALSE = {
     "wrong, but only slow": wrong(silent=(), more=[span("mute", SPINE, 100, 120, "slowControl")]),
     "wrong, but the controller was paused for 3 s of the 7": wrong(more=[span("asleep", "c1", 102, 105)]),
     "wrong, but it answers and 58 s have passed": wrong(raised=156, silent=(), lacking=(99, 200)),
+    "wrong, but right for 30 s while it was slow": wrong(lacking=(69, 71), more=[span("mute", SPINE, 70, 100, "slowControl")]),
+    "wrong, but right for a minute while two other controllers had faults":
+        wrong(raised=165, silent=(), lacking=(99, 101), more=[span("controller", name, 100, 170) for name in ("c2", "c3")]),
     "wrong, but the clock was stepped and the alarm came at once": wrong(raised=3702, more=[STEPPED]),
     "failed, but the commit is another tenant's": failed(tenant="warm"),
     "failed, but the commit changes another switch": failed(changed="leaf-1"),

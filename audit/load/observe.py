@@ -4,6 +4,7 @@ import json
 import os
 import re
 import select
+import signal
 import socket
 import struct
 import subprocess
@@ -119,6 +120,7 @@ def dump(switch, known):
 
 
 def dumps(lab, file, stop):
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)  # If it died while waiting, the parent's stop.set() would never return.
     lock, known, parent = threading.Lock(), {}, os.getppid()
 
     def watch(switch):
