@@ -17,3 +17,5 @@ The automatic rollback still waits behind the `replace`, and had not come 3 s af
 Such a commit then means what it did after those 5 s: a `replace` is the whole next policy, other changes apply to the old policy, and one that names its `baseVersion` is refused.
 `aRollbackDoesNotWaitBehindAReplacementThatIsBlocked` and `aBlockedCommitThatNamesTheUnconfirmedVersionIsRefusedOnceThatIsRolledBack` fail without that.
 The cost: a commit that was sent in time, and is unblocked within 5 s after the window, no longer confirms.
+
+**A second reader** of that fix ended a window of 2 s beside a blocked `replace`, a blocked change and one with a `baseVersion`, on real processes. Each was rolled back after 2.1 s, and the blocked commits then did what is said above.

@@ -14,3 +14,5 @@
 **The cost.** The alarm of a failed commit is up to 5 s later, and both are later by any time in which the controller didn't listen. A refusal still names the switch at once.
 
 **What stays.** A switch that falls silent between a repair and its confirmation is named after 5 s. Its tenants' commits do stay `COMMITTED` then, and only its return or an eviction ends that.
+
+**A second reader** paused all controllers for 8 s during a refill, on real processes, and got no alarm. When that switch's agent was then killed, the alarm came after 5.2 s. The alarm of a failed commit was only read.

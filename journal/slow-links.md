@@ -32,3 +32,6 @@ The simulation carries the frames through its faults, but none of its links is s
 - **A link that passes nothing for 10 s** can't be told from a cut one. Nor is a mended one waited for until its next question, up to 2.4 s later.
 - **A link that lets the frame overtake packets**, as queues by DSCP may, or that joins two built-in switches of the release before, has only the plain period.
 - A restore's own collection asks no link.
+
+**A second reader** held a packet in a link for up to 8 s on real processes, while either agent, both, or the owner was killed, and lost none of seven. A wrong cable that was then pulled out cost each version a whole minute,
+since a closed link is never called silent. A closed link is now not asked, and `HeldUpPacketTest.aWrongCableThatWasPulledOutIsNotWaitedFor` fails without that. Just after a cut, a busy tenant's commits are also [spaced, as for a silent switch](../docs/runs.md#a-second-reading-of-drains-holds-and-alarms).

@@ -20,3 +20,6 @@ A commit may be waiting in vain, as for a dead edge's version, and its owner can
 **The tests.** Four of `StarvedRoomTest`'s six cases fail without the fix. The other two guard the bounds, beside a dead edge.
 
 **The cost.** Beside a starved commit, others on that switch are up to 2 s late. Tenants whose commits have under 2 s each can't wait out a collection, and can still keep the room.
+
+**A second reader** put 1,770 rules into a table of 2,000 beside three busy tenants, on real processes. All three tries took under 2 s, and no other commit was refused or took over a second.
+By the code, a commit that is held for another tenant doesn't confirm meanwhile, so one that is sent in the last 2 s of a window can come after the rollback. An empty one is never held.
