@@ -128,6 +128,7 @@ a commit of this repository. Read the first two entries first.
 - [Wrong cables, swapped agents and blank clones went unnoticed (K4, K5, K17)](proving-links.md)
 - [A restarted agent closed a link that the fabric had moved](question-before-the-survey.md)
 - [Link reports froze the controllers, and a true switch was taken for a clone](link-reports-and-false-clones.md)
+- [A neighbour's old answer placed a switch on a wrong cable](placed-by-an-old-answer.md)
 - [A revoked certificate was let in at every start (A1)](revoked-certificate-at-a-start.md)
 - [An empty disk answered a revoked certificate's roll call (A1)](roll-call-on-an-empty-disk.md)
 - [One switch's key froze every controller, or filled its heap (A3, A6)](one-agent-froze-the-controllers.md)

@@ -40,3 +40,6 @@ It doesn't come if more switches have already joined this ledger than show the o
 
 Liars who are 1% of the fabric hold it if a controller has heard no more honest agents since its start. It then hears exactly what it would on another cluster's disks with few agents up, which must bring a hold.
 Three switches that have been evicted since before level 5 are believed unsealed, since their true marks have no seal. `FalseMarkTest` shows the first as a known bug, and the second as it must be.
+
+**A second reader** of the second fix started three controllers on empty disks, and on a backup from before the raise. Both were held, and one true witness of old disks was quarantined alone, with its seal accepted.
+No lie was tried on real processes. Reading found no true loss that escapes a hold, but for the one under Cost.

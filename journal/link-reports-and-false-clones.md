@@ -23,3 +23,6 @@ No neighbour has an answer from a clone's instance, so one accuser still stops t
 `WrongLinkTest.oneAgentCannotPutANeighbourOutOfReachThatCannotAsk` fails without it. It costs 15 bytes for each link in an agent's report, and a report from each neighbour when a switch comes blank.
 
 **A second reader** repeated the flood and the lost identity entry on real processes. No other tenant's commit failed, and the older spine took a commit after 5 s. Reading found no break in either mend.
+
+**A second reader** of the second fix found that it [also placed a switch that had found itself elsewhere](placed-by-an-old-answer.md), and mended that.
+The README had dropped the switch whose only witness is the thief, and names it again.

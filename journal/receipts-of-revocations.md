@@ -20,3 +20,6 @@ Agents show their receipts before each hello. A ledger that lacks the mark revok
 - Until a witness is heard, the disks and all that is heard are as if nothing had been revoked. To refuse every token and agent until then would leave nobody to ask, and stop a cluster whose agents are down. `LostRevocationTest` and `AgentsHearOfRevocationsTest` show it.
 - At level 4 agents keep nothing, since the release before must be able to take their place.
 - Of more than 256 lost revocations the older ones depend on the hold, as before. So does one whose only witness is a thief.
+
+**A second reader** revoked with no agent up, and with one: its receipts alone revoked a token and a certificate again on old disks. Receipts did so after a restore from before the raise too, and left a reinstated certificate alone.
+With 303 agents in one process on four cores, 100 revocations took 0.6 s each and delayed no failover. A token's revocation that got the 503 is `not found` when repeated under a new request id, and then never has a receipt.

@@ -26,3 +26,6 @@ After 15 s without a majority, the last controller's orders wait until there is 
 - An agent that is cut off from the true controllers obeys the thief for 15 s from when one last vouched. A true controller that is itself cut off from the ledger vouches by its old list.
 - An agent with an empty disk and a blank switch hears from the thief what it would from a lone controller of the release before, which it must obey. `StolenControllerTest` shows that. With an empty disk alone, the thief can still admit it.
 - A cluster of two has no check, or it could not shrink to one. Two stolen controllers vouch for each other.
+
+**A second reader** ran a thief against an agent that had been down, and one that had lost its disk: it wrote nothing, though it could once the agent had only its address. An agent that heard one controller was served through failovers, the upgrade from `9aeba45` and a shrink to one.
+But after that shrink, an agent that loses its disk and still has three addresses obeys nobody, and its switch is unreachable until its flags are changed. The documents now say so.

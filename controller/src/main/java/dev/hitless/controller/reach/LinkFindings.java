@@ -116,6 +116,7 @@ public final class LinkFindings {
     doubtedPorts.clear();
     misplaced.clear();
     var placed = new HashSet<>(answered);
+    var accused = new HashSet<SwitchId>();
     for (Fault fault : faults()) {
       SwitchId id = fault.own().switchId();
       if (fault.finding().getState() == State.SILENT) {
@@ -125,13 +126,18 @@ public final class LinkFindings {
         doubtedPorts.computeIfAbsent(end.switchId(), _ -> new HashSet<>()).add(end.number());
       }
       boolean wrong = fault.finding().getState() == State.WRONG;
-      misplaced.add(wrong ? id : fault.expected().switchId());
+      if (wrong) {
+        misplaced.add(id);
+      } else {
+        accused.add(fault.expected().switchId());
+      }
       if (wrong && isNeighbour(fabric.require(id), fault.finding().getFarEnd())) {
         placed.add(id);
       }
     }
+    accused.removeIf(this::isProvenByANeighbour);
+    misplaced.addAll(accused);
     misplaced.removeAll(placed);
-    misplaced.removeIf(this::isProvenByANeighbour);
     return !doubtedPorts.equals(portsBefore) || !misplaced.equals(misplacedBefore);
   }
 

@@ -225,6 +225,15 @@ class WrongLinkTest extends ThreeSwitches {
     assertRefused(deny(CORE));
   }
 
+  /** That answer may be from before the cable was moved, or from the original of a copy. */
+  @Test
+  void aSwitchThatFindsItselfElsewhereIsNotPlacedByANeighboursAnswer() {
+    say(CORE, answered().putProven(1, 1));
+    say(WEST, Cabling.newBuilder().addLinks(wrong(49, new Port(EAST, 49))));
+
+    assertRefused(deny(WEST));
+  }
+
   @Test
   void aBlankCloneConfirmsNothingWhileAllItsNeighboursAgentsAreDown() {
     bench.disconnect(CORE);
