@@ -14,3 +14,5 @@ The queue alone was not enough: the tester's script found the gap between two at
 **The test.** `TrueExitCodesTest`.
 
 **The cost.** Two more calls for `cancel --all`. No argument can hold U+FFFD.
+
+**A second reader** reran the tester's script. The id that begins with `@` was cancelled, the one that could not be decoded gave exit code 2, and `--all` beside a due rollback gave 3.

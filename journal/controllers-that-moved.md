@@ -11,3 +11,5 @@
 **The test.** `HostTest.aNewAgentWithTheSameFlagsFindsControllersThatHaveMoved`.
 
 **The cost.** One small file for each switch, which the release before ignores. That release writes none, so bring the flags up to date before upgrading from it.
+
+**A second reader** reran the tester's script. After all three controllers were replaced, new agents with the old flags took over, and a commit was `IN_FORCE`. A damaged file was not tried.

@@ -11,3 +11,5 @@
 **The test.** `WatchTest.aCursorFromBeforeASwitchShowedLostCommitsHasMissedSome`.
 
 **The cost.** An edit that was based on the revision before such a quarantine must be read again.
+
+**A second reader** reran the tester's script. The edit after the release made revision 10,002, and the stale `PUT` got a 409. By the code, a second start from the same old disks would skip to the same revisions again, which was not tried.

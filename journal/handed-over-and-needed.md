@@ -11,3 +11,5 @@
 **The test.** `HandoverTest.aHandoverEndsWhenTheLastWillingOwnerDies`.
 
 **The cost.** Commits wait those 5 s, and the handover has to be asked for again.
+
+**A second reader** reran the tester's script. With c1 and c2 handed over and c3 killed, a commit succeeded within its 10 s, and the two had 30 shards each.

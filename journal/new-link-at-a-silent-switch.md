@@ -12,3 +12,5 @@
 **The test.** `RewiredSwitchTest.whileItIsSilentOnlyItsNewLinkIsWaitedFor`.
 
 **The cost.** A field in the ledger's state, so it begins at format level 5.
+
+**A second reader** found [two ways to a closed port](closed-port-at-a-silent-switch.md) that were not waited for. One was older, and this fix had let the other in.

@@ -12,3 +12,5 @@
 **The test.** `TrueExitCodesTest`.
 
 **The cost.** A new exit code. `hitless watch | head` ends with it too.
+
+**A second reader** saw `watch | head -1` end with exit code 7 on a real cluster. A full disk was not tried again.

@@ -7,3 +7,5 @@
 **The cause.** It looked up the latest version's request id, for one row.
 
 **The fix.** The row is left out. **The test** is `TrueExitCodesTest.aTenantIsShownThoughItsLastRequestIdIsForgotten`. It cost nothing.
+
+**A second reader** reran the tester's script. Once the id had expired, `status` showed the tenant without that row, and exited with 0.

@@ -12,3 +12,5 @@ then got a 400, and once eight more commits were made it gave the last three, wi
 **The test.** `WatchTest`.
 
 **The cost.** It begins at format level 5. An agent that makes up a mark can give each watcher a needless `missedSome`. While no switch has shown the loss, nothing does: that is K2.
+
+**A second reader** started a real cluster from old disks. A cursor from before that got `missedSome` as soon as the loss was noticed. Nothing else was tried.

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -213,9 +214,12 @@ final class Admission {
     needed.removeIf(around.switches()::isUp);
     for (SwitchId unready : around.ledger().unready()) {
       Edit edit = difference.edits().get(unready);
+      IntPredicate mayBeClosed = port -> around.ledger().isUnready(unready, port);
+      // A packet that comes in by an open port is lost too, if it is to leave by a closed one.
+      boolean sendsOn = result.sliceOn(unready).sendsTo(mayBeClosed);
       boolean sentTo =
           fabric.require(unready).links().entrySet().stream()
-              .filter(link -> around.ledger().isUnready(unready, link.getKey()))
+              .filter(link -> sendsOn || mayBeClosed.test(link.getKey()))
               .map(link -> link.getValue().peer())
               .anyMatch(
                   peer -> {

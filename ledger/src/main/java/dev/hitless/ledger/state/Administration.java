@@ -6,6 +6,7 @@ import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
@@ -336,6 +337,9 @@ final class Administration {
       Set<SwitchId> removed = change.removed();
       if (level >= FormatLevel.SECOND_RELEASE) {
         cutOffs.addClosing(change.unlinked());
+        for (Port closed : change.takenFrom(distrusted)) {
+          unready.addPorts(closed.switchId(), List.of(closed.number()), level);
+        }
       }
       if (!removed.isEmpty()) {
         List.copyOf(tenants.unfinished())

@@ -77,6 +77,21 @@ record FabricChange(
         .collect(Collectors.toMap(Fabric.Switch::id, this::linked));
   }
 
+  /** The ports that led to one of those switches, and now lead elsewhere. */
+  List<Port> takenFrom(Set<SwitchId> switches) {
+    return switches.stream()
+        .flatMap(id -> before.find(id).stream())
+        .flatMap(old -> old.links().values().stream())
+        .map(Fabric.LinkEnd::peer)
+        .filter(port -> peerIn(after, port).isPresent())
+        .filter(port -> !peerIn(after, port).equals(peerIn(before, port)))
+        .toList();
+  }
+
+  private static Optional<Port> peerIn(Fabric fabric, Port port) {
+    return fabric.find(port.switchId()).flatMap(on -> peerOf(on, port.number()));
+  }
+
   /**
    * @param mayCut whether a link may go although tenants send over it. Their packets are then
    *     dropped
