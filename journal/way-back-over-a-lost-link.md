@@ -14,3 +14,5 @@
 **The tests.** `RestoredLinksTest`'s `aCommitGetsNoWindowIfItsRollbackWouldNeedALinkThatIsGone` and `beforeARestoreARollbackLosesNothingButLinks` fail without it.
 
 **The cost.** A switch that only a rollback needs can't be removed until the restore is over. Its links can. A window that was open when its link was removed still ends in an alarm, and no rollback.
+
+**A second reader** read the change and its tests, and found no fault. A rule whose action is replaced counts as deleted, so it is examined too, and the ledger decides as before at format level 4. Nothing was run for it.
