@@ -216,6 +216,17 @@ class WrongLinkTest extends ThreeSwitches {
   }
 
   @Test
+  void theOnlyAgentThatHasHeardASwitchCannotPutItOutOfReach() {
+    say(CORE, Cabling.newBuilder());
+    say(WEST, answered().addLinks(otherInstance(49, 1)));
+
+    Answer answer = deny(CORE);
+
+    KnownBug.shows(
+        "K5", "not cabled", () -> assertThat(answer.getRefused().getMessage()).isEmpty());
+  }
+
+  @Test
   void aCloneThatCannotAskIsNotPlacedByWhatItsOriginalHasAnswered() {
     say(EAST, answered().putProven(49, 1));
     comeBlank(CORE);
