@@ -17,6 +17,9 @@ that was recorded before the quarantine.
 
 **Cost.** A switch with one link that the lost history had closed at the far end has all its links closed until it is reconciled.
 
+**What is left.** So has a switch with one link that a neighbour closed before the hold, and an idle leaf is enough for that. A tester lost 234 probes so, in 2 s (seed 5802).
+Not yet tried: to trust each link by itself, or to survey nobody for a few seconds after an unknown mark. `RestoredLinksTest` expects that case to fail.
+
 **Limit.** Another controller may have surveyed a neighbour in the moment before it learned of the hold. The restore then opens that link again.
 
 **A second reader** evicted an Open vSwitch that held a refused commit, went back to disks from before the eviction, brought its agent back and confirmed the restore, once. No probe met the refused rule, and none was lost

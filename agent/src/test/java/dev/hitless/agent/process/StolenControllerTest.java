@@ -174,6 +174,17 @@ class StolenControllerTest {
     assertThat(disk().voters().get()).isEqualTo(Voters.ONE_OR_TWO);
   }
 
+  /** A thief could say the same. */
+  @Test
+  void anAgentThatMissedTheShrinkingObeysTheOnlyController() throws Exception {
+    disk().voters().set(Voters.THREE_OR_MORE, Runnable::run);
+    startAgent();
+    next("c1").send(Orders.newBuilder().setVoters(1).addOrders(Order.getDefaultInstance()).build());
+    Event.Received obeyed = received.poll(3, TimeUnit.SECONDS);
+
+    KnownBug.shows("K12", "its order", () -> assertThat(obeyed).as("its order").isNotNull());
+  }
+
   /** It has nothing by which to tell the thief from a controller of the release before. */
   @Test
   void anAgentWithAnEmptyDiskAndABlankSwitchTakesNoOrderFromIt() throws Exception {

@@ -2,6 +2,7 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -71,6 +72,26 @@ class RestoredLinksTest extends ThreeSwitches {
     confirm();
 
     assertThat(bench.ledger().distrusts(CORE)).isTrue();
+  }
+
+  @Test
+  void aRestoreClosesNoOtherLinkBesideOneThatTheQuarantineHasClosed() {
+    connect(WEST);
+    returnAhead(CORE);
+    returnAhead(EAST);
+    assertThat(bench.agent(EAST).openLinks).containsExactly(49);
+
+    confirm();
+
+    KnownBug.shows(
+        "U9",
+        "east's open links",
+        () -> {
+          for (int ms = 0; ms < 3_000; ms++) {
+            assertThat(bench.agent(EAST).openLinks).as("east's open links").containsExactly(49);
+            bench.run(1);
+          }
+        });
   }
 
   @Test
