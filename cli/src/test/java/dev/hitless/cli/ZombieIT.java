@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,7 @@ class ZombieIT implements Routes {
 
   @Test
   void aControllerThatWakesHarmsNoSwitchAndNoRecordAndRejoins() throws IOException {
+    letTheZombieAloneSpeakTo(UNREACHED, agentOf(2), agentOf(8));
     long staleEpoch = lab.metric(zombie, "epoch");
     long staleRecords = lab.metric(zombie, "records_stale_total");
     long fenced = lab.metric(zombie, "orders_fenced_total");
@@ -148,6 +150,7 @@ class ZombieIT implements Routes {
     network.controllerWire(zombie.name()).mend();
     until("its record is void", () -> lab.metric(zombie, "records_stale_total") > staleRecords);
     List.of(UNREACHED, FORGETFUL).forEach(id -> wire(fromOthers, id).mend());
+    startLike(agentOf(2), agentOf(9));
     assertAllIsAsCommitted(staleEpoch);
   }
 
@@ -230,8 +233,24 @@ class ZombieIT implements Routes {
                 && !lab.witnessOf(agentOf(4)).isEmpty());
   }
 
+  /** An agent with several addresses stops obeying one that no other controller vouches for. */
+  private void letTheZombieAloneSpeakTo(String switchId, String process, String successor) {
+    Pid old = lab.site.supervisor().get(process);
+    List<String> all = detourFrom(switchId).orElseThrow();
+    startLike(process, successor, word -> word.replace(String.join(",", all), all.getFirst()));
+    until("the old agent exits", () -> !old.isAlive());
+    commit(becoming("settling", 31, List.of(switchId)));
+    commit(becoming("settling", 32, List.of()));
+    awaitRules(switchId, 21);
+    until("it is idle", () -> lab.metric(zombie, "switches_unreconciled") == 0);
+  }
+
   private void startLike(String process, String name) {
-    var command = lab.site.supervisor().commandOf(process).stream();
+    startLike(process, name, UnaryOperator.identity());
+  }
+
+  private void startLike(String process, String name, UnaryOperator<String> edit) {
+    var command = lab.site.supervisor().commandOf(process).stream().map(edit);
     lab.site.supervisor().start(name, command.map(word -> word.replace(process, name)).toList());
   }
 
