@@ -150,7 +150,6 @@ class ZombieIT implements Routes {
     network.controllerWire(zombie.name()).mend();
     until("its record is void", () -> lab.metric(zombie, "records_stale_total") > staleRecords);
     List.of(UNREACHED, FORGETFUL).forEach(id -> wire(fromOthers, id).mend());
-    startLike(agentOf(2), agentOf(9));
     assertAllIsAsCommitted(staleEpoch);
   }
 
