@@ -238,3 +238,4 @@ a commit of this repository. Read the first two entries first.
 - [`status` did not find a tenant that exists](status-of-a-forgotten-request.md)
 - [A revision of the fabric was used twice after lost records were given up](fabric-revision-used-twice.md)
 - [A commit was in force across a silent switch's closed port](closed-port-at-a-silent-switch.md)
+- [Four commands exited with 0 though they had not done what was meant](success-for-a-mistyped-name.md)

@@ -3,12 +3,21 @@ package dev.hitless.cli;
 import static dev.hitless.cli.Finished.inProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Problems;
 import dev.hitless.wire.api.CancelCommitRequest;
 import dev.hitless.wire.api.Cancellation;
 import dev.hitless.wire.api.Cancellations;
+import dev.hitless.wire.api.ClusterStatus;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.EditFabricRequest;
+import dev.hitless.wire.api.FabricDescription;
+import dev.hitless.wire.api.FabricRevision;
+import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.GetCommitRequest;
+import dev.hitless.wire.api.GetFabricRequest;
 import dev.hitless.wire.api.GetHistoryRequest;
 import dev.hitless.wire.api.GetTenantRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -17,6 +26,7 @@ import dev.hitless.wire.api.Pong;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.QueueRequest;
+import dev.hitless.wire.api.RaiseLevelRequest;
 import dev.hitless.wire.api.TenantHistory;
 import dev.hitless.wire.api.TenantPolicy;
 import dev.hitless.wire.api.VersionInfo;
@@ -26,11 +36,14 @@ import io.grpc.stub.StreamObserver;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A command exits with 0 only if it did what was asked. */
 class TrueExitCodesTest {
@@ -98,6 +111,49 @@ class TrueExitCodesTest {
         .contains("version 5", "version 4");
   }
 
+  @Test
+  void removingWhatTheFabricLacksIsAMistake() {
+    for (String item : List.of("s9", "s9:49", "s1:48")) {
+      assertThat(inProcess("fabric", "remove", item, "--controller", address).exitedWith(1))
+          .contains(item + " is not in the fabric");
+    }
+    inProcess("fabric", "remove", "s2:1", "s1", "--controller", address).succeeded();
+  }
+
+  @Test
+  void aRemovalMayBeRepeatedUnderItsRequestId() {
+    inProcess("fabric", "remove", "s9", "--request-id", "again", "--controller", address)
+        .succeeded();
+  }
+
+  @Test
+  void emptyingAMistypedTenantIsRefused() {
+    inProcess("rollback", "shpo", "--to", "0", "--controller", address).exitedWith(3);
+    inProcess("rollback", "shop", "--to", "0", "--controller", address).succeeded();
+  }
+
+  @Test
+  void aLevelThatWasNotRaisedIsARefusal() {
+    assertThat(inProcess("cluster", "raise-level", "--controller", address).exitedWith(3))
+        .contains("Upgrade every controller");
+  }
+
+  @Test
+  void anUnfitControllerIsWaitedForThoughItStillHasShards() {
+    assertThat(
+            inProcess("cluster", "wait", "--timeout", "1ms", "--controller", address).exitedWith(4))
+        .contains("still waiting for c1");
+  }
+
+  @Test
+  void aChangeMayHaveTheWordEndpointsAsAValue(@TempDir Path scratch) throws IOException {
+    Path file =
+        Files.writeString(
+            scratch.resolve("change.json"), "{\"tenant\": \"shop\", \"comment\": \"endpoints\"}");
+
+    inProcess("apply", "-f", file.toString(), "--controller", address).succeeded();
+  }
+
   private ProcessBuilder queue() {
     String java = ProcessHandle.current().info().command().orElseThrow();
     var command =
@@ -134,6 +190,10 @@ class TrueExitCodesTest {
 
     @Override
     public void getTenant(GetTenantRequest request, StreamObserver<TenantPolicy> answer) {
+      if (request.getTenant().equals("shpo")) {
+        notFound(answer);
+        return;
+      }
       var policy = TenantPolicy.newBuilder().setTenant(request.getTenant());
       if (request.getTenant().equals("mall")) {
         policy.getConfirmByBuilder().setSeconds(1);
@@ -149,6 +209,48 @@ class TrueExitCodesTest {
 
     @Override
     public void getCommit(GetCommitRequest request, StreamObserver<CommitStatus> answer) {
+      notFound(answer);
+    }
+
+    @Override
+    public void commit(CommitRequest request, StreamObserver<CommitStatus> answer) {
+      reply(answer, CommitStatus.newBuilder().setVersion(6).setState(CommitState.IN_FORCE).build());
+    }
+
+    @Override
+    public void getFabric(GetFabricRequest request, StreamObserver<FabricDescription> answer) {
+      var fabric = FabricDescription.newBuilder();
+      fabric.addSwitchesBuilder().setId("s1").setCapacity(100);
+      fabric.addSwitchesBuilder().setId("s2").setCapacity(100);
+      var link = fabric.addLinksBuilder();
+      link.getABuilder().setSwitch("s1").setPort(49);
+      link.getBBuilder().setSwitch("s2").setPort(1);
+      reply(answer, fabric.build());
+    }
+
+    @Override
+    public void editFabric(EditFabricRequest request, StreamObserver<FabricRevision> answer) {
+      reply(answer, FabricRevision.getDefaultInstance());
+    }
+
+    @Override
+    public void getCluster(GetClusterRequest request, StreamObserver<ClusterStatus> answer) {
+      var cluster = ClusterStatus.newBuilder();
+      cluster
+          .addControllersBuilder()
+          .setName("c1")
+          .setCaughtUp(true)
+          .setShardCount(20)
+          .setUnfit("has a slow disk");
+      reply(answer, cluster.build());
+    }
+
+    @Override
+    public void raiseLevel(RaiseLevelRequest request, StreamObserver<ClusterStatus> answer) {
+      reply(answer, ClusterStatus.newBuilder().setLevel(FormatLevel.FIRST_RELEASE).build());
+    }
+
+    private static void notFound(StreamObserver<?> answer) {
       answer.onError(
           Problems.toException(Problem.newBuilder().setReason(Problem.Reason.NOT_FOUND).build()));
     }

@@ -7,6 +7,7 @@ import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.Milliseconds;
 import dev.hitless.lab.Waiting;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.api.AddControllerRequest;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.ControllerStatus;
@@ -83,7 +84,8 @@ public final class ClusterCommand extends AdminCommand {
 
   private static List<String> notAtWork(ClusterStatus cluster) {
     return cluster.getControllersList().stream()
-        .filter(each -> !each.getCaughtUp() || each.getShardCount() == 0)
+        .filter(
+            each -> !each.getCaughtUp() || each.getShardCount() == 0 || !each.getUnfit().isEmpty())
         .map(ControllerStatus::getName)
         .toList();
   }
@@ -130,8 +132,16 @@ public final class ClusterCommand extends AdminCommand {
       name = "raise-level",
       description = "Take up the newest formats after an upgrade, which then can't be undone.")
   void raiseLevel() {
-    report(
-        session().call(OperatorGrpc.getRaiseLevelMethod(), RaiseLevelRequest.getDefaultInstance()));
+    ClusterStatus cluster =
+        session().call(OperatorGrpc.getRaiseLevelMethod(), RaiseLevelRequest.getDefaultInstance());
+    report(cluster);
+    // A controller of the release before sees nothing to raise, and calls that a success.
+    if (cluster.getLevel() < FormatLevel.SUPPORTED) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "refused: %s knows no format level above %d. Upgrade every controller and agent first"
+              .formatted(cluster.getAnsweredBy(), cluster.getLevel()));
+    }
   }
 
   @Command(

@@ -21,6 +21,7 @@ import picocli.CommandLine.Option;
 final class ChangeFile {
   private static final Pattern ESCAPED_LINE_BREAK = Pattern.compile("\\\\u00(0d|85)");
   private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");
+  private static final Pattern ENDPOINTS_KEY = Pattern.compile("endpoints\\s*:");
 
   @Option(
       names = {"-f", "--file"},
@@ -39,10 +40,12 @@ final class ChangeFile {
   /** A network can be written in braces too, but no change has endpoints. */
   private static boolean isChange(String text) {
     return text.stripLeading().startsWith("{")
-        && !QUOTED
-            .matcher(text)
-            .replaceAll(found -> found.group().equals("\"endpoints\"") ? "endpoints:" : "")
-            .contains("endpoints:");
+        && !ENDPOINTS_KEY
+            .matcher(
+                QUOTED
+                    .matcher(text)
+                    .replaceAll(found -> found.group().equals("\"endpoints\"") ? "endpoints" : ""))
+            .find();
   }
 
   /** Mistakes that show without the fabric are reported without a cluster. */

@@ -30,6 +30,10 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
   @Override
   public void run() {
     if (version != null) {
+      if (version == 0) {
+        // Emptying a mistyped tenant would succeed, by making it.
+        session().summary(tenant, null);
+      }
       Submission.commit(this, options, backTo(version), _ -> Optional.empty());
       return;
     }

@@ -131,7 +131,28 @@ public final class FabricCommand extends AdminCommand {
   void remove(@Parameters(arity = "1..*", paramLabel = ITEM) List<String> items) {
     var edit = EditFabricRequest.newBuilder();
     divide(items, edit::addRemoveSwitches, edit::addRemoveLinks);
+    // To the cluster, removing what isn't there is a repeat. Without a request id it is a mistake.
+    Fabric fabric = session().fabric();
+    for (String item : items) {
+      if (!isIn(fabric, item)) {
+        if (!hasRequestId()) {
+          throw CommandFailure.notSent(item + " is not in the fabric. See: hitless fabric get");
+        }
+        err().println("warning: " + item + " is not in the fabric, or is removed already");
+      }
+    }
     submit(edit);
+  }
+
+  private static boolean isIn(Fabric fabric, String item) {
+    if (!item.contains(":")) {
+      return fabric.find(new SwitchId(item)).isPresent();
+    }
+    PortSpec end = port(item);
+    return fabric
+        .find(new SwitchId(end.getSwitch()))
+        .filter(each -> each.links().containsKey(end.getPort()))
+        .isPresent();
   }
 
   @Command(description = "Change how many rules a switch may hold.")
