@@ -174,6 +174,7 @@ a commit of this repository. Read the first two entries first.
 - [A stall of the ledger cancelled all repairs (S1)](repairs-forgotten.md)
 - [A version was collected while a silent switch held its packets (U1, K10)](silence-taken-for-good-news.md)
 - [A version was collected while a link, or one short pause after another, held its packets (K10)](slow-links.md)
+- [A version was collected while short pauses held a packet on a path of over four links (K10)](long-paths.md)
 - [A silent switch stopped commits that didn't change it, and `evict` didn't help (K14, U4)](in-the-way-of-other-commits.md)
 - [A commit that one switch declined stopped its tenant's others](declined-commit-held-its-tenant.md)
 - [A restore closed links that were open (U9)](restore-closed-open-links.md)

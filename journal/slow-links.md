@@ -29,7 +29,7 @@ The simulation carries the frames through its faults, but none of its links is s
 
 ## What is left
 
-- **A path of over four links**, on which a packet is held up five times in a row, the first four too briefly to show. Each further hop takes one more asking of every link at every commit, and a packet's time to live allows 255. `KnownStalledSwitchBugsTest` shows it.
+- **A path of over four links**, on which a packet is held up five times in a row, the first four too briefly to show. Each further hop takes one more asking of every link at every commit, and a packet's time to live allows 255. That has [since been mended](long-paths.md) for all but large tenants.
 - **A link that passes nothing for 10 s** can't be told from a cut one. Nor is a mended one waited for until its next question, up to 2.4 s later.
 - **A link that lets the frame overtake packets**, as queues by DSCP may, or that joins two built-in switches of the release before, has only the plain period.
 - A restore's own collection asks no link.

@@ -23,6 +23,10 @@ final class Packing {
   private static final int TCP_OPENING = 256;
   private static final long HIGH_HALF = -1L << 32;
 
+  // Of a ternary's low word.
+  private static final long IN_PORT_MASK = 0xffffL << 48;
+  private static final long DSCP_MASK = 0xfc;
+
   private Packing() {}
 
   static void pack(Entry entry, long[] words, int at) {
@@ -99,12 +103,14 @@ final class Packing {
             (shape >>> 2 & 0x7f) - 1,
             laterFragmentOf(second, shape),
             opensConnection(shape));
+    return new Rule(priorityOf(first), match, unpackAction(third));
+  }
+
+  static Action unpackAction(long third) {
     int output = outputOf(third);
-    Action action =
-        output == 0
-            ? Action.DROP
-            : new Action.Output(output, (int) (third >>> 7) & 0xfff, (int) (third & 0x7f) - 1);
-    return new Rule(priorityOf(first), match, action);
+    return output == 0
+        ? Action.DROP
+        : new Action.Output(output, (int) (third >>> 7) & 0xfff, (int) (third & 0x7f) - 1);
   }
 
   /**
@@ -129,13 +135,31 @@ final class Packing {
             | orZero(dscp) << 2
             | orZero(laterFragment),
         prefixMask((shape >>> 18) / LENGTHS) << 32 | prefixMask((shape >>> 18) % LENGTHS),
-        caredIf(inPort, 0xffffL << 48)
+        caredIf(inPort, IN_PORT_MASK)
             | caredIf(shape & 2, 0xffffL << 32)
             | caredIf(shape & 1, 0xffffL << 16)
             | caredIf(ipProto + 1, 0xff00)
-            | caredIf(dscp + 1, 0xfc)
+            | caredIf(dscp + 1, DSCP_MASK)
             | caredIf(laterFragment + 1, 1),
         third & ((1L << ACTION_BITS) - 1));
+  }
+
+  /** Those packets as they arrive at that port, after that action. */
+  static Ternary forwarded(Ternary packets, Action.Output action, Port arrival) {
+    long written = IN_PORT_MASK | caredIf(action.setDscp() + 1, DSCP_MASK);
+    return new Ternary(
+        packets.index(),
+        packets.high(),
+        (packets.low() & ~written) | (long) arrival.number() << 48 | orZero(action.setDscp()) << 2,
+        packets.highMask(),
+        packets.lowMask() | written,
+        packets.action());
+  }
+
+  static int dscpOf(Ternary packets) {
+    return (packets.lowMask() & DSCP_MASK) == 0
+        ? Match.ANY
+        : (int) (packets.low() & DSCP_MASK) >>> 2;
   }
 
   /**

@@ -40,6 +40,26 @@ record Ternary(int index, long high, long low, long highMask, long lowMask, long
 
   /** Whether some packet matches both, and they would treat it differently. */
   boolean clashesWith(Ternary other) {
-    return (highDisagreement(other) | lowDisagreement(other)) == 0 && action != other.action;
+    return overlaps(other) && action != other.action;
+  }
+
+  boolean overlaps(Ternary other) {
+    return (highDisagreement(other) | lowDisagreement(other)) == 0;
+  }
+
+  /** Whether all packets that match the other match this one. */
+  boolean covers(Ternary other) {
+    return overlaps(other) && (highMask & ~other.highMask) == 0 && (lowMask & ~other.lowMask) == 0;
+  }
+
+  /** The packets that match both, which must overlap. */
+  Ternary and(Ternary other) {
+    return new Ternary(
+        index,
+        (high & highMask) | (other.high & other.highMask),
+        (low & lowMask) | (other.low & other.lowMask),
+        highMask | other.highMask,
+        lowMask | other.lowMask,
+        action);
   }
 }

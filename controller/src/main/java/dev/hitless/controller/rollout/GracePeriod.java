@@ -6,6 +6,7 @@ import dev.hitless.controller.reach.LinkDrains;
 import dev.hitless.controller.reach.Surroundings;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LongestPath;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Echo;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * packets and its answers alike, so silence is no good news. A round first drives the packets on,
  * hop by hop: each link of the version must drain, and each switch that no such link vouches for
  * must answer, before all are asked again. So no hold-up is missed for being short. Then every
- * switch must answer an order. Paths can be longer than that, and whatever was late has only now
- * passed its packets on, so another round follows.
+ * switch must answer an order. Whatever was late has only now passed its packets on, so another
+ * round follows, in case a path is longer than was found.
  */
 final class GracePeriod {
   /** A pause of 10 s, and time for the packets to finish their way. */
@@ -35,8 +36,11 @@ final class GracePeriod {
   /** However late its answers are, each round takes the packets one hop further. */
   private static final int MAX_ROUNDS = 8;
 
-  /** Of the first round: the links from a leaf over the core of three tiers to another leaf. */
-  private static final int HOPS = 4;
+  /**
+   * The first round has a hop for each link of the longest path. In case that is not found, it has
+   * at least those from a leaf over the core of three tiers to another leaf.
+   */
+  private static final int MIN_HOPS = 4;
 
   private static final long MIN_POLL_MS = 10;
   private static final long MAX_POLL_MS = 250;
@@ -57,6 +61,7 @@ final class GracePeriod {
   private final Set<LinkDrains.Link> undrained = new LinkedHashSet<>();
   private @Nullable List<LinkDrains.Link> links;
   private int hopsLeft;
+  private int firstHops;
   private boolean doubtsLinkEnds;
   private int rounds;
   private long roundBeganMs;
@@ -110,8 +115,7 @@ final class GracePeriod {
     if (step == Step.START) {
       step = Step.BETWEEN_HOPS;
       sinceMs = roundBeganMs + lengthMs / (rounds == 0 ? 16 : 8);
-      hopsLeft = rounds == 0 ? HOPS : 1;
-      hopsLeft = version.switches().size() > 1 && rounds < MAX_ROUNDS ? hopsLeft : 0;
+      hopsLeft = hopsOfRound();
     }
     if (step == Step.BETWEEN_HOPS
         && hopsLeft > 0
@@ -140,7 +144,18 @@ final class GracePeriod {
     return step == Step.ASKING_ALL;
   }
 
+  private int hopsOfRound() {
+    if (version.switches().size() <= 1 || rounds == MAX_ROUNDS) {
+      return 0;
+    }
+    return rounds > 0 ? 1 : Math.max(MIN_HOPS, LongestPath.of(version, around.ledger().fabric()));
+  }
+
   private void beginHop() {
+    // A long path must not keep a commit from its room or row any more than a slow one.
+    if (rounds == 0 && ++firstHops > MIN_HOPS && around.nowMs() - beganMs >= lengthMs) {
+      stretch();
+    }
     step = Step.HOP;
     doubtsLinkEnds = false;
     awaitAll();

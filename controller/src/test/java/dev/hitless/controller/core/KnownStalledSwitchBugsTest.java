@@ -3,12 +3,13 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.knownbug.KnownBug;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Policy;
-import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.peer.Stage;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,20 +57,23 @@ class KnownStalledSwitchBugsTest extends ThreeSwitches {
     assertStillLive(held);
   }
 
-  /** The packets go to and fro, over six links, and no pause but the last makes an answer late. */
+  /** The search for the longest path gives up at the first switch. */
   @Test
-  void fiveShortPausesOnOnePathAndThenALongOneLoseNoPacket() {
-    Version held = acme().version();
-    commit(rulesOnEast(100, 101), Stage.IN_FORCE);
-    for (SwitchId id : List.of(CORE, EAST, CORE, WEST, CORE)) {
-      bench.pause(id, 240);
-      bench.run(238);
+  void shortPausesOnALongPathOfALargeTenantAndThenALongOneLoseNoPacket() {
+    var row = new Row(FormatLevel.SUPPORTED, 12);
+    var many = new Change.Builder();
+    for (int address = 1; address < Row.ROOM - 100; address++) {
+      many.put(row.switches.getFirst(), new Rule(1, Row.to(address), Action.DROP));
     }
+    assertThat(row.bench.await(row.submit(many, Stage.COLLECTED, 5_000)).hasCommitted()).isTrue();
 
-    bench.pause(EAST, PAUSE_MS);
-    bench.run(PAUSE_MS - 100);
+    row.commit();
+    row.pauseInTurn(40);
 
-    assertStillLive(held);
+    KnownBug.shows(
+        "K10",
+        "live versions",
+        () -> assertThat(row.liveVersions()).as("live versions").isEqualTo(2));
   }
 
   private void assertStillLive(Version held) {
