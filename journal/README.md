@@ -160,6 +160,7 @@ a commit of this repository. Read the first two entries first.
 - [A rebooted switch waited for ever for a proof that it had given](proof-lost-behind-a-hello.md)
 - [A confirmation waited behind a blocked replacement](confirmation-behind-a-replacement.md)
 - [A busy tenant kept a commit out of a table in which it fitted (T5)](starved-of-room.md)
+- [A commit was held for another's room until the version that it confirmed was rolled back](held-past-its-window.md)
 - [A link's answer crashed the built-in switch](answer-crashed-the-switch.md)
 - [A reply could open a TCP connection (K8)](replies-opened-connections.md)
 - [`apply` took the format level from a controller that was starting](level-from-a-ping.md)

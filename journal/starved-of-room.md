@@ -22,4 +22,14 @@ A commit may be waiting in vain, as for a dead edge's version, and its owner can
 **The cost.** Beside a starved commit, others on that switch are up to 2 s late. Tenants whose commits have under 2 s each can't wait out a collection, and can still keep the room.
 
 **A second reader** put 1,770 rules into a table of 2,000 beside three busy tenants, on real processes. All three tries took under 2 s, and no other commit was refused or took over a second.
-By the code, a commit that is held for another tenant doesn't confirm meanwhile, so one that is sent in the last 2 s of a window can come after the rollback. An empty one is never held.
+That reader also saw that a hold could make a commit miss the window that it confirms, which has [since been mended](held-past-its-window.md).
+
+## What is left
+
+A hold lasts for half of a commit's time at most, and the busy tenant's old versions need a grace period to go. In a core, a tenant that committed five times a second kept 89 rules out for 20 s with a `timeoutMs` of 400 or 600, and let them in with 800 or more.
+
+**Tried:** holding commits until 20 ms before their deadline. That let the 89 rules in at 400 too. It did not beside a tenant with 300 ms that commits 20 times a second, which `KnownStarvedRoomBugTest` shows.
+And it leaves a commit no time for a real disk or switch, so commits that fit would time out for another tenant's sake. It was left out.
+
+**No fix is possible** for commits whose time is shorter than the grace period. If they come without pause and each is to succeed, a version was stamped within the last period at every moment, and its packets need its room.
+So either one of them is refused, or packets lose their version, or the large commit is refused. We chose the last, as the table is then really too full for it.

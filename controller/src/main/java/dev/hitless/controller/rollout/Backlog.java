@@ -78,13 +78,14 @@ final class Backlog {
       FairQueue.Place place,
       Budgets budgets,
       RoomHolds holds,
+      ConfirmTimer confirmTimer,
       Runnable onNews) {
     this.place = place;
     this.budgets = budgets;
     this.around = around;
     this.timer = timer;
     this.onNews = onNews;
-    this.planner = new WavePlanner(around, timer, delivery, this, holds, onNews);
+    this.planner = new WavePlanner(around, timer, delivery, this, holds, confirmTimer, onNews);
   }
 
   int size() {

@@ -44,7 +44,7 @@ final class ConfirmTimer {
 
   /** The next attempt at a rollback, if one is due. */
   Optional<Call> takeRollback(Tenant tenant) {
-    Rollback rollback = tenant.rollback().filter(each -> isOver(each.window())).orElse(null);
+    Rollback rollback = tenant.rollback().filter(each -> endsWithin(each.window(), 0)).orElse(null);
     if (rollback == null) {
       return Optional.empty();
     }
@@ -55,6 +55,11 @@ final class ConfirmTimer {
     nextRollbackMs = around.nowMs() + ROLLBACK_TIMEOUT_MS;
     around.out().count(Counters.Name.AUTOMATIC_ROLLBACKS);
     return Optional.of(callFor(rollback, tenant));
+  }
+
+  /** Whether it has a window that is over, or will be in that time. */
+  boolean endsWithin(Tenant tenant, long ms) {
+    return tenant.rollback().filter(each -> endsWithin(each.window(), ms)).isPresent();
   }
 
   /** Whether its open wave is an attempt at its rollback, and nothing else. */
@@ -81,16 +86,17 @@ final class ConfirmTimer {
    * age needs no wall clock, and is coarse. Only the agreed time of level 4 can be early, by as
    * long as the commit record was on its way.
    */
-  private boolean isOver(ConfirmWindow window) {
-    return timer.reached(versionSeenMs + window.getLengthMs())
+  private boolean endsWithin(ConfirmWindow window, long ms) {
+    return timer.reached(versionSeenMs + window.getLengthMs() - ms)
         || (!sawCommit
             && timer.reached(
                 around
-                    .replica()
-                    .clocks()
-                    .toStopwatchMs(window.getAgreedEndMs())
-                    .orElse(around.nowMs() + AGREEMENT_POLL_MS)))
-        || around.ledger().ageMs() >= window.getEndAgeMs();
+                        .replica()
+                        .clocks()
+                        .toStopwatchMs(window.getAgreedEndMs())
+                        .orElse(around.nowMs() + AGREEMENT_POLL_MS)
+                    - ms))
+        || around.ledger().ageMs() + ms >= window.getEndAgeMs();
   }
 
   private static Call callFor(Rollback rollback, Tenant tenant) {

@@ -99,11 +99,11 @@ final class Rollout {
     delivery = new Delivery(around, timer, tenant, onNews);
     collector = new Collector(around, timer, delivery, needs);
     place = queue.newPlace(tenant.id());
-    backlog = new Backlog(around, timer, delivery, place, budgets, holds, onNews);
+    confirmTimer = new ConfirmTimer(around, timer);
+    backlog = new Backlog(around, timer, delivery, place, budgets, holds, confirmTimer, onNews);
     claims = new Claims(around, timer, delivery, tenant);
     waiters = new Waiters(around, timer, delivery, claims, budgets, onNews);
     cancellations = new Cancellations(around, backlog, waiters);
-    confirmTimer = new ConfirmTimer(around, timer);
     phaseBeganMs = around.nowMs();
     findNeeded();
     around.out().count(Counters.Name.WAVES_INHERITED, tenant.open().isPresent() ? 1 : 0);

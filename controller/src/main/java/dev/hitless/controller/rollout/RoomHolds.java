@@ -24,6 +24,9 @@ final class RoomHolds {
 
   private static final long MIN_LENGTH_MS = 2_000;
 
+  /** A commit that confirms a window must have begun before the rollback does. */
+  static final long WINDOW_MARGIN_MS = 2_000;
+
   /** In the long run a switch is held for one part of the time in so many. */
   private static final int PARTS = 5;
 

@@ -38,6 +38,7 @@ final class WavePlanner {
   private final LivenessCheck liveness;
   private final RoomAppeal appeal;
   private final RoomHolds holds;
+  private final ConfirmTimer confirmTimer;
 
   WavePlanner(
       Surroundings around,
@@ -45,12 +46,14 @@ final class WavePlanner {
       Delivery delivery,
       Backlog backlog,
       RoomHolds holds,
+      ConfirmTimer confirmTimer,
       Runnable onNews) {
     this.around = around;
     this.timer = timer;
     this.delivery = delivery;
     this.backlog = backlog;
     this.holds = holds;
+    this.confirmTimer = confirmTimer;
     admission = new Admission(around);
     liveness = new LivenessCheck(around, timer, onNews);
     appeal = new RoomAppeal(around);
@@ -160,7 +163,11 @@ final class WavePlanner {
             .setback
             .filter(setback -> !timer.reached(setback.untilMs()))
             .map(Request.Setback::why)
-            .or(() -> holds.whyHeld(request, edits.difference(), timer))
+            .or(
+                () ->
+                    holds
+                        .whyHeld(request, edits.difference(), timer)
+                        .filter(_ -> !confirmTimer.endsWithin(tenant, RoomHolds.WINDOW_MARGIN_MS)))
         : Optional.of(delivery.whyUnprepared(declining));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.event.CallId;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StarvedRoomTest extends ThreeSwitches {
   private final List<CallId> busy = new ArrayList<>();
   private int round;
+  private int busyWindowMs;
 
   /** Core has room for 100, and acme needs 11, or 21 while it changes them. */
   @ParameterizedTest
@@ -87,6 +89,42 @@ class StarvedRoomTest extends ThreeSwitches {
     assertThat(heldMs).isLessThan(14_000);
   }
 
+  /** Bolt waits in vain for the 60 rules that east pins, so core is held when the window ends. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 500, 1_000})
+  void aHoldDoesNotMakeACommitMissTheWindowThatItConfirms(int leftMs) {
+    commit(rules(CORE, 101, 160), Stage.COLLECTED);
+    bench.disconnect(EAST);
+    var emptying = new Change.Builder();
+    IntStream.rangeClosed(101, 160).forEach(n -> emptying.delete(CORE, rule(n)));
+    commit(emptying, Stage.COMMITTED);
+    assertCommitted(submitAs("cog", rules(CORE, 1, 1), 5_000));
+    assertCommitted(
+        submit(
+            call(rules(CORE, 2, 2), Stage.COMMITTED).setTenant("cog").setConfirmWithinMs(5_000)));
+    bench.run(3_500 - leftMs);
+    submitAs("bolt", rules(CORE, 1, 60), 60_000);
+    bench.run(1_500);
+
+    assertCommitted(submitAs("cog", rules(CORE, 3, 3), 10_000));
+    bench.run(5_000);
+
+    assertThat(bench.rollbacks).isEmpty();
+    assertThat(bench.ledger().tenantOrUnborn(new TenantId("cog")).committed().sliceOn(CORE))
+        .containsExactly(rule(1), rule(2), rule(3));
+  }
+
+  @Test
+  void aTenantWhoseCommitsAllHaveLongWindowsIsHeldLikeAnyOther() {
+    busyWindowMs = 10_000;
+    changeTenRulesFor(2_000);
+
+    CallId patient = submitAs("bolt", rules(CORE, 1, 69), 3_000);
+    changeTenRulesFor(3_000);
+
+    assertCommitted(patient);
+  }
+
   private void assertCommitted(CallId call) {
     Answer answer = bench.await(call);
     assertThat(answer.hasCommitted()).as("%s", answer).isTrue();
@@ -109,7 +147,7 @@ class StarvedRoomTest extends ThreeSwitches {
       for (int n = 10 * round; n < 10 * round + 10; n++) {
         change.delete(CORE, rule(n)).put(CORE, rule(n + 10));
       }
-      busy.add(submit(call(change, Stage.COMMITTED)));
+      busy.add(submit(call(change, Stage.COMMITTED).setConfirmWithinMs(busyWindowMs)));
     }
   }
 }
