@@ -7,7 +7,7 @@
 **Cause.** The first one or two switches with unknown marks are quarantined and distrusted, and the next holds the cluster. Their neighbours were quarantined too, so no link was closed until the restore surveyed them.
 
 **Fix.** `Acceptance` has the record trust such a switch again if its links are in fact still open: each neighbour's hello says so, and this controller has not surveyed that neighbour since. Trusting it then
-lets no packet get where it couldn't already. If a neighbour has closed its link, the switch stays distrusted until it is reconciled, as before. The same hellos now also keep a link closed that the
+lets no packet get where it couldn't already. If every neighbour has closed its link, the switch stays distrusted until it is reconciled, as before. The same hellos now also keep a link closed that the
 lost history had closed, as [an eviction](in-the-way-of-other-commits.md) does. The first begins with format level 5.
 
 **What was turned down.** To trust it again if nothing was committed since its quarantine. That would open links that are closed, and a neighbour may have been written meanwhile for a commit or an abort
@@ -17,10 +17,21 @@ that was recorded before the quarantine.
 
 **Cost.** A switch with one link that the lost history had closed at the far end has all its links closed until it is reconciled.
 
-**What is left.** So has a switch with one link that a neighbour closed before the hold, and an idle leaf is enough for that. A tester lost 234 probes so, in 2 s (seed 5802).
-Not yet tried: to trust each link by itself, or to survey nobody for a few seconds after an unknown mark. `RestoredLinksTest` expects that case to fail.
-
 **Limit.** Another controller may have surveyed a neighbour in the moment before it learned of the hold. The restore then opens that link again.
 
 **A second reader** evicted an Open vSwitch that held a refused commit, went back to disks from before the eviction, brought its agent back and confirmed the restore, once. No probe met the refused rule, and none was lost
 on another path. By the code, the level that counts is the restored ledger's, so a backup from level 4 opened such a link at once. That [is fixed](restore-lowered-the-level.md).
+
+## The rest: trust by link
+
+**Found by** a tester, who lost 234 probes in 2 s (seed 5802). One neighbour that had closed its link before the hold kept a spine distrusted, and an idle leaf was enough for that.
+
+**Fix.** The switch is trusted again if any of its links is still open. The record also names the far ends that may be closed, and surveys leave those ports out until the restore has finished.
+So the restore opens no link while the switch holds lost rows, and closes none that is open. A hello that shows a link closed counts against the switch only if its mark is of the lost history:
+otherwise another controller may have closed it for the quarantine. It begins with format level 5.
+
+**What was turned down.** To survey nobody for a few seconds after an unknown mark. That only moves the window, and leaves the links to a lone witness open for longer.
+
+**Tests.** Two in `RestoredLinksTest`: the one that was expected to fail, and one in which only a hello shows the closed link.
+
+**Cost.** A link that the quarantine has closed stays so until the whole restore has finished, and not only until its switch is reconciled. What that link would carry is lost from the quarantine on, as before.

@@ -71,6 +71,7 @@ public final class Surveys {
             spec.links().entrySet().stream()
                 .filter(link -> !ledger.distrusts(link.getValue().peer().switchId()))
                 .map(Map.Entry::getKey)
+                .filter(port -> !ledger.keepsClosed(new Port(switchId, port)))
                 .toList())
         .addAllCables(
             provesLinks(ledger)

@@ -10,6 +10,7 @@ import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.ledger.AcceptLedger;
+import dev.hitless.wire.ledger.ClosedPort;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.ReleaseSwitches;
 import java.util.List;
@@ -213,30 +214,48 @@ public final class Acceptance {
    * it out, or a lost eviction cut it off, and its open rows would serve packets that they must
    * not.
    */
-  private boolean isShutOut(Fabric.Switch candidate, boolean afterLostRestore) {
+  private boolean isShutOut(
+      Fabric.Switch candidate, boolean afterLostRestore, boolean stillLinked) {
     Hello own = hellos.get(candidate.id());
     return own != null
         && own.getLinkPortsList().stream()
             .flatMap(port -> Stream.ofNullable(candidate.links().get(port)))
             .map(Fabric.LinkEnd::peer)
+            .filter(peer -> !(stillLinked && isOfThisHistory(peer)))
             .anyMatch(peer -> isClosed(peer) && (afterLostRestore || isAsItSaid(peer.switchId())));
   }
 
+  /** If so, it was not the lost history that closed a link there. */
+  private boolean isOfThisHistory(Port port) {
+    Hello hello = hellos.get(port.switchId());
+    return hello != null && ledger.marks().includes(hello.getMark());
+  }
+
   /**
-   * Whether only its quarantine distrusts it, and the hold came before any neighbour heard of that.
-   * Trusting it then opens no link, and lets no packet get where it can't get now.
+   * Whether its quarantine distrusts it, and the hold came before every neighbour had heard of
+   * that. Trusting it lets no packet get where it can't get now, as long as the closed links stay
+   * so.
    */
   private boolean isStillLinked(Quarantine quarantine, List<String> without) {
     var id = new SwitchId(quarantine.getSwitch());
+    List<Port> farEnds = farEnds(id, without);
     return ledger.ownership().level() >= FormatLevel.SECOND_RELEASE
         && quarantine.getReason() == Quarantine.Reason.UNKNOWN_MARK
         && ledger.distrusts(id)
         && !ledger.cutOffs().contains(id)
         && isAsItSaid(id)
-        && ledger.fabric().require(id).links().values().stream()
-            .map(Fabric.LinkEnd::peer)
-            .filter(peer -> !without.contains(peer.switchId().value()))
-            .allMatch(peer -> isAsItSaid(peer.switchId()) && !isClosed(peer));
+        && (farEnds.isEmpty() || !farEnds.stream().allMatch(this::mayBeClosed));
+  }
+
+  private List<Port> farEnds(SwitchId id, List<String> without) {
+    return ledger.fabric().require(id).links().values().stream()
+        .map(Fabric.LinkEnd::peer)
+        .filter(peer -> !without.contains(peer.switchId().value()))
+        .toList();
+  }
+
+  private boolean mayBeClosed(Port port) {
+    return !isAsItSaid(port.switchId()) || isClosed(port);
   }
 
   /** Whether its links are still as its hello says. A restore under way surveys by itself. */
@@ -277,21 +296,34 @@ public final class Acceptance {
       return new Refuse(
           "this cluster has too few epochs, versions or tenant numbers left to skip. Found a new one, and commit the policies to it");
     }
-    List<String> shutOut =
-        ledger.fabric().switches().stream()
-            .filter(each -> isShutOut(each, lostRestores > 0))
-            .map(each -> each.id().value())
-            .toList();
     List<String> stillLinked =
         ledger.quarantines().current().values().stream()
             .filter(each -> isStillLinked(each, without))
             .map(Quarantine::getSwitch)
+            .toList();
+    List<String> shutOut =
+        ledger.fabric().switches().stream()
+            .filter(
+                each -> isShutOut(each, lostRestores > 0, stillLinked.contains(each.id().value())))
+            .map(each -> each.id().value())
+            .toList();
+    List<ClosedPort> keptClosed =
+        stillLinked.stream()
+            .flatMap(each -> farEnds(new SwitchId(each), List.of()).stream())
+            .filter(this::mayBeClosed)
+            .map(
+                port ->
+                    ClosedPort.newBuilder()
+                        .setSwitch(port.switchId().value())
+                        .setPort(port.number())
+                        .build())
             .toList();
     return new Skip(
         AcceptLedger.newBuilder()
             .addAllWithout(without)
             .addAllWithout(shutOut)
             .addAllTrustedAgain(stillLinked)
+            .addAllKeptClosed(keptClosed)
             .setEpoch(target.epoch())
             .setVersion((int) target.version())
             .setTenantNumber((int) target.tenant())

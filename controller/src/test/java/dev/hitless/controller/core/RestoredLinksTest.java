@@ -2,7 +2,6 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -15,6 +14,7 @@ import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
@@ -68,10 +68,18 @@ class RestoredLinksTest extends ThreeSwitches {
     returnAhead(CORE);
     assertThat(bench.agent(WEST).openLinks).isEmpty();
     returnAhead(EAST);
+    bench.agent(CORE).declinesSurveys = true;
 
     confirm();
 
-    assertThat(bench.ledger().distrusts(CORE)).isTrue();
+    for (int ms = 0; ms < 3_000; ms++) {
+      bench.run(1);
+      assertThat(bench.agent(WEST).openLinks).isEmpty();
+    }
+    bench.startFrom(bench.copyLedger());
+    bench.run(15_000);
+    List.of(WEST, EAST).forEach(this::connect);
+    assertThat(bench.agent(WEST).openLinks).isEmpty();
   }
 
   @Test
@@ -83,15 +91,32 @@ class RestoredLinksTest extends ThreeSwitches {
 
     confirm();
 
-    KnownBug.shows(
-        "U9",
-        "east's open links",
-        () -> {
-          for (int ms = 0; ms < 3_000; ms++) {
-            assertThat(bench.agent(EAST).openLinks).as("east's open links").containsExactly(49);
-            bench.run(1);
-          }
-        });
+    assertOnlyWestsLinkIsClosedUntilRestored();
+  }
+
+  @Test
+  void norBesideOneThatAHelloShowsClosedByThisLedger() {
+    connect(WEST);
+    returnAhead(CORE);
+    returnAhead(EAST);
+    bench.disconnect(WEST);
+    connect(WEST);
+
+    confirm();
+
+    assertOnlyWestsLinkIsClosedUntilRestored();
+  }
+
+  @Test
+  void aSwitchWithNoOpenLinkStaysDistrusted() {
+    connect(WEST);
+    connect(EAST);
+    returnAhead(CORE);
+    bench.await(bench.administer(AdminRecord.newBuilder().setHold(Hold.Cause.OPERATOR)));
+
+    confirm();
+
+    assertThat(bench.ledger().distrusts(CORE)).isTrue();
   }
 
   @Test
@@ -172,6 +197,20 @@ class RestoredLinksTest extends ThreeSwitches {
 
     assertThat(removeWestsLink(10).getRefused().getMessage()).contains("rollback of tenant acme");
     assertThat(removeWestsLink().hasDone()).isTrue();
+  }
+
+  private void assertOnlyWestsLinkIsClosedUntilRestored() {
+    assertThat(bench.ledger().quarantines().isRestoring()).isTrue();
+    for (int ms = 0; ms < 3_000; ms++) {
+      assertThat(bench.agent(EAST).openLinks).as("east's open links").containsExactly(49);
+      if (bench.ledger().quarantines().isRestoring()) {
+        assertThat(bench.agent(WEST).openLinks).isEmpty();
+      }
+      bench.run(1);
+    }
+    assertSettles();
+    assertThat(bench.agent(WEST).openLinks).containsExactly(49);
+    assertThat(bench.ledger().unready()).isEmpty();
   }
 
   private Answer commitWithAWindow(Change.Builder change) {

@@ -15,6 +15,7 @@ import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.ClosedPort;
 import dev.hitless.wire.ledger.FabricPatch;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.PutFabric;
@@ -29,6 +30,7 @@ import dev.hitless.wire.ledger.StoredAdmin;
 import dev.hitless.wire.ledger.SwitchesReady;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -68,6 +70,7 @@ final class Administration {
   private final SortedSet<SwitchId> evictedAtRaise;
   private final UnreadySwitches unready;
   private final SortedSet<SwitchId> distrusted;
+  private final Set<Port> keptClosed = new LinkedHashSet<>();
   private final SortedMap<String, ByteString> settings = new TreeMap<>();
   private final List<Reinstatement> reinstatements;
 
@@ -83,6 +86,7 @@ final class Administration {
     evictedAtRaise = Tenant.idsOf(stored.getEvictedAtRaiseList());
     unready = new UnreadySwitches(stored);
     distrusted = Tenant.idsOf(stored.getDistrustedList());
+    keepClosed(stored.getKeptClosedList());
     cutOffs = new CutOffs(stored);
     reinstatements = new ArrayList<>(stored.getReinstatementsList());
     surveyRevision = stored.getSurveyRevision();
@@ -124,6 +128,10 @@ final class Administration {
 
   SortedSet<SwitchId> distrusted() {
     return distrusted;
+  }
+
+  boolean keepsClosed(Port port) {
+    return keptClosed.contains(port);
   }
 
   Fabric fabric() {
@@ -227,6 +235,9 @@ final class Administration {
     evictedAtRaise.forEach(each -> stored.addEvictedAtRaise(each.value()));
     unready.addTo(stored);
     distrusted.forEach(each -> stored.addDistrusted(each.value()));
+    for (Port port : keptClosed) {
+      stored.addKeptClosedBuilder().setSwitch(port.switchId().value()).setPort(port.number());
+    }
     cutOffs.addTo(stored);
     stored.addAllReinstatements(reinstatements);
     stored.setSurveyRevision(surveyRevision);
@@ -271,12 +282,17 @@ final class Administration {
     Set<SwitchId> without = Tenant.idsOf(accept.getWithoutList());
     without.forEach(fabric::require);
     distrusted.removeAll(Tenant.idsOf(accept.getTrustedAgainList()));
+    keepClosed(accept.getKeptClosedList());
     distrust(without);
     quarantines.accept(new Epoch(accept.getEpoch()), distrusted, timeMs);
     skippedToVersion = new Version(accept.getVersion());
     skippedToNumber = new TenantNumber(accept.getTenantNumber());
     fabricRevision = accept.getRevision();
     surveyRevision = accept.getRevision();
+  }
+
+  private void keepClosed(List<ClosedPort> ports) {
+    ports.forEach(each -> keptClosed.add(new Port(new SwitchId(each.getSwitch()), each.getPort())));
   }
 
   void holdAfterForcedStart(long timeMs) {
@@ -291,10 +307,14 @@ final class Administration {
     save();
   }
 
-  void finishRestore() {
+  void finishRestore(int level) {
     revision++;
     surveyRevision++;
     quarantines.finishRestore();
+    keptClosed.stream()
+        .filter(port -> fabric.find(port.switchId()).isPresent())
+        .forEach(port -> unready.addPorts(port.switchId(), List.of(port.number()), level));
+    keptClosed.clear();
     save();
   }
 

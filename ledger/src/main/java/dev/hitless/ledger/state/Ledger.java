@@ -8,6 +8,7 @@ import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
@@ -206,7 +207,7 @@ public final class Ledger {
     }
     new RestoreTransition(this, tenants, envelope.getTimeMs()).apply(record);
     if (record.getFinished()) {
-      administration.finishRestore();
+      administration.finishRestore(ownership.level());
     }
     return new Applied.Administered(Optional.empty());
   }
@@ -512,6 +513,11 @@ public final class Ledger {
    */
   public boolean distrusts(SwitchId switchId) {
     return administration.distrusted().contains(switchId);
+  }
+
+  /** Whether a quarantine has closed this end of a link, and the restore is yet to finish. */
+  public boolean keepsClosed(Port port) {
+    return administration.keepsClosed(port);
   }
 
   /**

@@ -207,6 +207,7 @@ public final class RestoreWatch {
         && cable != null
         && (now.fabric().find(on).filter(each -> each.links().containsKey(port)).isEmpty()
             || now.distrusts(cable.peer().switchId())
+            || now.keepsClosed(new Port(on, port))
             || now.unready().contains(on)
             || closedInLostHistory.contains(new Port(on, port)));
   }
