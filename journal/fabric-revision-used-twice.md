@@ -12,4 +12,8 @@
 
 **The cost.** An edit that was based on the revision before such a quarantine must be read again.
 
-**A second reader** reran the tester's script. The edit after the release made revision 10,002, and the stale `PUT` got a 409. By the code, a second start from the same old disks would skip to the same revisions again, which was not tried.
+**A second reader** reran the tester's script. The edit after the release made revision 10,002, and the stale `PUT` got a 409.
+
+**A second start** from the same old disks skipped to the same revisions again, as that reader had read. So did a second restore of one backup that heard no witness of the first.
+From format level 5 both now skip up to 100,000 more, drawn from the incarnation of the record's author, and a restore never lowers the revision. Two tests in `OldDisksTest` failed without that.
+Switches don't keep the fabric's revision, so chance is all there is: a stale `PUT` matches about one time in 100,000.

@@ -140,6 +140,31 @@ class OldDisksTest extends ThreeSwitches {
         .isNotEqualTo(lost.getCommitted().getVersion());
   }
 
+  @Test
+  void aSecondStartFromTheSameDisksSkipsToOtherRevisionsOfTheFabric() {
+    MemoryStore old = bench.copyLedger();
+    commitTo(BANK, CORE);
+    startFrom(old, WEST, CORE, EAST);
+    long first = bench.ledger().fabricRevision();
+
+    startFrom(old, WEST, CORE, EAST);
+
+    assertThat(bench.ledger().quarantines().current()).containsKey(CORE);
+    assertThat(Math.abs(bench.ledger().fabricRevision() - first)).isGreaterThan(100);
+  }
+
+  @Test
+  void soDoesASecondRestoreThatHearsNoWitnessOfTheFirst() {
+    administer(AdminRecord.newBuilder().setHold(Hold.Cause.RESTORED));
+    MemoryStore backup = bench.copyLedger();
+    restoreWith(backup, CORE, WEST, EAST);
+    long first = bench.ledger().fabricRevision();
+
+    restoreWith(backup, WEST, CORE, EAST);
+
+    assertThat(Math.abs(bench.ledger().fabricRevision() - first)).isGreaterThan(100);
+  }
+
   private void restoreWith(MemoryStore backup, SwitchId heard, SwitchId... silent) {
     startFrom(backup, heard);
     var accept = AcceptLedger.newBuilder();

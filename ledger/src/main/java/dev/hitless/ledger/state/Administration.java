@@ -47,6 +47,11 @@ final class Administration {
   /** For lost edits of the fabric, whose revisions a client may still name as its base. */
   private static final int REVISION_MARGIN = 10_000;
 
+  /** Up to so many more are drawn, so that two starts from the same disks go on from far apart. */
+  private static final int MAX_REVISIONS_DRAWN = 100_000;
+
+  private static final int MAX_REVISION_SKIPPED_FROM = Integer.MAX_VALUE / 2;
+
   /** One agent's word must not use up the versions. */
   private static final int MAX_VERSIONS_BELIEVED = 10_000_000;
 
@@ -198,7 +203,8 @@ final class Administration {
             .anyMatch(wrong -> cutOffs.openWaysTo(wrong, tenant.committed(), fabric).contains(id));
   }
 
-  Applied apply(AdminRecord record, long timeMs, Tenants tenants, int level) {
+  /** The random number is the same on every replica, and another after each start of its author. */
+  Applied apply(AdminRecord record, long timeMs, long random, Tenants tenants, int level) {
     if (record.getReadRevision() != revision) {
       return new Applied.Stale();
     }
@@ -211,11 +217,11 @@ final class Administration {
         case EVICT -> evict(fabric.require(new SwitchId(record.getEvict())), tenants, level);
         case SWITCHES_READY -> admit(record.getSwitchesReady(), tenants, level);
         case SETTING -> put(record.getSetting(), level);
-        case QUARANTINE -> quarantine(record.getQuarantine(), tenants, timeMs);
+        case QUARANTINE -> quarantine(record.getQuarantine(), tenants, timeMs, random);
         case RELEASE -> obstacle = release(record.getRelease());
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
         case RESUME -> obstacle = resume();
-        case ACCEPT_LEDGER -> accept(record.getAcceptLedger(), timeMs);
+        case ACCEPT_LEDGER -> accept(record.getAcceptLedger(), timeMs, random, level);
         case REPLACE_HARDWARE -> obstacle = replace(record.getReplaceHardware());
         case KIND_NOT_SET -> {}
       }
@@ -255,7 +261,7 @@ final class Administration {
   }
 
   /** Commits may go on around a switch that shows lost ones, and must not take their versions. */
-  private void quarantine(QuarantineSwitches record, Tenants tenants, long timeMs) {
+  private void quarantine(QuarantineSwitches record, Tenants tenants, long timeMs, long random) {
     List<Quarantine> found = record.getSwitchesList();
     OptionalLong shown =
         found.stream()
@@ -267,9 +273,16 @@ final class Administration {
       long lost = Math.clamp(shown.getAsLong(), known, known + MAX_VERSIONS_BELIEVED);
       long target = Math.min(lost + VERSION_MARGIN, MAX_VERSION_SKIPPED_TO);
       skippedToVersion = skippedToVersion.max(new Version((int) target));
-      fabricRevision += REVISION_MARGIN;
+      skipFabricRevisions(random);
     }
     quarantines.add(found, record.getAgreeing(), fabric, timeMs);
+  }
+
+  private void skipFabricRevisions(long random) {
+    if (fabricRevision < MAX_REVISION_SKIPPED_FROM) {
+      fabricRevision +=
+          REVISION_MARGIN + (random * 0x9e3779b97f4a7c15L >>> 1) % MAX_REVISIONS_DRAWN;
+    }
   }
 
   /** Repairs were dropped during the hold, so every switch is surveyed again. */
@@ -278,7 +291,7 @@ final class Administration {
     return quarantines.resume();
   }
 
-  private void accept(AcceptLedger accept, long timeMs) {
+  private void accept(AcceptLedger accept, long timeMs, long random, int level) {
     Set<SwitchId> without = Tenant.idsOf(accept.getWithoutList());
     without.forEach(fabric::require);
     distrusted.removeAll(Tenant.idsOf(accept.getTrustedAgainList()));
@@ -287,7 +300,11 @@ final class Administration {
     quarantines.accept(new Epoch(accept.getEpoch()), distrusted, timeMs);
     skippedToVersion = new Version(accept.getVersion());
     skippedToNumber = new TenantNumber(accept.getTenantNumber());
-    fabricRevision = accept.getRevision();
+    // Quarantines may have skipped further than the restore does.
+    fabricRevision = Math.max(fabricRevision, accept.getRevision());
+    if (level >= FormatLevel.SECOND_RELEASE) {
+      skipFabricRevisions(random);
+    }
     surveyRevision = accept.getRevision();
   }
 

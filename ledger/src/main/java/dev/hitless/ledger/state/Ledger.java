@@ -182,7 +182,12 @@ public final class Ledger {
 
   private Applied administer(LedgerRecord record) {
     Applied applied =
-        administration.apply(record.getAdmin(), record.getTimeMs(), tenants, ownership.level());
+        administration.apply(
+            record.getAdmin(),
+            record.getTimeMs(),
+            record.getIncarnation(),
+            tenants,
+            ownership.level());
     if (record.getAdmin().getSetting().getRevokes()
         && applied instanceof Applied.Administered
         && ownership.level() >= FormatLevel.SECOND_RELEASE) {
