@@ -18,3 +18,7 @@ a cable that was moved with the fabric gives the same answer as one that was swa
 
 **A second reader** moved a link between two real Open vSwitches while one end's agent was killed, and the next agent closed nothing. One that had only been paused for the move did close it when it woke, with controllers in reach, and no alarm was left 7 s later.
 The edit was refused while a tenant used that port, so no tenant's packet could be sent over the moved link. Floods of false answers and questions closed no link.
+
+**A paused agent.** That can cost packets: a commit at the link's new far end doesn't wait for the switch whose port stayed the same. So an agent whose check comes over 2.4 s after the one before
+now puts its next question off as a new one does, but only once, so that pauses can't stop the questions. `LinkProofsTest.anAgentThatWasPausedForAnEditClosesNoLinkBeforeItsSurvey` failed without it.
+It then has 1.6 s to hear a controller. A cable that was swapped during the pause leaks that much longer, if the far end's agent is down too.

@@ -106,6 +106,7 @@ public final class Agent {
         progress.check(switchWasHeard);
         proofs.onCheck();
       }
+      case Event.Woke _ -> proofs.awaitSurvey();
       case Event.PassesFrames(long secret) -> proofs.enable(secret);
       case Event.NeedsGuards _ -> upkeep.guard();
       case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);

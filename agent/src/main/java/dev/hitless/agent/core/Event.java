@@ -34,6 +34,9 @@ public sealed interface Event {
     public static final long PERIOD_MS = 800;
   }
 
+  /** The agent has stood still for seconds. Comes before the first {@link Checked} since. */
+  record Woke() implements Event {}
+
   /** Somebody else wrote. Comes before the {@link Reply} to anything that the switch did later. */
   record TablesChanged(List<FlowUpdate> updates) implements Event {}
 

@@ -34,6 +34,7 @@ final class LinkProof {
   private State answered = State.UNKNOWN;
   private int unanswered;
   private int checksToWait;
+  private boolean putOff;
 
   /** It starts out closed if {@code lastAnswerFrom} is neither 0 nor the expected port. */
   LinkProof(int port, long expected, long lastAnswerFrom) {
@@ -59,10 +60,12 @@ final class LinkProof {
 
   /**
    * The fabric may have changed while no agent ran, so that the right answer would close the link.
-   * The first question waits for a survey to name the far end's instance, or else for its turn.
+   * The next question waits for a survey to name the far end's instance, or else for its turn. It
+   * is put off only once, so an agent that is paused again and again still asks.
    */
   void awaitSurvey() {
-    checksToWait = CHECKS_PER_QUESTION;
+    checksToWait = putOff ? checksToWait : CHECKS_PER_QUESTION;
+    putOff = true;
   }
 
   void onCheck() {
@@ -75,6 +78,7 @@ final class LinkProof {
 
   void onAsked(long question) {
     nonce = OptionalLong.of(question);
+    putOff = false;
     if (open.size() == MAX_OPEN_QUESTIONS) {
       open.removeFirst();
     }

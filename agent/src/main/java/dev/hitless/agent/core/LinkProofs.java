@@ -74,12 +74,17 @@ final class LinkProofs {
   /** Goes on from where those fixtures' author was. */
   void recall(List<Flow> fixtures) {
     expect(LinkEntries.expectedAmong(fixtures), LinkEntries.wrongAmong(fixtures));
+    awaitSurvey();
+    // Answering as a former instance, it would pass for a clone, and might get no survey.
+    entriesAreStale |= !byPort.values().stream().map(this::answering).allMatch(fixtures::contains);
+  }
+
+  /** This agent may have missed an edit of the fabric. */
+  void awaitSurvey() {
     // With a link closed, it may get no survey until another link has answered.
     if (byPort.values().stream().allMatch(link -> link.wrongFarEnd() == 0)) {
       byPort.values().forEach(LinkProof::awaitSurvey);
     }
-    // Answering as a former instance, it would pass for a clone, and might get no survey.
-    entriesAreStale |= !byPort.values().stream().map(this::answering).allMatch(fixtures::contains);
   }
 
   /** The fixtures are about to be written for this survey. */

@@ -38,6 +38,9 @@ final class Session {
   private static final int BROKEN_INVARIANT_EXIT_CODE = 70;
   private static final int MAX_WAITING_FRAMES = 1_024;
 
+  private static final long MIN_PAUSE_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(3 * Event.Checked.PERIOD_MS);
+
   /** Counts the events that a loop has handled, for whichever of its agents. */
   private static final ThreadLocal<AtomicLong> HANDLED = ThreadLocal.withInitial(AtomicLong::new);
 
@@ -68,6 +71,7 @@ final class Session {
   private final CompletableFuture<End> ended = new CompletableFuture<>();
   private final Semaphore waitingFrames = new Semaphore(MAX_WAITING_FRAMES);
   private long lastRequestNanos;
+  private long lastCheckNanos = System.nanoTime();
   private long replyCount;
   private boolean mayLookAtPorts = true;
   private boolean foundPortsShut;
@@ -166,6 +170,11 @@ final class Session {
 
   /** The question about the fragment mode also keeps an idle switch talking. */
   private void check() {
+    boolean woke = System.nanoTime() - lastCheckNanos > MIN_PAUSE_NANOS;
+    lastCheckNanos = System.nanoTime();
+    if (woke) {
+      handle(new Event.Woke());
+    }
     handle(new Event.Checked(device.takeHeard()));
     device.checkFragmentMode();
     lookAtPorts();

@@ -218,6 +218,36 @@ class LinkProofsTest {
   }
 
   @Test
+  void anAgentThatWasPausedForAnEditClosesNoLinkBeforeItsSurvey() {
+    answerFrom(RIGHT, INSTANCE);
+    agent.seen.clear();
+
+    agent.tell(new Event.Woke());
+    pass(2);
+    if (!questions().isEmpty()) {
+      answerFrom(WRONG, INSTANCE);
+    }
+    assertOpen();
+
+    agent.ask(survey(2, WRONG));
+    answerFrom(WRONG, INSTANCE);
+    assertOpen();
+  }
+
+  @Test
+  void anAgentThatIsPausedAgainAndAgainStillClosesAWrongLink() {
+    answerFrom(RIGHT, INSTANCE);
+    for (int pause = 0; pause < 3; pause++) {
+      agent.tell(new Event.Woke());
+      pass(1);
+    }
+
+    answerFrom(WRONG, INSTANCE);
+
+    assertClosed();
+  }
+
+  @Test
   void aSuccessorAsksAsSoonAsItsSurveyShowsTheSameLink() {
     restart();
 
