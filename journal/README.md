@@ -179,6 +179,7 @@ a commit of this repository. Read the first two entries first.
 - [A silent switch stopped commits that didn't change it, and `evict` didn't help (K14, U4)](in-the-way-of-other-commits.md)
 - [A commit that one switch declined stopped its tenant's others](declined-commit-held-its-tenant.md)
 - [A restore closed links that were open (U9)](restore-closed-open-links.md)
+- [The judge took a dump for proof that an evicted switch's links were open](evicted-while-blank.md)
 - [Eight silent edges, or one that declined its writes, stopped a tenant (C1)](pins-stopped-a-tenant.md)
 - [Stale slices waited for each other's room for ever (K25)](slices-waited-for-room.md)
 - [Old disks gave a tenant's number out twice (K2)](numbers-used-twice.md)

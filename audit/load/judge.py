@@ -408,13 +408,13 @@ class Judge:
 
     def follow(self, tenant, entry, probes, forward):
         """One port's probes are stamped in the order in which they were sent, so their versions may only rise."""
-        mine, low, lost = model.mac(tenant, 0)[:6], 0, []
+        mine, low, lost, passed = model.mac(tenant, 0)[:6], 0, [], 0
         for t, *arrivals in probes:
             floor = self.in_force[tenant](t)
             if not arrivals or not arrivals[0][1][3].startswith(mine):
-                lost.append((t, max(low, floor)))
+                lost.append((t, max(low, floor), passed))
                 continue
-            at, out = arrivals[0]
+            passed, (at, out) = t, arrivals[0]
             top = self.newest(tenant, at)
             fits = [v for v in range(max(low, floor), top + 1) if forward(v)[1] == out]
             if not fits:
@@ -427,13 +427,14 @@ class Judge:
                     self.find(name, t, f"{tenant}'s probe into {entry} came out as {out}, as in versions {any_[-5:]}; {floor} was in force, and {low} had been seen there")
                 continue
             low = fits[0]
-            for before, least in lost:
-                self.loss(tenant, entry, before, least, fits[-1], forward)
+            for before, least, since in lost:
+                self.loss(tenant, entry, before, since, least, fits[-1], forward)
             lost = []
-        for before, least in lost:
-            self.loss(tenant, entry, before, least, NEVER, forward)
+        for before, least, since in lost:
+            self.loss(tenant, entry, before, since, least, NEVER, forward)
 
-    def loss(self, tenant, entry, t, least, most, forward):
+    def loss(self, tenant, entry, t, since, least, most, forward):
+        """The last probe of this stream that had arrived was sent at `since`."""
         def held_until(switches, end):
             while later := [s["t1"] + 1 for s in self.during("frozen", t, end, switches) if s["t1"] + 1 > end]:
                 end = max(later)
@@ -450,6 +451,7 @@ class Judge:
         damage = self.mending("damage", t, end, switches) or self.mending("evicted", t, end, [entry[0]])
         # Open vSwitch's dummy ports overflow while it is frozen, and its links take up to 8 s to be dialled again.
         if any(t <= r[2] + 8 * ovs and (ovs or not self.served([r], t - .5)) for r in reboots) or damage \
+                or links and any(since < off and t <= due and self.cut_off(switch, off) for switch, off, due, _ in reboots) \
                 or self.during("link", t - 8 * ovs, end, links) or ovs and self.during("frozen", t - 1, end, switches):
             self.counts["probes excused"] += 1
         elif stalls and (not reboots or self.served(reboots, t)):
@@ -459,6 +461,12 @@ class Judge:
             self.find("dropped-after-reboot", t, f"{tenant}'s probe into {entry}, {t - reboots[-1][2] + REBUILD:.1f} s after {reboots[-1][0]} was started with a cluster in reach")
         else:
             self.find("dropped", t, f"{tenant}'s probe into {entry}, under versions {least} to {least + len(ways) - 1}, by way of {sorted(switches)}")
+
+    @functools.cache
+    def cut_off(self, switch, off):
+        """Whether an eviction closed its links before it was whole again. They open only afterwards, which no dump shows."""
+        return any(c["body"]["id"] == switch and c["body"]["evicted"] and c["body"]["distrusted"] and off < c["t0"] and c["t1"] < self.first_whole(switch, off)
+                   for c in self.ok("switch")) and bool(self.during("evicted", off, self.first_whole(switch, off), [switch]))
 
     def served(self, reboots, t):
         """Whether each of those rebooted switches had been seen whole by then."""
