@@ -242,3 +242,5 @@ a commit of this repository. Read the first two entries first.
 - [A revision of the fabric was used twice after lost records were given up](fabric-revision-used-twice.md)
 - [A commit was in force across a silent switch's closed port](closed-port-at-a-silent-switch.md)
 - [Four commands exited with 0 though they had not done what was meant](success-for-a-mistyped-name.md)
+- [After one outage, a tenant that committed steadily never committed again](old-commits-undid-every-wave.md)
+- [Cancelling `job;2` over HTTP cancelled `job`](semicolon-in-a-request-id.md)

@@ -27,6 +27,10 @@ final class HttpFront implements Front {
       ServiceRequestContext context,
       ByteString body,
       LongConsumer charge) {
+    if (context.rawPath().contains(";")) {
+      // The server takes it for a separator, so the id "job;2" would name the commit "job".
+      throw ProblemException.invalid("write a semicolon in the URL as %3B");
+    }
     Message.Builder request = endpoint.emptyRequest().newBuilderForType();
     if (!body.isEmpty()) {
       JsonReader.read(body.newInput(), request, charge);

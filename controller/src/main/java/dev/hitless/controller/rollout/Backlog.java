@@ -41,6 +41,9 @@ import java.util.function.Supplier;
 final class Backlog {
   private static final int MAX_MESSAGE_LENGTH = 1_000;
 
+  private static final long FIRST_MARGIN_MS = 50;
+  private static final long MAX_MARGIN_MS = 3_600_000;
+
   private static final Answer TOO_LATE =
       Answers.undecided(
           "so many commits are queued that this one would miss its deadline, so it was not begun."
@@ -70,6 +73,9 @@ final class Backlog {
 
   /** By the record that is being made. */
   private final Set<String> refused = new HashSet<>();
+
+  /** The time that a request needs to have left, after waves that ran out of it. */
+  private long marginMs;
 
   Backlog(
       Surroundings around,
@@ -207,6 +213,35 @@ final class Backlog {
         refuse(record, tenant, request.id(), whyLate(request, tenant));
       }
     }
+  }
+
+  /**
+   * After a stall the oldest request is always about to expire, and would have every wave aborted
+   * until the newcomers are as old. So the margin doubles until a wave gets through, and those that
+   * lack it are left out, if that helps another. They can't go later, which would change the order.
+   */
+  void onWaveOutOfTime(Tenant tenant) {
+    marginMs = Math.clamp(2 * marginMs, FIRST_MARGIN_MS, MAX_MARGIN_MS);
+    List<Request> ready =
+        requests.values().stream()
+            .filter(request -> !isEnding(request) && request.waitingFor.isEmpty())
+            .toList();
+    List<Request> late = ready.stream().filter(request -> lacksMargin(request, tenant)).toList();
+    if (late.size() < ready.size()) {
+      late.forEach(request -> request.leftOut = true);
+    } else if (ready.isEmpty()) {
+      marginMs = 0;
+    }
+  }
+
+  private boolean lacksMargin(Request request, Tenant tenant) {
+    return request.deadlineMs() - around.nowMs() < Math.min(marginMs, 3 * request.quarterMs())
+        && !Rollback.isReserved(request.id())
+        && !Admission.isConfirmation(request.call(), tenant);
+  }
+
+  void onWaveInTime() {
+    marginMs = 0;
   }
 
   /** A switch that it once waited for may be back, and is then not to blame. */
@@ -388,6 +423,7 @@ final class Backlog {
 
   boolean isEnding(Request request) {
     return around.nowMs() >= request.deadlineMs()
+        || request.leftOut
         || unrecorded.containsKey(request.id())
         || refused.contains(request.id())
         || around.ledger().lacksToken(request.call().getTokenKey());

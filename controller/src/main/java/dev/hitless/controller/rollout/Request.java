@@ -51,6 +51,9 @@ final class Request {
   /** A wave of it has been aborted. Newcomers, which could keep doing that, share no other. */
   boolean wasUndone;
 
+  /** It has too little time left to share a wave, and only waits to be refused. */
+  boolean leftOut;
+
   /** Only an echo that was sent since then shows that a switch still answers. */
   long echoRoundMs;
 

@@ -374,12 +374,16 @@ final class Rollout {
       wave.steps().stream()
           .filter(step -> deadlineOf(wave, step).map(timer::reached).orElse(false))
           .forEach(step -> backlog.refuse(record, tenant, step.getRequestId(), refusal));
+      if (unprepared(wave).stream().noneMatch(this::isStuck)) {
+        backlog.onWaveOutOfTime(tenant);
+      }
     } else if (isBeingRefused(wave)) {
       record.setAbort(Abort.getDefaultInstance());
     } else if (around.ledger().missesSkip(tenant, wave.begin())) {
       record.setAbort(Abort.getDefaultInstance());
     } else if (needed.stream().allMatch(id -> isPrepared(id, wave))) {
       record.setCommit(Commit.getDefaultInstance());
+      backlog.onWaveInTime();
     } else if (timer.reached(phaseBeganMs + YIELD_MS)
         && unprepared(wave).stream().anyMatch(this::isStuck)
         && (wave.steps().size() > 1 || holdsOthersUp(wave) || holdsARepairUp(wave))) {

@@ -8,7 +8,11 @@ import dev.hitless.policy.Change;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DeadlineTest extends ThreeSwitches {
   @Test
@@ -134,6 +138,29 @@ class DeadlineTest extends ThreeSwitches {
     }
 
     assertThat(bench.await(patient).hasCommitted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 50", "100, 13", "700, 50", "2000, 170"})
+  void aSteadyStreamOfCommitsRecoversFromAnOutage(long writeMs, long gapMs) {
+    bench.slowDownWrites(CORE, writeMs);
+    bench.disconnect(CORE);
+    commitSteadily(11_000, gapMs);
+    bench.connect(CORE);
+
+    List<CallId> afterwards = commitSteadily(15_000, gapMs);
+
+    assertThat(afterwards.stream().filter(call -> !bench.await(call).hasCommitted()).count())
+        .isZero();
+  }
+
+  private List<CallId> commitSteadily(long forMs, long gapMs) {
+    var calls = new ArrayList<CallId>();
+    for (long endMs = bench.nowMs() + forMs; bench.nowMs() < endMs; bench.run(gapMs)) {
+      var change = new Change.Builder().put(CORE, rule(2 + calls.size() % 2));
+      calls.add(submit(call(change, Stage.COMMITTED).setTimeoutMs(10_000)));
+    }
+    return calls;
   }
 
   private Call.Builder change() {

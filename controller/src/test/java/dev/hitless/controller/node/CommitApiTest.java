@@ -43,6 +43,13 @@ class CommitApiTest {
   }
 
   @Test
+  void aSemicolonDoesNotMakeOneRequestIdAnother() {
+    one.send("POST", "/v1/tenants/semi/commits/job;2/cancel", "{}").problem(400, "INVALID");
+    assertThat(one.send("POST", "/v1/tenants/semi/commits/job%3B2/cancel", "{}").text())
+        .contains("job;2");
+  }
+
+  @Test
   void aDiffToAVersionBeyondAnyIsNotFound() {
     one.commit("far", "{}").ok();
 
