@@ -60,7 +60,7 @@ final class Batch {
   private final List<Replaced> replaced = new ArrayList<>();
   private final Set<Integer> written = new HashSet<>();
   private final Tally tally = new Tally();
-  private Optional<Splitter> staging = Optional.empty();
+  private Optional<Staging> staging = Optional.empty();
   private int peakRules;
   private int peakAttachments;
 
@@ -84,7 +84,7 @@ final class Batch {
     return all;
   }
 
-  Optional<Splitter> staging() {
+  Optional<Staging> staging() {
     return staging;
   }
 

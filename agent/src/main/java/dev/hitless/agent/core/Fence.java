@@ -35,8 +35,8 @@ final class Fence {
   private int suspects;
 
   /**
-   * After a refused write in stages, the next large one goes in one bundle. That deletes before it
-   * adds, so it may get through where a table is over its limit.
+   * After a refused write whose stages needed spare room, the next large one goes in one bundle.
+   * That deletes before it adds, so it may get through where a limit is lower than was thought.
    */
   private boolean stagesWereRefused;
 
@@ -151,7 +151,8 @@ final class Fence {
     if (bundle.isEmpty()) {
       outbox.confirmMaster(() -> answer(batch));
     } else {
-      Optional<Splitter> staging = batch.staging().filter(_ -> !stagesWereRefused);
+      Optional<Splitter> staging =
+          batch.staging().filter(_ -> !stagesWereRefused).map(Splitter.class::cast);
       var apply = new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle), staging);
       outbox.apply(apply, () -> answer(batch), error -> takeBack(batch, error));
     }
@@ -177,9 +178,12 @@ final class Fence {
     batch.undo();
     batch.taken().reversed().forEach(taken -> taken.inbox().putBack(taken.order()));
     upkeep.sweep();
-    if (batch.staging().isPresent() && !stagesWereRefused) {
-      stagesWereRefused = true;
+    boolean wasStaged = batch.staging().isPresent() && !stagesWereRefused;
+    if (wasStaged) {
       batch.parts().forEach(upkeep::doubt);
+    }
+    if (wasStaged && batch.staging().orElseThrow().needsSpareRoom()) {
+      stagesWereRefused = true;
     } else if (batch.taken().size() == 1) {
       stagesWereRefused &= batch.staging().isEmpty();
       decline(batch.taken().getFirst().inbox(), error);

@@ -9,6 +9,7 @@ import dev.hitless.agent.pipeline.MarkEntry;
 import dev.hitless.agent.pipeline.Pages;
 import dev.hitless.agent.pipeline.RestoreLatch;
 import dev.hitless.agent.pipeline.Splitter;
+import dev.hitless.agent.pipeline.TenantByTenant;
 import dev.hitless.agent.tables.Holding;
 import dev.hitless.agent.tables.Part;
 import dev.hitless.agent.tables.Reading;
@@ -77,11 +78,13 @@ final class Upkeep {
   private boolean needsGuards;
 
   /**
-   * No mend goes {@link BehindRows} until all suspicion has passed. Either the whole switch is
-   * down, and pauses would keep it so for longer; or a write of the agent's own was refused or
-   * broken off, and its slice forwards rightly.
+   * A write of the agent's own may have been refused or broken off. Its slice then forwards
+   * rightly, and must not go {@link BehindRows}. It ends when all suspicion has passed.
    */
-  private boolean mendsAtOnce;
+  private boolean mendsOwnWrite;
+
+  /** The whole switch was down, and pauses would keep it so for longer. It ends likewise. */
+  private boolean refills;
 
   /** How many readings of the fixtures in a row have left the latch closed. */
   private int latchedReadings;
@@ -163,7 +166,7 @@ final class Upkeep {
     capacity = memory.capacity();
     level = memory.level();
     limitsInDoubt = true;
-    mendsAtOnce = true;
+    mendsOwnWrite = true;
     suspicion.add(Part.FIXTURES);
     tables.revertTo(memory.tables()).forEach(suspicion::add);
   }
@@ -240,7 +243,7 @@ final class Upkeep {
 
   /** The agent's own write may have been done in part, of which the monitor says nothing. */
   void doubt(Part part) {
-    mendsAtOnce = true;
+    mendsOwnWrite = true;
     suspicion.add(part);
   }
 
@@ -346,7 +349,7 @@ final class Upkeep {
           onRead.accept(reading);
           if (part.equals(Part.FIXTURES)) {
             seeLatch(reading.unowned().contains(RestoreLatch.CLOSED));
-            mendsAtOnce |=
+            refills |=
                 latchedReadings > 0
                     || reading.unowned().stream().noneMatch(flow -> flow.table() == Layout.PORTS);
           }
@@ -359,8 +362,10 @@ final class Upkeep {
           diff.addTo(bundle);
           var foreign = readings.stream().flatMap(each -> each.foreign().stream()).toList();
           int entries = bundle.size() + foreign.size();
-          Optional<Splitter> splitter = splitter(reading, diff, new BehindRows(found, wanted));
-          mendsAtOnce &= suspicion.exists();
+          Optional<Splitter> splitter =
+              splitter(reading, diff, new BehindRows(found, wanted, !refills));
+          mendsOwnWrite &= suspicion.exists();
+          refills &= suspicion.exists();
           if (entries > 0) {
             outbox.apply(
                 new Effect.Apply(bundle, foreign, pagedIn(bundle), splitter),
@@ -377,9 +382,14 @@ final class Upkeep {
     } else if (reading.part().equals(Part.FIXTURES)) {
       return Optional.of(new ByPriority(diff));
     }
-    return ByPriority.of(diff)
-        .filter(_ -> reading.foreign().isEmpty())
-        .or(() -> mendsAtOnce ? Optional.empty() : Optional.of(otherwise));
+    Optional<Splitter> byPriority = ByPriority.of(diff).filter(_ -> reading.foreign().isEmpty());
+    if (refills || !mendsOwnWrite) {
+      return byPriority.or(() -> Optional.of(otherwise));
+    }
+    return new PuttingBack(tables, ruleLimit, capacity, level >= FormatLevel.SECOND_RELEASE)
+        .slices(reading, diff)
+        .<Splitter>map(slices -> new TenantByTenant(slices, byPriority))
+        .or(() -> byPriority);
   }
 
   /** Until a controller has been heard, all that the agent knows may have come from saved flows. */

@@ -4,6 +4,7 @@ import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.pipeline.Pages;
+import dev.hitless.agent.pipeline.Splitter;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -301,8 +302,13 @@ public final class Device implements AutoCloseable {
     }
     return CompletableFuture.runAsync(
         () -> {
-          for (List<FlowMod> bundle : apply.staging().get().split(apply.bundle())) {
-            GentleDumps.withPause(() -> commit(bundle, apply.paged()));
+          Splitter splitter = apply.staging().get();
+          for (List<FlowMod> bundle : splitter.split(apply.bundle())) {
+            if (splitter.pauses()) {
+              GentleDumps.withPause(() -> commit(bundle, apply.paged()));
+            } else {
+              commit(bundle, apply.paged()).join();
+            }
             if (bundle.stream().anyMatch(Device::isFlip)) {
               vendor.settle().join();
             }

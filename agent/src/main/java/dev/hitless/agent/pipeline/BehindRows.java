@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * @param found all entries of those slices, and the strays
  * @param wanted all that those slices should have
  */
-public record BehindRows(List<Flow> found, List<Flow> wanted) implements Splitter {
+public record BehindRows(List<Flow> found, List<Flow> wanted, boolean pauses) implements Splitter {
   /** The whole must turn what was found into what is wanted, and do nothing else. */
   @Override
   public List<List<FlowMod>> split(List<FlowMod> whole) {

@@ -76,7 +76,7 @@ public record Placement(LiveSlice live, List<Generation> generations) {
   }
 
   private static boolean isLarge(Slice slice) {
-    return slice.size() >= Staging.MIN_CHANGES;
+    return slice.size() >= Staging.CHANGES_PER_BUNDLE;
   }
 
   /** Those of all its generations. */

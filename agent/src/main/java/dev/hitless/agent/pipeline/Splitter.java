@@ -12,4 +12,9 @@ public interface Splitter {
 
   /** The bundles that have the effect of this one. */
   List<List<FlowMod>> split(List<FlowMod> whole);
+
+  /** Whether the switch is left some time for its ports after each. */
+  default boolean pauses() {
+    return true;
+  }
 }

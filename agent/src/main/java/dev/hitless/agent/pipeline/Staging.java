@@ -1,5 +1,6 @@
 package dev.hitless.agent.pipeline;
 
+import dev.hitless.agent.pipeline.Plan.Change;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -50,9 +52,6 @@ public record Staging(
     }
   }
 
-  /** The entries that change for one priority and match. Each step of theirs is in one bundle. */
-  private record Change(int table, List<Flow> old, List<Flow> fresh) {}
-
   private record Target(int table, Match match) {
     static Target of(Flow flow) {
       return new Target(flow.table(), flow.match());
@@ -70,22 +69,50 @@ public record Staging(
 
   /**
    * The bundles that have the effect of this one, which holds the diff and no other change of the
-   * tenant. It stays as it is if the table has no room for old and new rules together.
+   * tenant. Old and new entries for which the table has no room together change with the rows.
    */
   @Override
   public List<List<FlowMod>> split(List<FlowMod> whole) {
-    if (attachmentRoom.isPresent()
-        && changedIn(Layout.ATTACHMENTS).count() + changedIn(Layout.DELIVERY).count()
-            >= CHANGES_PER_BUNDLE) {
+    if (spreadsAttachments()) {
+      Optional<Unmarking> unmarking = Unmarking.of(tenant, old());
+      if (unmarking.isPresent()) {
+        return after(unmarking.get(), whole);
+      }
       Plan plan = plan(whole, withAttachments(whole));
-      if (plan.fits(Layout.RULES, room)
-          && plan.fits(Layout.ATTACHMENTS, attachmentRoom.getAsInt())
-          && plan.fits(Layout.DELIVERY, attachmentRoom.getAsInt())) {
+      if (plan.fits()) {
         return plan.bundles();
       }
     }
     Plan plan = plan(whole, target -> isOwn(target, Layout.RULES));
-    return plan.fits(Layout.RULES, room) ? plan.bundles() : List.of(whole);
+    return plan.fits() ? plan.bundles() : List.of(whole);
+  }
+
+  /** Whether the steps may hold entries that the result doesn't, which one bundle never does. */
+  public boolean needsSpareRoom() {
+    Set<Flow> staying =
+        changedIn(Layout.RULES, diff.put().stream())
+            .map(flow -> lacking(flow, 0))
+            .collect(Collectors.toSet());
+    return spreadsAttachments()
+        || changedIn(Layout.RULES, old()).anyMatch(flow -> !staying.contains(lacking(flow, 0)));
+  }
+
+  private boolean spreadsAttachments() {
+    return attachmentRoom.isPresent()
+        && changedIn(Layout.ATTACHMENTS).count() + changedIn(Layout.DELIVERY).count()
+            >= CHANGES_PER_BUNDLE;
+  }
+
+  private List<List<FlowMod>> after(Unmarking unmarking, List<FlowMod> whole) {
+    FlowDiff rest = FlowDiff.between(unmarking.appliedTo(old()), diff.put());
+    List<FlowMod> steps = unmarking.steps();
+    Set<FlowMod> done = new HashSet<>(steps);
+    var bundles =
+        new ArrayList<>(steps.stream().gather(Gatherers.windowFixed(CHANGES_PER_BUNDLE)).toList());
+    bundles.addAll(
+        new Staging(tenant, rest, oldBits, newBits, room, attachmentRoom)
+            .split(whole.stream().filter(mod -> !done.contains(mod)).toList()));
+    return bundles;
   }
 
   private boolean isOwn(Target target, int table) {
@@ -93,8 +120,11 @@ public record Staging(
   }
 
   private Stream<Flow> changedIn(int table) {
-    return Stream.concat(diff.deleted().stream(), diff.put().stream())
-        .filter(flow -> flow.table() == table);
+    return changedIn(table, Stream.concat(diff.deleted().stream(), diff.put().stream()));
+  }
+
+  private static Stream<Flow> changedIn(int table, Stream<Flow> flows) {
+    return flows.filter(flow -> flow.table() == table);
   }
 
   private Stream<Flow> old() {
@@ -121,16 +151,16 @@ public record Staging(
   }
 
   private Plan plan(List<FlowMod> whole, Predicate<Target> spread) {
-    var plan = new Plan();
-    whole.stream().filter(mod -> !spread.test(Target.of(mod))).forEach(plan.atOnce::add);
+    var plan = new Plan(room, attachmentRoom.orElse(0));
+    whole.stream().filter(mod -> !spread.test(Target.of(mod))).forEach(plan::atOnce);
     // The stamp table has room for one more entry if a tenant has two attachments.
     boolean marks =
         changedIn(Layout.ATTACHMENTS).map(Target::of).filter(spread).count() > 1
-            && old().noneMatch(this::isLeftFromMarking);
+            && old().noneMatch(flow -> Unmarking.isLeftFromMarking(tenant, flow));
     if (marks) {
-      lastWithRoom(plan.ahead).add(FlowMod.add(IngressMark.JOINING.dropping(tenant)));
-      plan.atOnce.add(FlowMod.deleteStrict(IngressMark.JOINING.dropping(tenant)));
-      plan.atOnce.add(FlowMod.add(IngressMark.LEAVING.dropping(tenant)));
+      plan.ahead(FlowMod.add(IngressMark.JOINING.dropping(tenant)));
+      plan.atOnce(FlowMod.deleteStrict(IngressMark.JOINING.dropping(tenant)));
+      plan.atOnce(FlowMod.add(IngressMark.LEAVING.dropping(tenant)));
     }
     forEachChange(
         spread,
@@ -140,16 +170,11 @@ public record Staging(
                 change.table() == Layout.ATTACHMENTS
                     ? admitBoth(change, marks)
                     : serveBoth(change)));
+    plan.finish();
     if (marks) {
-      lastWithRoom(plan.behind).add(FlowMod.deleteStrict(IngressMark.LEAVING.dropping(tenant)));
+      plan.behind(FlowMod.deleteStrict(IngressMark.LEAVING.dropping(tenant)));
     }
     return plan;
-  }
-
-  private boolean isLeftFromMarking(Flow flow) {
-    return flow.table() == Layout.STAMPS
-        ? flow.priority() > SliceFlows.STAMP_PRIORITY
-        : flow.table() == Layout.ATTACHMENTS && IngressMark.isMarked(tenant, flow);
   }
 
   private void forEachChange(Predicate<Target> spread, Consumer<Change> action) {
@@ -240,41 +265,5 @@ public record Staging(
                 flow.match().value(Field.METADATA) & port,
                 port | Layout.generationMetadata(bits));
     return new Flow(flow.table(), flow.priority(), flow.cookie(), match, flow.actions());
-  }
-
-  private static List<FlowMod> lastWithRoom(List<List<FlowMod>> bundles) {
-    if (bundles.isEmpty() || bundles.getLast().size() >= CHANGES_PER_BUNDLE) {
-      bundles.add(new ArrayList<>());
-    }
-    return bundles.getLast();
-  }
-
-  private static final class Plan {
-    final List<List<FlowMod>> ahead = new ArrayList<>();
-    final List<FlowMod> atOnce = new ArrayList<>();
-    final List<List<FlowMod>> behind = new ArrayList<>();
-    final int[] growth = new int[Layout.TABLE_COUNT];
-
-    void add(Change change, Optional<List<Flow>> between) {
-      if (between.isPresent()) {
-        FlowDiff.between(change.old(), between.get()).addTo(lastWithRoom(ahead));
-        FlowDiff.between(between.get(), change.fresh()).addTo(lastWithRoom(behind));
-      } else {
-        FlowDiff.between(change.old(), change.fresh()).addTo(atOnce);
-      }
-      growth[change.table()] +=
-          Math.max(0, between.orElse(change.fresh()).size() - change.old().size());
-    }
-
-    boolean fits(int table, int room) {
-      return growth[table] <= room;
-    }
-
-    List<List<FlowMod>> bundles() {
-      return Stream.of(ahead, List.of(atOnce), behind)
-          .flatMap(List::stream)
-          .filter(bundle -> !bundle.isEmpty())
-          .toList();
-    }
   }
 }

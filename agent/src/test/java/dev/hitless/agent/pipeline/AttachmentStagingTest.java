@@ -12,6 +12,7 @@ import static dev.hitless.agent.Examples.tagged;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.tables.Holding;
+import dev.hitless.openflow.flow.Action.GotoTable;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
@@ -74,10 +75,41 @@ class AttachmentStagingTest {
   }
 
   @Test
-  void theyChangeAtOnceIfOldAndNewDoNotFitTogetherOrTheReleaseBeforeMayFollow() {
+  void aFlipThatIsBrokenOffAnywhereIsFinishedOrUndoneInSmallBundles() {
+    LiveSlice prepared = live(1, trunk(1, 1_200), trunk(1_201, VLANS));
+    LiveSlice flipped = live(2, trunk(1, 1_200), trunk(1_201, VLANS));
+    for (int done = 1; done <= 6; done++) {
+      for (LiveSlice next : List.of(flipped, prepared)) {
+        write(prepared, ALL);
+        assertThat(write(flipped, done)).hasSize(7);
+        assertThat(write(next, ALL)).allMatch(size -> size < 1_100);
+      }
+    }
+  }
+
+  @Test
+  void marksStayUnderAStrangersEntryThatMayTellThemApart() {
+    write(settled(1, trunk(1, VLANS)), 2);
+    Flow dropping = IngressMark.JOINING.dropping(TENANT);
+    tables.apply(
+        List.of(FlowMod.add(dropping.withActions(List.of(new GotoTable(Layout.VERSIONS))))));
+
+    assertThat(Unmarking.of(TENANT, own().stream())).isEmpty();
+    write(settled(1, trunk(1, VLANS)), ALL);
+  }
+
+  @Test
+  void onlyThoseThatDoNotFitTogetherChangeAtOnce() {
     write(settled(1, trunk(1, 1_200)), ALL);
-    room = OptionalInt.of(1_199);
-    assertThat(write(settled(2, trunk(1_201, VLANS)), ALL)).anyMatch(size -> size > 4_800);
+    room = OptionalInt.of(1_100);
+    tables.setLimit(Layout.ATTACHMENTS, 2_300);
+    tables.setLimit(Layout.DELIVERY, 2_300);
+    assertThat(write(settled(2, trunk(1_201, VLANS)), ALL)).allMatch(size -> size < 1_100);
+  }
+
+  @Test
+  void theyChangeAtOnceIfTheReleaseBeforeMayFollow() {
+    write(settled(2, trunk(1_201, VLANS)), ALL);
     room = OptionalInt.empty();
     assertThat(write(settled(1, trunk(1, 1_200)), ALL)).anyMatch(size -> size > 4_800);
   }

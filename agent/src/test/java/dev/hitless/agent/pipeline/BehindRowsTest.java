@@ -28,7 +28,7 @@ class BehindRowsTest {
     tables.apply(found.stream().map(FlowMod::add).toList());
     var whole = new ArrayList<FlowMod>();
     FlowDiff.between(found, wanted).addTo(whole);
-    List<List<FlowMod>> bundles = new BehindRows(found, wanted).split(whole);
+    List<List<FlowMod>> bundles = new BehindRows(found, wanted, true).split(whole);
 
     for (List<FlowMod> bundle : bundles.subList(0, bundles.size() - 1)) {
       assertThat(bundle).hasSizeLessThanOrEqualTo(Splitter.CHANGES_PER_BUNDLE);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.tables.Holding;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -47,6 +48,18 @@ class StagingTest {
     }
   }
 
+  @Property(tries = 1_000, seed = "1")
+  void soTheyDoInATableWithLittleRoom(@ForAll long seed) {
+    var random = new Random(seed);
+    List<Slice> reusable = List.of();
+    for (int step = 0; step < 6; step++) {
+      LiveSlice live = Examples.randomLive(random, TENANT.value(), reusable);
+      reusable = live.generations();
+      int capacity = Math.max(tables.size(Layout.RULES), live.size().rules()) + random.nextInt(3);
+      write(live, capacity, random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(3));
+    }
+  }
+
   @Test
   void aLargeSliceIsFilledReplacedAndRemovedInSmallBundles() {
     Slice first = forwarding(0, 3_000);
@@ -76,13 +89,27 @@ class StagingTest {
   }
 
   @Test
-  void oldAndNewRulesThatDoNotFitTogetherChangeInOneBundle() {
+  void onlyTheRulesThatDoNotFitTogetherChangeWithTheRows() {
     write(settled(1, forwarding(0, 3_000)), CAPACITY, Integer.MAX_VALUE);
-    assertThat(write(settled(2, forwarding(3_000, 3_000)), 5_999, Integer.MAX_VALUE)).hasSize(1);
+    assertThat(write(settled(2, forwarding(3_000, 3_000)), 5_900, Integer.MAX_VALUE))
+        .contains(2 * 100 + 1)
+        .allMatch(size -> size < 1_100);
+  }
+
+  @Test
+  void aSliceThatFillsItsTableIsReplacedInSmallBundles() {
+    write(settled(1, forwarding(0, 3_000)), CAPACITY, Integer.MAX_VALUE);
+    List<Integer> sizes = write(settled(2, forwarding(3_000, 3_000)), 3_000, Integer.MAX_VALUE);
+
+    KnownBug.shows(
+        "S3",
+        "entries in each bundle",
+        () -> assertThat(sizes).as("entries in each bundle").allMatch(size -> size < 2_000));
   }
 
   /** Applies so many bundles at most, and gives the sizes of all. */
   private List<Integer> write(LiveSlice live, int capacity, int maxBundles) {
+    tables.setLimit(Layout.RULES, capacity);
     List<Flow> found = tables.flows(FlowFilter.ALL);
     Holding held = found.isEmpty() ? Holding.NOTHING : Holding.read(TENANT, found);
     Placement next = held.place(live, KEY);

@@ -276,7 +276,8 @@ class OpenVswitchTest {
   /** The second refusal comes before the agent may read all its tables again. */
   @Test
   void aLargeWriteThatTheSwitchRefusesHalfWayLeavesNothingBehind() throws Exception {
-    site.startAgent(ovs.openflow());
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    site.startAgent(tap.endpoint());
     Peer peer = site.surveyed(1, CAPACITY);
     limitRulesTo(2_500);
 
@@ -285,11 +286,13 @@ class OpenVswitchTest {
       assertThat(answer.getDeclined().getCause()).isEqualTo(Declined.Cause.FULL);
       assertThat(ofctl("dump-aggregate", "table=5")).contains("flow_count=0");
     }
+    assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000);
   }
 
   @Test
   void aLargeWriteBringsATableBackUnderALimitThatWasLowered() throws Exception {
-    site.startAgent(ovs.openflow());
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    site.startAgent(tap.endpoint());
     Peer peer = site.surveyed(1, CAPACITY);
     Slice old = forwarding(0, 3_000);
     peer.ask(write(1, 7, live(0, old, forwarding(3_000, 3_000)))).join();
@@ -297,6 +300,24 @@ class OpenVswitchTest {
 
     assertThat(peer.ask(write(1, 7, settled(1, old))).join().hasWritten()).isTrue();
     assertThat(ofctl("dump-aggregate", "table=5")).contains("flow_count=3000");
+    assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000);
+  }
+
+  @Test
+  void aLargeWriteIsTriedAgainIfALoweredLimitLeftNoRoomForItsStages() throws Exception {
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    site.startAgent(tap.endpoint());
+    Peer peer = site.surveyed(1, CAPACITY);
+    peer.ask(write(1, 7, settled(1, forwarding(0, 3_000)))).join();
+    limitRulesTo(4_000);
+
+    assertThat(peer.ask(write(1, 7, settled(2, forwarding(3_000, 3_001)))).join().hasWritten())
+        .isTrue();
+    assertThat(ofctl("dump-aggregate", "table=5")).contains("flow_count=3001");
+    KnownBug.shows(
+        "S3",
+        "entries in one bundle",
+        () -> assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000));
   }
 
   private void limitRulesTo(int limit) throws Exception {
@@ -325,8 +346,8 @@ class OpenVswitchTest {
   }
 
   @Test
-  void tablesThatWereFlushedAreRefilledWithoutPauses() throws Exception {
-    assertThat(largestBundleAfterDeleting("")).isGreaterThan(5_000);
+  void tablesThatWereFlushedAreRefilledInSmallBundles() throws Exception {
+    assertThat(largestBundleAfterDeleting("")).isLessThan(2_000);
   }
 
   @Test
@@ -387,10 +408,7 @@ class OpenVswitchTest {
 
     assertThat(next.ask(write(1, 7, flipped)).join().hasWritten()).isTrue();
     assertThat(portsThatAdmit()).containsExactly(2);
-    KnownBug.shows(
-        "S3",
-        "entries in one bundle",
-        () -> assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000));
+    assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000);
   }
 
   private static Slice trunk(int port) {
@@ -659,6 +677,30 @@ class OpenVswitchTest {
         .until(() -> ofctl("dump-ports", "" + LINK).contains("rx pkts=1,"));
 
     assertThat(ofctl("dump-ports", "" + LINK)).contains("tx pkts=0,");
+  }
+
+  @Test
+  void savedFlowsThatAreRightForwardWhileTheAgentIsDown() throws Exception {
+    ovs.addPorts(List.of(LINK), Map.of());
+    Host agent = site.startAgent(ovs.openflow());
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    agent.stop(Site.ID);
+    List<String> frame =
+        List.of(
+            "in_port=%d,dl_dst=02:00:00:00:00:07,dl_src=02:01:00:00:00:01,icmp,nw_ttl=64,nw_dst=10.0.0.0"
+                .formatted(LINK));
+    assertThat(fatesOf(frame)).doesNotContainValue("Datapath actions: drop");
+    restartWith(Files.write(folder.resolve("saved"), flows()));
+    ovs.vsctl("remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait");
+    Map<String, String> fates = fatesOf(frame);
+
+    KnownBug.shows(
+        "K7",
+        "after the restart",
+        () ->
+            assertThat(fates)
+                .as("after the restart")
+                .doesNotContainValue("Datapath actions: drop"));
   }
 
   @Test
