@@ -5,6 +5,7 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.pipeline.Pages;
 import dev.hitless.agent.pipeline.Splitter;
+import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -45,6 +46,8 @@ public final class Device implements AutoCloseable {
   private final Mastership mastership;
   private final CookieCensus census;
   private final Consumer<String> giveUp;
+  private final Silence silence;
+  private final boolean isRemote;
   private final boolean passesFrames;
   private volatile boolean mayCheckFragmentMode;
 
@@ -57,8 +60,11 @@ public final class Device implements AutoCloseable {
       DatapathId datapath,
       Map<Integer, Integer> limits,
       boolean passesFrames,
+      boolean isRemote,
       Consumer<String> giveUp) {
     this.passesFrames = passesFrames;
+    this.isRemote = isRemote;
+    silence = new Silence(client, giveUp);
     this.datapath = datapath;
     this.client = client;
     this.giveUp = giveUp;
@@ -98,6 +104,7 @@ public final class Device implements AutoCloseable {
   private static CompletableFuture<Device> inspect(
       SwitchClient client, SwitchAddress address, Optional<DatapathId> remembered) {
     CompletableFuture<DatapathId> datapath = client.datapathId().thenApply(DatapathId::new);
+    boolean isRemote = address.openflow() instanceof Endpoint.Tcp;
     Consumer<String> giveUp =
         why -> {
           log.warn("Connecting to switch {} again: {}", address.id(), why);
@@ -122,7 +129,8 @@ public final class Device implements AutoCloseable {
                       all ->
                           datapath.thenCombine(
                               passesFrames,
-                              (id, passes) -> new Device(client, vendor, id, all, passes, giveUp)));
+                              (id, passes) ->
+                                  new Device(client, vendor, id, all, passes, isRemote, giveUp)));
             });
   }
 
@@ -206,9 +214,16 @@ public final class Device implements AutoCloseable {
             });
   }
 
-  /** Whether the switch has sent anything since the last call. */
+  /**
+   * Whether the switch has sent anything since the last call, which is one of the agent's checks. A
+   * TCP connection closes after a long {@link Silence}.
+   */
   public boolean takeHeard() {
-    return client.takeHeard();
+    boolean heard = client.takeHeard();
+    if (isRemote) {
+      silence.check(heard);
+    }
+    return heard;
   }
 
   public CompletableFuture<Void> closed() {
@@ -288,9 +303,11 @@ public final class Device implements AutoCloseable {
   }
 
   public CompletableFuture<Event.Reply> apply(Effect.Apply apply) {
+    silence.setEntriesUnderWay(apply.bundle().size() + apply.foreign().size());
     return orRefused(
         all(apply.foreign(), client::deleteForeign)
             .thenCompose(_ -> commit(apply))
+            .whenComplete((_, _) -> silence.setEntriesUnderWay(0))
             .thenCompose(_ -> vendor.settle())
             .thenApply(_ -> new Event.Applied()));
   }

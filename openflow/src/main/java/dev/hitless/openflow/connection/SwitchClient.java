@@ -67,7 +67,12 @@ public final class SwitchClient implements AutoCloseable {
   public static CompletableFuture<SwitchClient> connect(EventLoopGroup loops, Endpoint endpoint) {
     var exchanges = new Exchanges(endpoint);
     return endpoint
-        .connect(loops, channel -> channel.pipeline().addLast(exchanges))
+        .connect(
+            loops,
+            channel -> {
+              KeepAlive.set(channel);
+              channel.pipeline().addLast(exchanges);
+            })
         .thenCompose(
             channel -> {
               var giveUp =

@@ -2,6 +2,7 @@ package dev.hitless.openflow.plane;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hitless.openflow.connection.KeepAlive;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.Ending;
 import dev.hitless.openflow.wire.FlowStatsCodec;
@@ -9,8 +10,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -18,15 +17,12 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import jdk.net.ExtendedSocketOptions;
 
 /**
  * A {@link PlaneMessage} as bytes: four of length, one of type, and its fields in order. Text, byte
  * strings and lists of flow entries each start with four bytes of length.
  */
 public final class PlaneCodec extends ByteToMessageDecoder {
-  private static final int ASK_AFTER_S = 2;
-
   /** Low enough that a message's first byte is never printable, as a port's name is. */
   private static final int MAX_MESSAGE_BYTES = 1 << 28;
 
@@ -43,23 +39,13 @@ public final class PlaneCodec extends ByteToMessageDecoder {
 
   /** Makes a channel decode messages, and count as unwritable when it is so far behind. */
   public static void install(Channel channel, int maxQueuedBytes) {
-    noticeSilentDeath(channel);
+    KeepAlive.set(channel);
     channel
         .config()
         .setWriteBufferWaterMark(new WriteBufferWaterMark(maxQueuedBytes, maxQueuedBytes));
     channel
         .pipeline()
         .addLast(new FlushConsolidationHandler(FLUSH_AFTER_MESSAGES, true), new PlaneCodec());
-  }
-
-  /** A host that loses power closes nothing, so a quiet link would lose its next frame. */
-  private static void noticeSilentDeath(Channel channel) {
-    if (channel instanceof NioSocketChannel tcp) {
-      tcp.config().setKeepAlive(true);
-      tcp.config().setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), ASK_AFTER_S);
-      tcp.config()
-          .setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), ASK_AFTER_S);
-    }
   }
 
   /** Sends from any thread, unless the channel is closed or too far behind. */
