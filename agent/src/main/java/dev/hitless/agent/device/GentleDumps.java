@@ -3,11 +3,14 @@ package dev.hitless.agent.device;
 import dev.hitless.agent.pipeline.Layout;
 import dev.hitless.agent.pipeline.Pages;
 import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.Match;
 import dev.hitless.openflow.wire.FlowDump;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -16,12 +19,14 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /**
- * Dumps a large rule table in pieces, with pauses. Open vSwitch builds a whole answer on its main
- * thread, which in the user-space datapath forwards nothing meanwhile. It has an index for whole
- * cookies, and walks the table for any other filter. See journal/large-dumps.md.
+ * Dumps a large table of rules or attachments in pieces, with pauses. Open vSwitch builds a whole
+ * answer on its main thread, which in the user-space datapath forwards nothing meanwhile. It has an
+ * index for whole cookies, and walks the table for any other filter. See journal/large-dumps.md.
  */
 record GentleDumps(SwitchClient client, CookieCensus census) {
   private static final int MAX_RULES_AT_ONCE = 20_000;
+  private static final int MAX_ATTACHMENTS_AT_ONCE = 4_000;
+  private static final int MAX_PIECES_BY_VLAN = 64;
   private static final int PIECES_BY_MASK = 16;
   private static final int ENTRIES_PER_BATCH = 2_000;
   private static final int MAX_BATCH = 20;
@@ -32,20 +37,53 @@ record GentleDumps(SwitchClient client, CookieCensus census) {
         .tableSizes()
         .thenCompose(
             sizes ->
-                sizes.getOrDefault(Layout.RULES, 0) <= MAX_RULES_AT_ONCE
+                sizes.keySet().stream().noneMatch(table -> isLarge(table, sizes))
                     ? client.dump(filter, into)
                     : CompletableFuture.runAsync(
-                        () -> dumpInPieces(filter, into), Thread::startVirtualThread));
+                        () -> dumpInPieces(filter, sizes, into), Thread::startVirtualThread));
   }
 
-  private void dumpInPieces(FlowFilter filter, FlowDump into) {
+  private static boolean isLarge(int table, Map<Integer, Integer> sizes) {
+    int size = sizes.getOrDefault(table, 0);
+    return switch (table) {
+      case Layout.RULES -> size > MAX_RULES_AT_ONCE;
+      case Layout.ATTACHMENTS, Layout.DELIVERY -> size > MAX_ATTACHMENTS_AT_ONCE;
+      default -> false;
+    };
+  }
+
+  private void dumpInPieces(FlowFilter filter, Map<Integer, Integer> sizes, FlowDump into) {
     for (int table = 0; table < Layout.TABLE_COUNT; table++) {
       FlowFilter inTable = filter.table(table);
-      if (table == Layout.RULES) {
+      if (!isLarge(table, sizes)) {
+        withPause(() -> client.dump(inTable, into));
+      } else if (table == Layout.RULES) {
         dumpRules(inTable, into);
       } else {
-        withPause(() -> client.dump(inTable, into));
+        dumpAttachments(inTable, into);
       }
+    }
+  }
+
+  /** By the low bits of the VLAN. A stray that names none is in no piece, so they must add up. */
+  private void dumpAttachments(FlowFilter attachments, FlowDump into) {
+    long count = withPause(() -> client.aggregate(attachments)).flows();
+    if (count > MAX_ATTACHMENTS_AT_ONCE) {
+      long pieces = Math.min(MAX_PIECES_BY_VLAN, 2 * Long.highestOneBit(count / ENTRIES_PER_BATCH));
+      var found = new FlowDump();
+      for (long low = 0; low < pieces; low++) {
+        Match vlans =
+            Match.ANY.with(
+                Field.VLAN_VID, Field.VLAN_PRESENT | low, Field.VLAN_PRESENT | (pieces - 1));
+        withPause(() -> client.dump(attachments.matching(vlans), found));
+      }
+      if (found.size() == count) {
+        into.addAll(found);
+        return;
+      }
+    }
+    if (count > 0) {
+      withPause(() -> client.dump(attachments, into));
     }
   }
 

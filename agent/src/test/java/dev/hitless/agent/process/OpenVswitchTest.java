@@ -140,6 +140,26 @@ class OpenVswitchTest {
   }
 
   @Test
+  void manyAttachmentsAreReadBackInSmallDumpsAndAStrayAmongThemIsFound() throws Exception {
+    Host old = site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    peer.ask(write(1, 7, settled(1, trunk(1).with(trunk(2))))).join();
+    Surveyed before = peer.ask(survey(1, CAPACITY)).join().getSurveyed();
+    old.stop(Site.ID);
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    Host next = site.startAgent(tap.endpoint());
+
+    assertThat(site.nextHello().ask(survey(1, CAPACITY)).join().getSurveyed()).isEqualTo(before);
+    assertThat(tap.largestDump()).as("entries in one dump").isBetween(1, 2_000);
+
+    next.stop(Site.ID);
+    ofctl("add-flow", "table=1,cookie=7,arp,actions=drop");
+    site.startAgent(ovs.openflow());
+    assertThat(site.nextHello().ask(survey(1, CAPACITY)).join().getSurveyed()).isEqualTo(before);
+    assertThat(ofctl("dump-flows", "arp")).doesNotContain("drop");
+  }
+
+  @Test
   void aCommitDuringAnUpgradeDoesNotHaveEveryPageOfEveryTenantCounted() throws Exception {
     int tenants = 1_000;
     int capacity = 30_000;

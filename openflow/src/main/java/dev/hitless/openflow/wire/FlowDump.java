@@ -30,6 +30,7 @@ public final class FlowDump {
       Hashing.sipHash24(new SecureRandom().nextLong(), new SecureRandom().nextLong());
 
   private final List<ByteBuf> parts = new ArrayList<>();
+  private int size;
 
   public static FlowDump of(List<Flow> flows) {
     ByteBuf entries = Unpooled.buffer();
@@ -45,10 +46,19 @@ public final class FlowDump {
    */
   public void add(ByteBuf entries) {
     ByteBuf part = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(entries));
-    for (ByteBuf rest = part.duplicate(); rest.isReadable(); ) {
+    for (ByteBuf rest = part.duplicate(); rest.isReadable(); size++) {
       FlowStatsCodec.skipEntry(rest);
     }
     parts.add(part);
+  }
+
+  public void addAll(FlowDump other) {
+    parts.addAll(other.parts);
+    size += other.size;
+  }
+
+  public int size() {
+    return size;
   }
 
   public void skim(Skimmer skimmer) {
