@@ -192,6 +192,8 @@ a commit of this repository. Read the first two entries first.
 - [Reading a large slice stopped Open vSwitch's forwarding (S3)](large-dumps.md)
 - [A large write stopped Open vSwitch's forwarding (S3)](large-bundles.md)
 - [An agent that connected again during a large commit took the tenant's rows out](mend-after-a-reconnection.md)
+- [An agent that was paused in a staged flip took the flip back](flip-taken-back.md)
+- [An agent never noticed that its switch's host had lost power](vanished-switch.md)
 - [A large write could no longer free an overfull table](overfull-table.md)
 - [A switch behind a slow control path was never refilled (S4)](slow-control-path.md)
 - [A backlog of orders ended a stream that was making progress](backlog-ended-a-stream.md)

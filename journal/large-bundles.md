@@ -64,16 +64,40 @@ The flow cache is purged straight after that bundle. It begins with format level
 
 **Tests.** `BehindRowsTest`; `AttachmentStagingTest`, which sends packets after every bundle of writes that may be broken off; and in `OpenVswitchTest`, `rulesThatAStrangerDeletedWithTheirRows...` and the four after it.
 
+## The rarer writes
+
+The same hosts sent meanwhile, on three cores at a load average of 80 to 140:
+
+| | lost before | lost now | its time before | its time now |
+|---|---|---|---|---|
+| 60,000 rules are put back into flushed tables. The packets are another bridge's | 532, 901 and 363 | 0, 0 and 0 | 1.0 to 1.6 s | 0.8 to 1.0 s |
+| The connection breaks while 60,000 rules are replaced | 3,388 and 3,495 | 0 and 0 | 17 s | 23 s |
+| The agent is killed in a flip of 16,000 attachments | 167 to 2,941, in four tries | 0 and 0 | 15 to 38 s | 13 to 14 s |
+
+**A refill** was one bundle for each part, for fear of the pauses. It needs none: the switch forwards while it takes in the next bundle. So it goes `BehindRows` without them.
+
+**The mend after a lost connection**, and the undoing of a refused write, go tenant by tenant (`PuttingBack`). Small slices share bundles, and a large one is staged from whatever is there to what the agent remembers.
+
+**A dead agent's flip.** Its successor first takes the marks off, in steps that no packet notices (`Unmarking`), and then stages the write as any other. That alone still lost 212 and 617 packets,
+since the successor also [read all attachments in one dump](large-dumps.md#attachments).
+
+**A write with little room** was one bundle if a single entry didn't fit. Now only the additions that don't fit go with the rows, and as many removals (`Plan`).
+And a slice spares a departing generation's bit from 1,000 entries on, since replacing one of that size is already a large write.
+
+**Second tries.** The steps after the rows now remove before they add, so the write that [frees an overfull table](overfull-table.md) gets through in stages. A write that only adds rules has no second try, since one bundle needs as much room.
+
+**Tests.** `PuttingBackTest` breaks writes off after each bundle, and sends packets after each bundle of the mend. `StagingTest.soTheyDoInATableWithLittleRoom`, `AttachmentStagingTest.aFlipThatIsBrokenOffAnywhere...`, and the bundles' sizes in `OpenVswitchTest`.
+
 ## What is left
 
-These still take one bundle:
+These still take a large bundle. Each has a test that is expected to fail, in `StagingTest`, `OpenVswitchTest` or `PuttingBackTest`.
 
-- The write that finishes a flip of many attachments which an agent's death broke off. The marks would have to be taken off first. `OpenVswitchTest` has a test of it that is expected to fail.
-- A write whose old and new entries don't fit the table together. No order of steps keeps one of the two whole.
-- The second try of a write or a mend that the switch has [refused in stages](overfull-table.md), and the undoing of such a write if it had changed more than rules.
-- Each part of the tables that an agent puts back after a restart or a flush of them all, where pauses would keep the whole switch down for longer. That stalls other bridges, and the tenants that are back already.
-- A mend of more than rules just after the agent has connected again, which [may be of its own broken-off write](mend-after-a-reconnection.md).
-- Attachments, at format level 4.
+- A write whose old and new entries exceed the table by a thousand or more. No fix is possible: all old entries are there before the bundle that changes the rows, and all new ones after it. So that bundle adds
+  as many as didn't fit, and removes as many. It now holds no more than that.
+- The second try of a write or a mend that the switch has refused in stages for want of room, as under a limit that was lowered behind the agent's back. That is the same case, but the agent doesn't know how much room there is.
+- A mend on a new connection, of a bridge that forwards, in which more is wrong than the agent's own write: a stranger's entries, or saved flows at format level 4. Steps would show packets rules under a wrong row, and taking the rows out would drop
+  [packets that were right](mend-after-a-reconnection.md).
+- Attachments in a commit, at format level 4. The release before would delete marked entries.
 
-**A second reader** of the last two fixes swapped 5,700 attachments on each of two bridges eleven times, on dummy ports, while agents were upgraded, or killed with marks in the tables.
+**A second reader** of the fixes for whole slices and attachments swapped 5,700 attachments on each of two bridges eleven times, on dummy ports, while agents were upgraded, or killed with marks in the tables.
 No packet was lost or met a mix, and no mark was left. But [a connection that broke during a large commit](mend-after-a-reconnection.md) dropped that tenant's packets for seconds, which is mended.

@@ -38,3 +38,9 @@ under commits took about 55 s, and nobody served for 3.4 s. Now only the cookies
 cookies are asked about together: 5.5 s and 0.8 s, in one run each (`aCommitDuringAnUpgradeDoesNotHaveEveryPageOfEveryTenantCounted`). The review's script still lost nothing.
 Beside 22,000 rules, commits and traffic, an agent went from the release before to this one, back and forth again, and the level was raised. No packet was lost
 and nothing was repaired. Paged rules that `ovs-ofctl` deleted or altered were mended, with an agent running and after one had been down.
+
+## Attachments
+
+Their two tables were still dumped whole. Beside 32,000 attachments, two restarts of the agent cost another tenant 382 and 1,476 packets. A part with over 4,000 of them is now read in pieces, by the low bits of the VLAN.
+A stray may name no VLAN, so the pieces must add up to the switch's count, or the part is dumped whole after all. Two restarts then lost none, and took 7 s where they had taken 4.5 and 6 s.
+The test is `OpenVswitchTest.manyAttachmentsAreReadBackInSmallDumps...`.

@@ -7,8 +7,8 @@ That tenant then lost 695 to 856 packets at 200 a second, three times of three.
 
 **The cause.** The agent remembers the finished write, and finds the half-staged one, which forwards rightly. It took that for a stranger's damage, and mended it `BehindRows`.
 
-**The fix.** What an agent puts back from memory on a new connection never goes `BehindRows`, as was so before that fix. The same script then lost none.
+**The fix.** What an agent puts back from memory on a new connection, to a bridge that forwards, never goes `BehindRows`, as was so before that fix. The same script then lost none.
 
 **The test.** `OrdersTest.aLargeWriteThatALostConnectionBrokeOff...`, which failed without it.
 
-**The cost.** That mend is one bundle again, of 52,000 changes here, and so it [stalls the user-space datapath](large-bundles.md#what-is-left). The script's dummy ports hide such a stall, since packets wait in their sockets.
+**The cost.** That mend was one bundle again, of 52,000 changes here, and so it stalled the user-space datapath, until it [was staged too](large-bundles.md#the-rarer-writes). The script's dummy ports hide such a stall, since packets wait in their sockets.

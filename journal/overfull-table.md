@@ -11,4 +11,4 @@ with no alarm, and another tenant's commit was declined. `9aeba45` removed the c
 
 **Test.** `OpenVswitchTest.aLargeWriteBringsATableBackUnderALimitThatWasLowered`, which failed without the fix. The case on real processes now passes too.
 
-**Cost.** A large write that the switch refuses is sent twice, and the second try stalls the user-space datapath as any large bundle does.
+**Cost.** A large write that the switch refuses is sent twice, and the second try stalls the user-space datapath as any large bundle does. This write [no longer needs one](large-bundles.md#the-rarer-writes).

@@ -69,3 +69,20 @@ and under a running agent that loses packets until it has mended. Each restore c
 **A second reader** of the latch restarted a bridge of 12,000 rules in `ovs-ctl`'s order, with the real `ovs-save`, while its agent ran, was paused, was killed or was being upgraded, and while the controllers were paused.
 None of 5,260 denied packets arrived, it forwarded again each time, and another program's table came back. No packet was lost to an upgrade from `9aeba45`, going back, raising the level, or changes with `ovs-vsctl` while the agent was up or down.
 `ovs-ctl` itself, a restart of `ovsdb-server` and the kernel's datapath were not tried.
+
+## Why right flows can't be let through
+
+Take two runs that are alike up to the save. In one, no agent writes any more. In the other an agent, perhaps a new one, commits a deny and dies. After the restart both switches have the same saved text and the same database,
+and no agent. So they treat a packet alike, and the second must drop it. No choice of flow entries can fix that. Only something that the agent writes outside the tables could tell the two apart.
+
+Two ways were tried by hand, on a dummy bridge of version 3.1 with the real `ovs-save`:
+
+| the attempt | right flows | stale flows |
+|---|---|---|
+| The latch expires once no agent renews it | forward | **forward**, if a new agent came and wrote between the save and the stop. That is K7 again |
+| An entry in a spare table is a token. The agent voids it by setting that table's `flow_limit` to 0 in the database | forward | The restore fails as a whole, and another program's table is lost |
+
+The second is safe for the agent's packets, but was not built. Every write would first need a transaction of the database and a token that was never used, and a bridge has some 240 spare tables, which belong to other programs.
+Voiding a token only when an agent starts would need the expiry too, and would still run out of tables.
+
+So the switch stays dark. `OpenVswitchTest.savedFlowsThatAreRightForwardWhileTheAgentIsDown` shows it, and is expected to fail.

@@ -36,7 +36,7 @@ public sealed interface Effect {
    *
    * @param paged the tenants whose rules may be spread over {@link Pages}
    * @param staging how the bundle may be split. Some of it may then have been applied in spite of a
-   *     refusal
+   *     refusal, but nothing that is {@linkplain Splitter#isIrrevocable irrevocable}
    */
   record Apply(
       List<FlowMod> bundle,

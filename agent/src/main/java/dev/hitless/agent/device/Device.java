@@ -317,21 +317,52 @@ public final class Device implements AutoCloseable {
     if (apply.staging().isEmpty() || !vendor.stallsForwarding()) {
       return commit(apply.bundle(), apply.paged());
     }
-    return CompletableFuture.runAsync(
-        () -> {
-          Splitter splitter = apply.staging().get();
-          for (List<FlowMod> bundle : splitter.split(apply.bundle())) {
-            if (splitter.pauses()) {
-              GentleDumps.withPause(() -> commit(bundle, apply.paged()));
-            } else {
-              commit(bundle, apply.paged()).join();
-            }
-            if (bundle.stream().anyMatch(Device::isFlip)) {
-              vendor.settle().join();
-            }
-          }
-        },
-        Thread::startVirtualThread);
+    return CompletableFuture.runAsync(() -> commitInStages(apply), Thread::startVirtualThread);
+  }
+
+  /**
+   * A refusal has the core undo its write. Where it is too late for that, the outcome is unknown
+   * instead, so the agent connects again and finishes the write from memory. A slave undoes
+   * nothing.
+   */
+  private void commitInStages(Effect.Apply apply) {
+    Splitter splitter = apply.staging().orElseThrow();
+    boolean irrevocable = false;
+    for (List<FlowMod> bundle : splitter.split(apply.bundle())) {
+      try {
+        if (splitter.pauses()) {
+          GentleDumps.withPause(() -> commitStage(bundle, apply.paged()));
+        } else {
+          commitStage(bundle, apply.paged()).join();
+        }
+      } catch (CompletionException failure) {
+        if (irrevocable && !isRefusal(failure, OpenFlowError.IS_SLAVE)) {
+          throw new CompletionException(
+              new IOException(
+                  "it broke off after packets had seen it: " + failure.getMessage(), failure));
+        }
+        throw failure;
+      }
+      irrevocable |= splitter.isIrrevocable(bundle);
+      if (bundle.stream().anyMatch(Device::isFlip)) {
+        vendor.settle().join();
+      }
+    }
+  }
+
+  /** Open vSwitch drops a bundle that is idle for 10 s, as it is while the agent is paused. */
+  private CompletableFuture<Void> commitStage(List<FlowMod> bundle, Set<Integer> paged) {
+    return commit(bundle, paged)
+        .exceptionallyCompose(
+            failure ->
+                isRefusal(failure, OpenFlowError.BUNDLE_TIMED_OUT)
+                    ? commit(bundle, paged)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static boolean isRefusal(Throwable failure, OpenFlowError error) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof OpenFlowException refusal && refusal.error().equals(error);
   }
 
   /** Cached flows would go on writing the old stamp beside the new until the last bundle. */

@@ -13,6 +13,11 @@ public interface Splitter {
   /** The bundles that have the effect of this one. */
   List<List<FlowMod>> split(List<FlowMod> whole);
 
+  /** Whether a refusal after this bundle of the split is too late to have the whole undone. */
+  default boolean isIrrevocable(List<FlowMod> bundle) {
+    return false;
+  }
+
   /** Whether the switch is left some time for its ports after each. */
   default boolean pauses() {
     return true;

@@ -87,6 +87,18 @@ public record Staging(
     return plan.fits() ? plan.bundles() : List.of(whole);
   }
 
+  /** Packets notice a row or a stamp, also another tenant's, and no version may come back. */
+  @Override
+  public boolean isIrrevocable(List<FlowMod> bundle) {
+    return bundle.stream().anyMatch(Staging::changesRowOrStamp);
+  }
+
+  private static boolean changesRowOrStamp(FlowMod mod) {
+    Target target = Target.of(mod);
+    return target.table() == Layout.VERSIONS
+        || (target.table() == Layout.STAMPS && !target.match().has(Field.METADATA));
+  }
+
   /** Whether the steps may hold entries that the result doesn't, which one bundle never does. */
   public boolean needsSpareRoom() {
     Set<Flow> staying =

@@ -18,14 +18,26 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Passes one OpenFlow connection on, and counts the entries in each dump and bundle. */
 final class DumpTap implements AutoCloseable {
   private static final int HEADER_BYTES = 8;
   private static final int BUNDLE_ADD = 34;
   private static final int FIRST_ENTRY_AT = 16;
+  private static final int BUNDLED_TABLE_AT = 40;
+  private static final int BUNDLED_PRIORITY_AT = 46;
+  private static final byte NO_SUCH_TABLE = (byte) 0xfe;
+
+  enum Mishap {
+    /** It stays open until the switch has given it up. */
+    IDLES,
+    IS_REFUSED
+  }
 
   private final Map<Integer, Integer> entriesByRequest = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> entriesByBundle = new ConcurrentHashMap<>();
@@ -34,6 +46,11 @@ final class DumpTap implements AutoCloseable {
   private final ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
   private final SocketChannel toSwitch;
   private final Path socket;
+  private final AtomicInteger flips = new AtomicInteger();
+  private final AtomicReference<@Nullable Mishap> mishap = new AtomicReference<>();
+  private final CompletableFuture<Void> error = new CompletableFuture<>();
+  private volatile int lastFlip;
+  private volatile boolean agentHasLeft;
   private volatile int maxBundles = Integer.MAX_VALUE;
   private volatile Runnable beforeFirstCount = () -> {};
 
@@ -48,7 +65,14 @@ final class DumpTap implements AutoCloseable {
     start(
         () -> {
           try (SocketChannel toAgent = server.accept()) {
-            start(() -> pass(toAgent, toSwitch));
+            start(
+                () -> {
+                  try {
+                    pass(toAgent, toSwitch);
+                  } finally {
+                    agentHasLeft = true;
+                  }
+                });
             pass(toSwitch, toAgent);
           }
         });
@@ -74,6 +98,20 @@ final class DumpTap implements AutoCloseable {
   /** The connection breaks once that many more bundles have been committed. */
   void endAfterBundles(int count) {
     maxBundles = entriesByBundle.size() + count;
+  }
+
+  void toTheBundleAfterTheNextFlip(Mishap next) {
+    flips.set(0);
+    mishap.set(next);
+  }
+
+  /** How often a bundle has written a stamp since then. */
+  int flips() {
+    return flips.get();
+  }
+
+  boolean agentHasLeft() {
+    return agentHasLeft;
   }
 
   int largestBundle() {
@@ -122,6 +160,10 @@ final class DumpTap implements AutoCloseable {
       }
       if (message.get(1) == BUNDLE_ADD) {
         entriesByBundle.merge(message.getInt(HEADER_BYTES), 1, Integer::sum);
+        followFlips(message);
+      }
+      if (message.get(1) == Messages.ERROR) {
+        error.complete(null);
       }
       if (entriesByBundle.size() > maxBundles) {
         from.close();
@@ -129,6 +171,21 @@ final class DumpTap implements AutoCloseable {
       }
       while (message.hasRemaining()) {
         to.write(message);
+      }
+    }
+  }
+
+  private void followFlips(ByteBuffer add) {
+    int bundle = add.getInt(HEADER_BYTES);
+    if (add.get(BUNDLED_TABLE_AT) == Layout.STAMPS && add.getShort(BUNDLED_PRIORITY_AT) == 1) {
+      flips.incrementAndGet();
+      lastFlip = bundle;
+    } else if (flips.get() > 0 && bundle != lastFlip) {
+      Mishap now = mishap.getAndSet(null);
+      if (now == Mishap.IDLES) {
+        error.join();
+      } else if (now == Mishap.IS_REFUSED) {
+        add.put(BUNDLED_TABLE_AT, NO_SUCH_TABLE);
       }
     }
   }

@@ -431,6 +431,40 @@ class OpenVswitchTest {
     assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000);
   }
 
+  /** As when the agent is paused. */
+  @Test
+  void aBundleThatTheSwitchGaveUpAfterAFlipIsSentAgain() throws Exception {
+    ovs.vsctl("set", "Open_vSwitch", ".", "other_config:bundle-idle-timeout=3");
+    flipWith(DumpTap.Mishap.IDLES);
+
+    assertThat(acceptedWrites()).isEqualTo(2);
+  }
+
+  @Test
+  void aRefusalAfterAFlipDoesNotTakeItBackAndLeavesTheWriteUndecided() throws Exception {
+    flipWith(DumpTap.Mishap.IS_REFUSED);
+
+    assertThat(acceptedWrites()).isEqualTo(1);
+  }
+
+  private void flipWith(DumpTap.Mishap mishap) throws Exception {
+    ovs.addPorts(List.of(1, 2, LINK), Map.of());
+    var tap = site.own(new DumpTap(ovs.openflow(), folder.resolve("tap")));
+    site.startAgent(tap.endpoint());
+    Peer peer = site.surveyed(1, CAPACITY);
+    peer.ask(write(1, 7, live(1, trunk(1), trunk(2)))).join();
+    tap.toTheBundleAfterTheNextFlip(mishap);
+    var _ = peer.ask(write(1, 7, live(2, trunk(1), trunk(2))));
+    await().atMost(Site.PATIENCE).until(() -> tap.agentHasLeft() || acceptedWrites() == 2);
+
+    assertThat(tap.flips()).as("stamps written").isEqualTo(1);
+    assertThat(portsThatAdmit()).containsExactly(2);
+  }
+
+  private long acceptedWrites() throws IOException {
+    return site.witnessed().stream().filter(line -> line.startsWith("accepted")).count();
+  }
+
   private static Slice trunk(int port) {
     return Slice.of(
             IntStream.rangeClosed(1, 3_000).mapToObj(vlan -> attachment(port, vlan)).toList())

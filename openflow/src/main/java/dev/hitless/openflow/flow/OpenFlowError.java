@@ -55,6 +55,7 @@ public record OpenFlowError(int type, int code) {
   public static final OpenFlowError CANNOT_BUNDLE = known(17, 10, "only flow-mods can be bundled");
   public static final OpenFlowError BUNDLE_TOO_LARGE = known(17, 12, "too many bundled messages");
   public static final OpenFlowError BUNDLE_FAILED = known(17, 13, "a bundled message failed");
+  public static final OpenFlowError BUNDLE_TIMED_OUT = known(17, 14, "the bundle idled too long");
 
   private static OpenFlowError known(int type, int code, String meaning) {
     MEANINGS.put(type << 16 | code, meaning);
