@@ -246,3 +246,4 @@ a commit of this repository. Read the first two entries first.
 - [Four commands exited with 0 though they had not done what was meant](success-for-a-mistyped-name.md)
 - [After one outage, a tenant that committed steadily never committed again](old-commits-undid-every-wave.md)
 - [Cancelling `job;2` over HTTP cancelled `job`](semicolon-in-a-request-id.md)
+- [With an OVSDB manager, any host reached any tenant](in-band-flows.md)

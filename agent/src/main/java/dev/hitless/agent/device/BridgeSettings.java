@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  *
  * @param datapath the name of its flow cache, which all bridges of its type share
  * @param pinned whether it has been given a datapath id
+ * @param inBand whether hidden flows may let a manager's or controller's traffic past all tables
  * @param evictingTables those of the agent's tables that make room by dropping entries
  * @param restoring whether saved flows are about to replace whatever the tables hold
  */
@@ -27,10 +28,12 @@ record BridgeSettings(
     String datapath,
     boolean pinned,
     boolean secure,
+    boolean inBand,
     List<Integer> evictingTables,
     boolean restoring) {
 
   private static final String DATAPATH_ID = "datapath-id";
+  private static final String DISABLE_IN_BAND = "disable-in-band";
 
   /** Reads the named bridge, or the only one if none has that name. */
   static BridgeSettings read(Path socket, String name) throws IOException {
@@ -54,6 +57,8 @@ record BridgeSettings(
           datapathOf(bridge),
           pairs(bridge.get("other_config")).anyMatch(pair -> is(pair.get(0), DATAPATH_ID)),
           is(bridge.get("fail_mode"), "secure"),
+          pairs(bridge.get("other_config"))
+              .noneMatch(pair -> is(pair.get(0), DISABLE_IN_BAND) && is(pair.get(1), "true")),
           evictingTables,
           isRestoring(database));
     }
@@ -64,7 +69,24 @@ record BridgeSettings(
     if (pinned) {
       return;
     }
-    var setting = List.of("map", List.of(List.of(DATAPATH_ID, id.toString())));
+    mutate(List.of(insertion(DATAPATH_ID, id.toString())));
+  }
+
+  void disableInBand() throws IOException {
+    if (inBand) {
+      mutate(
+          List.of(
+              List.of("other_config", "delete", DISABLE_IN_BAND),
+              insertion(DISABLE_IN_BAND, "true")));
+    }
+  }
+
+  /** It leaves a key that is there as it is. */
+  private static List<?> insertion(String key, String value) {
+    return List.of("other_config", "insert", List.of("map", List.of(List.of(key, value))));
+  }
+
+  private void mutate(List<List<?>> mutations) throws IOException {
     var mutate =
         Map.of(
             "op",
@@ -74,7 +96,7 @@ record BridgeSettings(
             "where",
             List.of(List.of("name", "==", name)),
             "mutations",
-            List.of(List.of("other_config", "insert", setting)));
+            mutations);
     try (var connection = new JsonRpc(database)) {
       JsonElement results = connection.call("transact", "Open_vSwitch", mutate);
       if (results.getAsJsonArray().asList().stream()

@@ -15,7 +15,7 @@ final class BridgeWatch implements AutoCloseable {
   private static final Map<String, Map<String, List<String>>> COLUMNS =
       Map.of(
           "Open_vSwitch", Map.of("columns", List.of("other_config")),
-          "Bridge", Map.of("columns", List.of("fail_mode", "flow_tables")),
+          "Bridge", Map.of("columns", List.of("fail_mode", "flow_tables", "other_config")),
           "Flow_Table", Map.of("columns", List.of("overflow_policy")));
 
   private final Consumer<BridgeSettings> onChange;
@@ -49,7 +49,7 @@ final class BridgeWatch implements AutoCloseable {
       database.call("monitor", "Open_vSwitch", 0, COLUMNS);
       do {
         BridgeSettings now = BridgeSettings.read(last.database(), last.name());
-        if (!now.equals(last)) {
+        if (!now.equals(last) || now.inBand()) {
           last = now;
           onChange.accept(now);
         }

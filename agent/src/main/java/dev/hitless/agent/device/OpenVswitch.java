@@ -66,6 +66,7 @@ final class OpenVswitch implements Vendor {
       if (!bridge.flaws().isEmpty()) {
         throw new UnfitSwitchException(String.join("; ", bridge.flaws()));
       }
+      disableInBand(address.id(), bridge);
       String pid = Files.readString(folder.resolve("ovs-vswitchd.pid")).strip();
       var control = new JsonRpc(folder.resolve("ovs-vswitchd." + pid + ".ctl"));
       var watch = new BridgeWatch(bridge, now -> judge(address.id(), now, giveUp));
@@ -85,6 +86,21 @@ final class OpenVswitch implements Vendor {
       giveUp.accept(RESTORING);
     }
     now.flaws().forEach(flaw -> log.error("Switch {} has been set up wrongly: {}", id, flaw));
+    disableInBand(id, now);
+  }
+
+  /** Any host could use those flows, by writing that address into its packets. */
+  private static void disableInBand(SwitchId id, BridgeSettings bridge) {
+    try {
+      bridge.disableInBand();
+    } catch (IOException e) {
+      log.error(
+          "Hidden flows of {} may let a host past every rule ({}). Run: ovs-vsctl set bridge {}"
+              + " other_config:disable-in-band=true",
+          id,
+          e.getMessage(),
+          bridge.name());
+    }
   }
 
   @Override

@@ -815,6 +815,24 @@ class OpenVswitchTest {
     assertThat(site.witnessed()).anyMatch(line -> line.startsWith("repaired"));
   }
 
+  @Test
+  void inBandControlIsTurnedOffAndKeptOff() throws Exception {
+    ovs.vsctl("set", "bridge", "br0", "other_config:disable-in-band=false");
+    site.startAgent(ovs.openflow());
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    Set<String> right = flows();
+    assertThat(bridgeConfig()).contains("disable-in-band=\"true\"");
+
+    ovs.vsctl("remove", "bridge", "br0", "other_config", "disable-in-band");
+
+    await().atMost(Site.PATIENCE).until(() -> bridgeConfig().contains("disable-in-band=\"true\""));
+    assertThat(flows()).isEqualTo(right);
+  }
+
+  private String bridgeConfig() throws IOException {
+    return ovs.vsctl("get", "bridge", "br0", "other_config");
+  }
+
   /** The predecessor may have died between a bundle and its purge. */
   @Test
   void aSuccessorPurgesWhatItsPredecessorLeftInTheFlowCache() throws Exception {
