@@ -247,3 +247,4 @@ a commit of this repository. Read the first two entries first.
 - [After one outage, a tenant that committed steadily never committed again](old-commits-undid-every-wave.md)
 - [Cancelling `job;2` over HTTP cancelled `job`](semicolon-in-a-request-id.md)
 - [With an OVSDB manager, any host reached any tenant](in-band-flows.md)
+- [Empty voters erased the last copy of the ledger, at a listener](listener-erased.md)

@@ -83,6 +83,13 @@ public record StartGate(
               .filter(answer -> voters.all().contains(answer.member()))
               .max(comparing(Answer::log))
               .orElseThrow();
+      Set<String> holders = names(answers, each -> !each.log().equals(LogPosition.EMPTY));
+      if (best.log().equals(LogPosition.EMPTY) && !holders.isEmpty()) {
+        return waiting(
+            String.join(", ", new TreeSet<>(holders))
+                + ": only a member that doesn't vote has a ledger, which empty voters would erase."
+                + " Keep a copy of its folder, and restore from the newest of its snapshots");
+      }
       return admit(
           Phase.COLD_START, answers, best.log(), "the election of the voter with the best log");
     }

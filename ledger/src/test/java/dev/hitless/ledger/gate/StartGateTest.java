@@ -41,6 +41,25 @@ class StartGateTest {
   }
 
   @Test
+  void emptyVotersFoundNoClusterOverAListenersLedger() {
+    LogPosition empty = LogPosition.EMPTY;
+    List<Answer> all =
+        List.of(
+            restarted("a", empty),
+            restarted("b", empty),
+            restarted("c", empty),
+            restarted("d", BEST));
+
+    for (Answer own : all) {
+      List<Answer> others = all.stream().filter(each -> !each.equals(own)).toList();
+      StartGate gate = StartGate.shut(own.member()).override().onRollCall(own, others, true);
+
+      assertThat(gate.phase()).isEqualTo(Phase.SHUT);
+      assertThat(gate.waitingFor()).startsWith("d:").contains("restore");
+    }
+  }
+
+  @Test
   void theLeaderAloneIsNotEnoughBecauseItMayBeDeposed() {
     StartGate gate = afterRollCall(THREE, leader("b", THREE));
 
