@@ -38,4 +38,4 @@ The simulation carries the frames through its faults, but none of its links is s
 since a closed link is never called silent. A closed link is now not asked, and `HeldUpPacketTest.aWrongCableThatWasPulledOutIsNotWaitedFor` fails without that. Just after a cut, a busy tenant's commits are also [spaced, as for a silent switch](../docs/runs.md#a-second-reading-of-drains-holds-and-alarms).
 
 **A third reader** [compared builds with and without it](../docs/runs.md#what-draining-links-costs) on eight cores, and saw no probe dropped on either kind of switch. A cut link, a paused spine and a link with no cable
-delayed collection, but the fix caused no refusal there. `pressure` passed, and so did an upgrade of the controllers beside agents of `9aeba45`. One small `chaos` refused commits wrongly while processes were slow to start. A lighter one passed, but collected several times later than without the fix, which was not traced.
+delayed collection, but the fix caused no refusal there. `pressure` passed, and so did an upgrade of the controllers beside agents of `9aeba45`. One small `chaos` refused commits wrongly while processes were slow to start. A lighter one passed, but collected several times later than without the fix, which has [since been traced in part](../docs/runs.md#three-leads-traced).
