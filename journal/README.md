@@ -248,3 +248,5 @@ a commit of this repository. Read the first two entries first.
 - [Cancelling `job;2` over HTTP cancelled `job`](semicolon-in-a-request-id.md)
 - [With an OVSDB manager, any host reached any tenant](in-band-flows.md)
 - [Empty voters erased the last copy of the ledger, at a listener](listener-erased.md)
+- [A switch with a dead agent waited behind upgrades](dead-agent-waited-its-turn.md)
+- [Two probes "out of order" were one drop at a blank switch (U7)](drop-looked-like-a-later-version.md)

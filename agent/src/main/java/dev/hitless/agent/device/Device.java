@@ -163,11 +163,9 @@ public final class Device implements AutoCloseable {
     client.sendFrames(frames);
   }
 
-  /** Whether any connection has taken the master's role since the switch started. */
-  public CompletableFuture<Boolean> hasHadMaster() {
-    return client
-        .requestRole(Role.NO_CHANGE, 0)
-        .thenApply(state -> state.generation() != RoleState.NO_GENERATION);
+  /** The last master's, or {@link RoleState#NO_GENERATION} if there was none since its start. */
+  public CompletableFuture<Long> generation() {
+    return mastership.request(Role.NO_CHANGE, 0).thenApply(role -> role.state().generation());
   }
 
   /** Whether it may come back from a restart with flows that were saved earlier. */

@@ -156,6 +156,14 @@ public final class FenceFile {
     return runningAmong(claimants);
   }
 
+  /** Whether that is the last generation that was stored here, and no other agent may still run. */
+  public boolean isAbandonedAt(long generation) throws IOException {
+    var claimants = new ArrayList<Long>();
+    return readValues(claimants).generation() == generation
+        && !claimants.isEmpty()
+        && runningAmong(claimants).isEmpty();
+  }
+
   private Event.DiskRead readValues(List<Long> claimants) throws IOException {
     long epoch = 0;
     long seal = 0;

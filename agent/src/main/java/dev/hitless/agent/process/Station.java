@@ -4,6 +4,7 @@ import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.device.Device;
 import dev.hitless.agent.device.UnfitSwitchException;
 import dev.hitless.agent.disk.FenceFile;
+import dev.hitless.openflow.flow.RoleState;
 import io.netty.channel.EventLoop;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -107,22 +108,52 @@ final class Station {
       fresh.ended().thenAccept(end -> ended(fresh, end));
       log.info("Connected to switch {}", assignment.id());
       // With nobody to take the switch from, every wait would only leave it untended for longer.
-      var mayDemote = hasServed ? CompletableFuture.completedFuture(false) : device.hasHadMaster();
-      mayDemote
-          .thenCompose(may -> may ? readyToSucceed(fresh) : readyAtOnce())
+      isUntended(device)
           .whenCompleteAsync(
-              (_, _) -> turnstile.enter(() -> takeOver(fresh), fresh::replyCount), loop);
+              (untended, lost) -> {
+                if (lost != null || untended) {
+                  takeOverAtOnce(fresh);
+                } else {
+                  succeedWhenReady(fresh);
+                }
+              },
+              loop);
     }
   }
 
-  private CompletableFuture<Void> readyToSucceed(Session fresh) {
-    var linked = fresh.links().connected(facilities.connectWait());
-    return CompletableFuture.allOf(linked, facilities.rehearsed());
+  private CompletableFuture<Boolean> isUntended(Device device) {
+    if (hasServed) {
+      return CompletableFuture.completedFuture(true);
+    }
+    FenceFile fence = assignment.fence();
+    return device
+        .generation()
+        .thenCompose(
+            last ->
+                last == RoleState.NO_GENERATION
+                    ? CompletableFuture.completedFuture(true)
+                    : CompletableFuture.supplyAsync(() -> hasDied(last, fence), facilities.disk()));
   }
 
-  private CompletableFuture<Void> readyAtOnce() {
+  /** The takeover reads the disk again, and says what is wrong with it. */
+  private static boolean hasDied(long generation, FenceFile fence) {
+    try {
+      return fence.isAbandonedAt(generation);
+    } catch (IOException unknown) {
+      return false;
+    }
+  }
+
+  private void succeedWhenReady(Session fresh) {
+    var linked = fresh.links().connected(facilities.connectWait());
+    CompletableFuture.allOf(linked, facilities.rehearsed())
+        .whenCompleteAsync(
+            (_, _) -> turnstile.enter(() -> takeOver(fresh), fresh::replyCount), loop);
+  }
+
+  private void takeOverAtOnce(Session fresh) {
     facilities.hasNoMaster().accept(assignment.id());
-    return CompletableFuture.completedFuture(null);
+    turnstile.enterAhead(() -> takeOver(fresh), fresh::replyCount);
   }
 
   private CompletableFuture<Void> takeOver(Session fresh) {

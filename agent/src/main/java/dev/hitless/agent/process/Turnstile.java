@@ -23,6 +23,7 @@ final class Turnstile {
 
   private final EventLoop loop;
   private final Deque<Turn> waiting = new ArrayDeque<>();
+  private final Deque<Turn> waitingAhead = new ArrayDeque<>();
   private boolean busy;
 
   Turnstile(EventLoop loop) {
@@ -39,16 +40,26 @@ final class Turnstile {
    * @param progress rises for as long as the takeover gets anywhere
    */
   void enter(Supplier<CompletableFuture<Void>> takeover, LongSupplier progress) {
-    waiting.add(new Turn(takeover, progress));
+    join(waiting, new Turn(takeover, progress));
+  }
+
+  /** For a switch that has no agent, which must not wait for those that still have one. */
+  void enterAhead(Supplier<CompletableFuture<Void>> takeover, LongSupplier progress) {
+    join(waitingAhead, new Turn(takeover, progress));
+  }
+
+  private void join(Deque<Turn> line, Turn turn) {
+    line.add(turn);
     if (!busy) {
       admitNext();
     }
   }
 
   private void admitNext() {
-    busy = !waiting.isEmpty();
+    Deque<Turn> line = waitingAhead.isEmpty() ? waiting : waitingAhead;
+    busy = !line.isEmpty();
     if (busy) {
-      Turn turn = waiting.remove();
+      Turn turn = line.remove();
       CompletableFuture<Void> over = turn.takeover().get().copy();
       over.whenComplete(
           (_, _) -> loop.schedule(this::admitNext, SPACING_MS, TimeUnit.MILLISECONDS));

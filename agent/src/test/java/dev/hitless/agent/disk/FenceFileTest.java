@@ -41,6 +41,28 @@ class FenceFileTest {
   }
 
   @Test
+  void aSwitchIsAbandonedOnlyIfItsLastMasterIsKnownToHaveDied() throws IOException {
+    var old = new FenceFile(folder);
+    var fresh = new FenceFile(folder);
+    assertThat(fresh.isAbandonedAt(0)).as("with an empty disk").isFalse();
+    old.storeGeneration(1);
+    assertThat(fresh.isAbandonedAt(1)).as("while it runs").isFalse();
+    old.leave();
+
+    assertThat(fresh.isAbandonedAt(1)).isTrue();
+    assertThat(fresh.isAbandonedAt(2)).as("under an agent with another disk").isFalse();
+
+    var checksum = new CRC32();
+    checksum.update("generation 2".getBytes(StandardCharsets.US_ASCII));
+    Files.writeString(
+        folder.resolve("fence"),
+        "\ngeneration 2 " + Long.toHexString(checksum.getValue()),
+        StandardOpenOption.APPEND);
+    assertThat(fresh.read().generation()).isEqualTo(2);
+    assertThat(fresh.isAbandonedAt(2)).as("under the release before").isFalse();
+  }
+
+  @Test
   void aPausedAgentCannotLowerWhatItsSuccessorStored() throws IOException {
     var old = new FenceFile(folder.resolve("leaf-1"));
     var fresh = new FenceFile(folder.resolve("leaf-1"));

@@ -25,6 +25,7 @@ import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.Match;
+import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.plane.Command;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
@@ -140,10 +141,32 @@ class HostTest {
     var loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     var address = new SwitchAddress(Site.ID, openflow, Optional.empty());
     try (Device device = Device.connect(loops, address).join()) {
-      return device.hasHadMaster().join();
+      return device.generation().join() != RoleState.NO_GENERATION;
     } finally {
       loops.shutdownGracefully();
     }
+  }
+
+  @Test
+  void anAgentWhosePredecessorHasDiedWaitsNeitherForTheRehearsalNorBehindUpgrades()
+      throws Exception {
+    Host old = site.startAgent(openflow);
+    site.surveyed(4, CAPACITY);
+    old.stop(Site.ID);
+    EventLoopGroup loops = Endpoint.newLoops(1, "agent");
+    site.own(loops::shutdownGracefully);
+    var turnstile = new Turnstile(loops.next());
+    var known = new CompletableFuture<Void>();
+    var progress = new AtomicLong();
+    loops.execute(
+        () -> {
+          turnstile.enter(() -> known, progress::incrementAndGet);
+          turnstile.enter(CompletableFuture::new, progress::incrementAndGet);
+        });
+
+    site.startUnrehearsed(openflow, turnstile, _ -> known.complete(null));
+
+    assertThat(site.nextHello().hello.getEpoch()).isEqualTo(4);
   }
 
   @Test

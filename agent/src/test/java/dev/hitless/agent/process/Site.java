@@ -7,15 +7,20 @@ import dev.hitless.agent.device.SwitchAddress;
 import dev.hitless.agent.disk.FenceFile;
 import dev.hitless.agent.disk.RevokedFolder;
 import dev.hitless.agent.disk.Witness;
+import dev.hitless.agent.link.ConnectWait;
 import dev.hitless.agent.link.ControllerAddress;
 import dev.hitless.agent.link.Controllers;
+import dev.hitless.agent.link.Names;
+import dev.hitless.agent.link.Redialer;
 import dev.hitless.agent.process.FakeController.Peer;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,8 +29,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.X509TrustManager;
 
 /** Certificates, a controller and agents of one switch, all in this JVM but on real sockets. */
@@ -69,6 +77,27 @@ final class Site implements AutoCloseable {
         List.of(
             assignment(ID, openflow, controllers),
             assignment(new SwitchId("leaf-2"), absent, controllers)));
+  }
+
+  /** The rehearsal of its process never ends. */
+  void startUnrehearsed(Endpoint openflow, Turnstile turnstile, Consumer<SwitchId> hasNoMaster) {
+    EventLoopGroup linkLoops = Endpoint.newLoops(1, "links");
+    own(linkLoops::shutdownGracefully);
+    var facilities =
+        new Facilities(
+            own(Executors.newCachedThreadPool()),
+            linkLoops,
+            new Redialer(linkLoops, 1),
+            new Names(InetAddress::getByName),
+            new ConnectWait(),
+            witness,
+            Duration.ofDays(365),
+            new CompletableFuture<>(),
+            hasNoMaster);
+    Assignment assignment = assignment(ID, openflow, List.of(controller.address()));
+    var station = new Station(assignment, facilities, turnstile, () -> {});
+    own(() -> CompletableFuture.runAsync(station::stop, turnstile.loop()).join());
+    turnstile.loop().execute(station::connect);
   }
 
   private Assignment assignment(
