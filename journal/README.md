@@ -134,6 +134,7 @@ a commit of this repository. Read the first two entries first.
 - [One switch's key froze every controller, or filled its heap (A3, A6)](one-agent-froze-the-controllers.md)
 - [A revoked controller took a switch over (K12)](revoked-controller-took-a-switch.md)
 - [An agent that had missed a controller's revocation obeyed it (K12)](second-controller-vouches.md)
+- [A controller that warmed up voted, and did not countersign](countersigning-while-warming-up.md)
 - [Three agents' keys held the whole cluster (K30)](false-marks.md)
 - [A restore brought a revoked token back, and it made another (K11)](restore-revived-tokens.md)
 - [A restore brought an agent's revoked certificate back (K11)](agents-remember-revocations.md)

@@ -8,7 +8,7 @@
 
 **Fix.** From level 5 controllers say how many voters there are, and the agent notes it on disk. With three or more, all that a direct stream says, and its relays, count only while another controller has vouched within 15 s.
 A second direct stream does that for nothing, if it has sent a list without that certificate. Otherwise the agent sends a random number, and the controller has another sign it, after a read of the ledger.
-But for a warm-up, an honest controller can get that whenever it has a majority, which it needs before its first order on a stream anyway (rule 8). What waits is carried out later and in order, as after a slow path.
+An honest controller can get that whenever it has a majority, which it needs before its first order on a stream anyway (rule 8). What waits is carried out later and in order, as after a slow path.
 
 - It takes two controllers to say that the cluster has shrunk. A thief could otherwise say so in advance.
 - An agent with an empty disk goes by the seal of its switch's mark, and by having been given three addresses.
@@ -21,8 +21,7 @@ But for a warm-up, an honest controller can get that whenever it has a majority,
 **Cost.** A new stream of an agent that hears one controller waits 100 ms and a signature. It then costs each other controller a read and a signature every 5 s. That was not measured at full size.
 After 15 s without a majority, the last controller's orders wait until there is one. Agents must be restarted after a restore from three controllers to one.
 
-**A bug that it caused, and that is open.** A controller votes while it warms up, for up to 10 s, but opens its peer port only afterwards. If the third is dead then, nobody countersigns, and an agent that has just restarted obeys nobody.
-A tester saw commits on its switch refused for 8 s, twice, and not on `9aeba45`. Not yet tried: to countersign from the catching up on, or to end the warm-up when a member is lost. `KnownWarmUpBugTest` shows the closed port.
+**A bug that it caused.** A controller that warmed up voted, and [did not countersign](countersigning-while-warming-up.md).
 
 ## What is left
 

@@ -80,8 +80,7 @@ public final class AgentStreams {
           @Override
           public void onCompleted() {}
         };
-    peers.others().stream()
-        .flatMap(id -> peers.channelTo(id).stream())
+    peers.channelsToSigners().stream()
         .map(channel -> PeerQueriesGrpc.newStub(channel).withDeadlineAfter(COUNTERSIGN_TIMEOUT))
         .forEach(peer -> peer.countersign(challenge, answers));
   }

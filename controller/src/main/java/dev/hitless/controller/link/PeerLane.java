@@ -40,6 +40,11 @@ final class PeerLane implements AutoCloseable {
     return established().map(open -> open.channel);
   }
 
+  /** Also while the other end is yet to show a sign of life. */
+  Optional<Channel> dialledChannel() {
+    return Optional.ofNullable(attempt).filter(each -> !each.failed).map(each -> each.channel);
+  }
+
   private Optional<Attempt> established() {
     return Optional.ofNullable(attempt).filter(each -> each.heard && !each.failed);
   }

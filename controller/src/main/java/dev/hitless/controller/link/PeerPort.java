@@ -74,6 +74,7 @@ public final class PeerPort implements AutoCloseable {
   private volatile Map<String, Long> addedAt = Map.of();
   private volatile long ownAddedAt;
   private volatile @Nullable MembersPort port;
+  private volatile boolean serving;
   private long checks;
 
   // Confined to the deciding thread.
@@ -91,6 +92,7 @@ public final class PeerPort implements AutoCloseable {
     dialing = credentials.forDialingControllers();
   }
 
+  /** Until {@link #serve} it shows no sign of life, so it is only asked to countersign. */
   public void listen(InetSocketAddress address, BindableService queries, AgentStreams relayed)
       throws IOException {
     var service =
@@ -111,6 +113,11 @@ public final class PeerPort implements AutoCloseable {
             relayed.fromPeers());
   }
 
+  public void serve() {
+    serving = true;
+    showLife();
+  }
+
   private final class MembersOnly implements ServerInterceptor {
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
@@ -123,7 +130,7 @@ public final class PeerPort implements AutoCloseable {
     }
   }
 
-  /** Takes the members as the log has them. On the thread that calls {@link #check}. */
+  /** Takes the members as the log has them. On one thread at a time. */
   public void listenTo(List<Member> members, ControllerId self) {
     addedAt =
         members.stream()
@@ -172,8 +179,12 @@ public final class PeerPort implements AutoCloseable {
       peer.heartbeats.check();
     }
     if (checks++ % CHECKS_PER_SIGN_OF_LIFE == 0) {
-      incoming.forEach(each -> each.back.sendUnlessBehind(PeerMessages.getDefaultInstance()));
+      showLife();
     }
+  }
+
+  private void showLife() {
+    incoming.forEach(each -> each.back.sendUnlessBehind(PeerMessages.getDefaultInstance()));
   }
 
   /** Whether messages would get to every other controller, and back. */
@@ -211,6 +222,11 @@ public final class PeerPort implements AutoCloseable {
   /** For queries and relayed streams. Empty while that controller can't be reached. */
   public Optional<Channel> channelTo(ControllerId id) {
     return Optional.ofNullable(peers.get(id)).flatMap(peer -> peer.bulk.channel());
+  }
+
+  /** Those that warm up too, since they vote. */
+  List<Channel> channelsToSigners() {
+    return peers.values().stream().flatMap(peer -> peer.bulk.dialledChannel().stream()).toList();
   }
 
   /** On the deciding thread. The message goes out at the next {@link #flush}, or before. */
@@ -264,8 +280,10 @@ public final class PeerPort implements AutoCloseable {
       stream.setOnCancelHandler(this::ended);
       inflow = new Inflow(stream, decider);
       back = new Outflow<>(stream, 0);
-      back.send(PeerMessages.getDefaultInstance());
       incoming.add(this);
+      if (serving) {
+        back.send(PeerMessages.getDefaultInstance());
+      }
     }
 
     @Override
@@ -296,7 +314,9 @@ public final class PeerPort implements AutoCloseable {
     }
 
     private void ended() {
-      if (incoming.remove(this) && incoming.stream().noneMatch(other -> other.from.equals(from))) {
+      if (incoming.remove(this)
+          && serving
+          && incoming.stream().noneMatch(other -> other.from.equals(from))) {
         health.onGone(from);
       }
     }

@@ -26,11 +26,19 @@ final class MemberWatch {
     this.configured = configured;
   }
 
-  /** On the thread that checks the peer streams. */
-  void check() {
+  /** Only lets the members ask, for a controller that takes no other part yet. */
+  synchronized void admit() {
+    parts.peers().listenTo(members(), parts.self());
+  }
+
+  private List<Member> members() {
     LogStatus status = parts.log().status();
-    List<Member> members =
-        Stream.concat(status.voters().stream(), status.listeners().stream()).toList();
+    return Stream.concat(status.voters().stream(), status.listeners().stream()).toList();
+  }
+
+  /** On the thread that checks the peer streams. */
+  synchronized void check() {
+    List<Member> members = members();
     if (members.isEmpty() || members.equals(known)) {
       return;
     }

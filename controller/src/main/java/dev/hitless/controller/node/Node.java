@@ -40,11 +40,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,12 +75,15 @@ public final class Node implements AutoCloseable {
   private final Thread lostRevocations;
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer-", 1).daemon().factory());
+  private final AgentStreams streams;
+  private final MemberWatch members;
+  private @Nullable Future<?> admitting;
   private boolean joined;
   private boolean closed;
 
   /**
-   * Starts following the log and answering health checks. It takes no other part until {@link
-   * #joinWhenCaughtUp}.
+   * Starts following the log and answering health checks, and countersigns once it votes. It takes
+   * no other part until {@link #joinWhenCaughtUp}.
    *
    * @param onFatal told, on any thread, of a failure after which the node must not carry on
    */
@@ -158,6 +164,9 @@ public final class Node implements AutoCloseable {
             health::whyNotReady,
             health::restrictions,
             scrapes::text);
+    streams = new AgentStreams(agents, parts.peers(), health::routes);
+    members = new MemberWatch(decider, parts, settings.members());
+    whenCaughtUp("peer-port", this::openPeerPort);
     beforeApi.accept(credentials);
     api = new ApiServer(settings.listening().api(), credentials, content);
   }
@@ -227,9 +236,24 @@ public final class Node implements AutoCloseable {
 
   /** Once it has caught up with the log, it takes its place in the cluster. Returns at once. */
   public void joinWhenCaughtUp() {
+    whenCaughtUp("join", this::join);
+  }
+
+  private void whenCaughtUp(String thread, Chore chore) {
     follower
         .whenCaughtUp()
-        .thenRun(() -> Thread.ofPlatform().name("join").daemon().start(guarded(this::join)));
+        .thenRun(() -> Thread.ofPlatform().name(thread).daemon().start(guarded(chore)));
+  }
+
+  /** A controller whose majority depends on this one's vote also depends on its signature. */
+  private synchronized void openPeerPort() throws IOException {
+    if (closed || admitting != null) {
+      return;
+    }
+    newcomerPorts.release();
+    members.admit();
+    parts.peers().listen(settings.listening().peers(), parts.own(), streams);
+    admitting = every(PeerPort.CHECK_PERIOD, members::admit);
   }
 
   private synchronized void join() throws IOException, InterruptedException {
@@ -237,11 +261,10 @@ public final class Node implements AutoCloseable {
       return;
     }
     scrapes.includeCore();
-    newcomerPorts.release();
-    var streams = new AgentStreams(parts.agents(), parts.peers(), health::routes);
-    parts.peers().listen(settings.listening().peers(), parts.own(), streams);
-    var members = new MemberWatch(decider, parts, settings.members());
+    openPeerPort();
+    Objects.requireNonNull(admitting).cancel(false);
     members.check();
+    parts.peers().serve();
     every(
         PeerPort.CHECK_PERIOD,
         () -> {
@@ -270,8 +293,8 @@ public final class Node implements AutoCloseable {
   }
 
   /** A fixed delay, not a fixed rate: after a pause, checks in a burst would find all silent. */
-  private void every(Duration period, Chore check) {
-    timers.scheduleWithFixedDelay(guarded(check), 0, period.toNanos(), TimeUnit.NANOSECONDS);
+  private Future<?> every(Duration period, Chore check) {
+    return timers.scheduleWithFixedDelay(guarded(check), 0, period.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   private interface Chore {

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.hitless.controller.rehearsal.PrivateCluster;
 import dev.hitless.controller.service.Restoration;
 import dev.hitless.knownbug.KnownBug;
+import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Endorsement;
 import dev.hitless.trust.Identity;
@@ -35,6 +38,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -87,21 +91,41 @@ class AgentsHearOfRevocationsTest {
     try (var cluster = new TestCluster(three, _ -> {})) {
       cluster.api(0).send("POST", REVOKED, "{'id': 'f1'}").ok();
       var agent = new Listener("spare");
-      Credentials own = Credentials.load(settings.certificates(), Identity.agent("spare"));
 
       Countersignature given = agent.challengeInTurn("f1", "f2");
 
-      assertThat(
-              new Endorsement(
-                      given.getCertificates().toByteArray(), given.getSignature().toByteArray())
-                  .signer(
-                      SerialNumber.parse("f2"),
-                      given.getNonce(),
-                      own.trusting(Identity.Kind.CONTROLLER)))
-          .get()
-          .extracting(Endorsement.Signer::name)
-          .isIn("b", "c");
+      assertThat(signerOf(given, "f2")).get().isIn("b", "c");
     }
+  }
+
+  /** A node that has not been told to join is as one that warms up. */
+  @Test
+  void aControllerThatWarmsUpCountersignsAndTakesNoOtherPart() throws Exception {
+    List<NodeSettings> two = PrivateCluster.in(folder.resolve("two"), List.of("a", "b"));
+    settings = two.getFirst();
+    Authority.in(settings.certificates()).issueAgents(List.of("spare"));
+    try (var serving = new Node(settings, _ -> {});
+        var _ = new Node(two.getLast(), _ -> {})) {
+      serving.joinWhenCaughtUp();
+
+      Countersignature given =
+          await()
+              .atMost(TestCluster.PATIENCE)
+              .ignoreExceptions()
+              .until(() -> new Listener("spare").challengeInTurn("f2"), Message::isInitialized);
+
+      assertThat(signerOf(given, "f2")).contains("b");
+      assertThat(serving.parts.peers().channelTo(new ControllerId("b"))).isEmpty();
+    }
+  }
+
+  private Optional<String> signerOf(Countersignature given, String serial) {
+    Credentials own = Credentials.load(settings.certificates(), Identity.agent("spare"));
+    return new Endorsement(
+            given.getCertificates().toByteArray(), given.getSignature().toByteArray())
+        .signer(
+            SerialNumber.parse(serial), given.getNonce(), own.trusting(Identity.Kind.CONTROLLER))
+        .map(Endorsement.Signer::name);
   }
 
   @Test
