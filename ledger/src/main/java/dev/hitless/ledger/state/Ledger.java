@@ -238,6 +238,12 @@ public final class Ledger {
         || record.getReadRevision() != tenant.revision()) {
       return new Applied.Stale();
     }
+    // Its author had not applied the raise, so it has checked no token's bounds.
+    if (record.hasBegin()
+        && envelope.getLevel() == FormatLevel.FIRST_RELEASE
+        && ownership.level() >= FormatLevel.SECOND_RELEASE) {
+      return new Applied.Stale();
+    }
     // Its author may not have applied the revocation yet.
     if (record.hasCommit() && tenant.open().filter(this::hasRevokedToken).isPresent()) {
       return new Applied.Stale();
