@@ -24,6 +24,6 @@ The entry has a new field, which the release before ignores, so none of this wai
 
 - **A denial on a disk that takes nothing, or in a flood.** The call has happened once it has arrived, and no answer undoes that: with a 503 it would be missing from the trail just the same. To hold the answer for ever
   would let strangers take all memory, and to copy the entry would let them reach every disk. `denialsThatTheDiskCannotKeepUpWithHoldUpNoOtherEntry` is expected to fail in that.
-- **An automatic rollback** has no caller to hold back. Its entry is now written at once, where it waited up to 200 ms. The commit that asked for it is in the trail, and the rollback is in the ledger's history.
+- **An automatic rollback** has no caller to hold back. Its entry is now written at once, where it waited up to 200 ms. The commit that asked for it is in the trail, and the rollback is in the ledger's history. `anAutomaticRollbackIsOnADiskOnceItIsMade` is expected to fail in that.
 
 **A second reader** made 262 commits, refused commits and tokens beside a flood of denials, made `begun.jsonl` hang at one controller and then at two, and killed all three. Every answered call had both its entries, and none took effect without the first. In an earlier run with all three hanging, every call got a 503. A kill leaves the kernel's cache, so the syncs themselves were not tested.

@@ -162,11 +162,12 @@ public final class AuditLog implements AutoCloseable {
 
   /** As {@link #merge} gives them. */
   public List<AuditEntry> latest(int limit) {
-    // An administrator's call has both its entries in one file.
-    AuditQueue twice = requireNonNull(trails.get(Trail.ADMINISTRATION));
+    // An administrator's call has both its entries in one file, and so has a dry run.
+    List<AuditQueue> twice =
+        Stream.of(Trail.ADMINISTRATION, Trail.ATTEMPTS).map(trails::get).toList();
     return merge(
         queues()
-            .flatMap(each -> each.latest(each.equals(twice) ? 2 * limit : limit).stream())
+            .flatMap(each -> each.latest(twice.contains(each) ? 2 * limit : limit).stream())
             .toList(),
         limit);
   }

@@ -203,7 +203,10 @@ public final class Gateway {
    * Nothing is changed until a disk says who asked, so a crash leaves no change without a trace.
    */
   private void begin(Endpoint<?, ?> endpoint, Caller caller, Message request, String callId) {
-    boolean byAdmin = endpoint.permission().isForAdmins();
+    Trail trail = endpoint.permission().isForAdmins() ? Trail.ADMINISTRATION : Trail.BEGUN;
+    if (request instanceof CommitRequest commit && commit.getValidateOnly()) {
+      trail = Trail.ATTEMPTS;
+    }
     AuditEntry.Builder entry =
         entry(endpoint, caller, request)
             .setCallId(callId)
@@ -212,7 +215,7 @@ public final class Gateway {
                 request instanceof CommitRequest commit
                     ? (commit.getValidateOnly() ? "dry run" : "")
                     : shortened(summary(request)));
-    if (!audit.sync(byAdmin ? Trail.ADMINISTRATION : Trail.BEGUN, entry, auditPatience(request))) {
+    if (!audit.sync(trail, entry, auditPatience(request))) {
       throw ProblemException.askElsewhere(NO_AUDIT_ENTRY + ", so this attempt was not begun");
     }
     checkToken(endpoint, caller, request);

@@ -270,6 +270,48 @@ class AuditTrailTest {
     assertThat(admin.get("/v1/audit").text()).contains("curious", "dry run");
   }
 
+  /** That file has the only entry of a call whose controller died. */
+  @Test
+  void aDryRunSharesNoFileWithTheCommitsThatAreBegun() throws IOException {
+    admin.commit("only-asking", "{'validateOnly': true}").ok();
+    admin.commit("in-earnest", "{}").ok();
+
+    assertThat(Files.readString(files.resolve("begun.jsonl")))
+        .contains("in-earnest")
+        .doesNotContain("only-asking");
+  }
+
+  /** A file that takes nothing stands for a crash before the sync. */
+  @Test
+  void anAutomaticRollbackIsOnADiskOnceItIsMade(@TempDir Path folder) throws Exception {
+    List<NodeSettings> settings = PrivateCluster.in(folder, List.of("c1"));
+    Path audit = settings.getFirst().dataDirectory().resolve("audit");
+    String commit =
+        """
+        {'requestId': 'risky', 'confirmWithinMs': 1000, 'timeoutMs': 60000,
+         'put': {'rules': [{'switch': 'leaf-1', 'priority': 1, 'action': {'drop': true}}]}}""";
+    var written = new StringBuilder();
+    try (var lone = new TestCluster(settings, _ -> {})) {
+      Files.createDirectory(audit.resolve("changes.jsonl"));
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () -> {
+                lone.api(0).sendOnce("POST", "/v1/tenants/shop/commits", commit);
+                return lone.api(0).get("/v1/tenants/shop").json().path("version").asInt() == 2;
+              });
+    }
+    try (var all = Files.list(audit)) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        written.append(Files.readString(file));
+      }
+    }
+
+    assertThat(written).contains("risky");
+    KnownBug.shows(
+        "K28", "the trail", () -> assertThat(written).as("the trail").contains("unconfirmed-1-"));
+  }
+
   @Test
   void aLongEditIsRecordedWithASummaryAndAHash() {
     String switches =
