@@ -139,6 +139,7 @@ a commit of this repository. Read the first two entries first.
 - [A restore brought a revoked token back, and it made another (K11)](restore-revived-tokens.md)
 - [A restore brought an agent's revoked certificate back (K11)](agents-remember-revocations.md)
 - [An acknowledged revocation was lost with old disks, and no hold began (K11)](receipts-of-revocations.md)
+- [Two ways in which a revocation got no receipt (K11)](missing-receipts.md)
 - [A reinstated certificate was revoked again](reinstated-and-revoked-again.md)
 - [The first admin token's commits outlived it, and alarms showed another tenant's rules (A11)](first-admin-token-and-alarms.md)
 - [An operator could erase the audit trail, and it had gaps (A10, K28)](audit-trail-erased.md)
@@ -149,6 +150,7 @@ a commit of this repository. Read the first two entries first.
 - [A commit was begun long after its `timeoutMs` (U2, K24)](time-out-starts-late.md)
 - [A commit that was decided in time can take effect late (C7)](decided-in-time-lands-late.md)
 - [A crash lost refusals and unanswered calls from the audit trail (K28)](calls-entered-first.md)
+- [Dry runs could push a crashed commit out of the audit trail (K28)](dry-runs-in-the-trail.md)
 - [A 503 came seconds after `timeoutMs` (U8)](token-check-outlasts-the-call.md)
 - [Network files let through what they seemed to deny (K8)](network-file-holes.md)
 - [A distant edge of busy tenants stayed distrusted, or evicted](edge-always-a-flip-behind.md)
@@ -213,6 +215,7 @@ a commit of this repository. Read the first two entries first.
 - [`IN_FORCE` was taken back after a takeover (K13)](in-force-recorded-first.md)
 - [`apply --confirm-within` named a later time than that of the rollback](rollback-time-named-late.md)
 - [One token filled tables and disks (K6)](token-bounds.md)
+- [An owner that lagged behind the raise let a token past its bounds (K6)](bounds-at-the-raise.md)
 - [A starved leader compared its disk with stale heartbeats](compared-with-stale-heartbeats.md)
 - [One disk of a wrong start erased the newer disks of two](wrong-start-erased-newer-disks.md)
 - [`cluster hold` and a restore revoked no token](hold-and-restore-kept-tokens.md)

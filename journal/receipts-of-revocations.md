@@ -22,4 +22,4 @@ Agents show their receipts before each hello. A ledger that lacks the mark revok
 - Of more than 256 lost revocations the older ones depend on the hold, as before. So does one whose only witness is a thief.
 
 **A second reader** revoked with no agent up, and with one: its receipts alone revoked a token and a certificate again on old disks. Receipts did so after a restore from before the raise too, and left a reinstated certificate alone.
-With 303 agents in one process on four cores, 100 revocations took 0.6 s each and delayed no failover. A token's revocation that got the 503 is `not found` when repeated under a new request id, and then never has a receipt.
+With 303 agents in one process on four cores, 100 revocations took 0.6 s each and delayed no failover. That reader also found [two gaps](missing-receipts.md).

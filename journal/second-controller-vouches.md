@@ -16,7 +16,7 @@ An honest controller can get that whenever it has a majority, which it needs bef
 
 **Turned down**, by reasoning: a signature for every order, which closes the 15 s and costs each write a round trip between controllers.
 
-**Tests.** `StolenControllerTest`, whose agents that were down or lost their disks obey the thief without the fix, and `AgentsHearOfRevocationsTest` for the signer.
+**Tests.** `StolenControllerTest`, whose agents that were down or lost their disks obey the thief without the fix, and which also tests the counting of voters, and `AgentsHearOfRevocationsTest` for the signer.
 
 **Cost.** A new stream of an agent that hears one controller waits 100 ms and a signature. It then costs each other controller a read and a signature every 5 s. That was not measured at full size.
 After 15 s without a majority, the last controller's orders wait until there is one. Agents must be restarted after a restore from three controllers to one.
@@ -28,6 +28,19 @@ After 15 s without a majority, the last controller's orders wait until there is 
 - An agent that is cut off from the true controllers obeys the thief for 15 s from when one last vouched. A true controller that is itself cut off from the ledger vouches by its old list.
 - An agent with an empty disk and a blank switch hears from the thief what it would from a lone controller of the release before, which it must obey. `StolenControllerTest` shows that. With an empty disk alone, the thief can still admit it.
 - A cluster of two has no check, or it could not shrink to one. Two stolen controllers vouch for each other.
+
+### An agent that missed a change of the cluster's size
+
+No fix is possible for an agent that hears one controller, and nobody who vouches for it. In both pairs below the agent has the same disk, and the thief all that the honest controller has.
+
+| the agent last heard of | honest | stolen | so it |
+|---|---|---|---|
+| three voters | the cluster has shrunk to that one | it shrank to that one and grew again, or the thief has restored a backup | obeys nobody, until it is given only that address |
+| one or two | the cluster is of that one, or has shrunk to it | it has grown to three since | obeys, until any true controller has said that there are three |
+
+To serve the honest controller is to obey the thief. `StolenControllerTest` has a test for each row that is expected to fail.
+
+**Turned down**, by reasoning: the last controller to leave could sign that one remains. That would serve the agent after a shrink, but not after a restore, and the signature would let that one's thief past every agent that was away while the cluster grew again.
 
 **A second reader** ran a thief against an agent that had been down, and one that had lost its disk: it wrote nothing, though it could once the agent had only its address. An agent that heard one controller was served through failovers, the upgrade from `9aeba45` and a shrink to one.
 But after that shrink, an agent that loses its disk and still has three addresses obeys nobody, and its switch is unreachable until its flags are changed. The documents now say so.

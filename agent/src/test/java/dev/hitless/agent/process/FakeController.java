@@ -72,6 +72,11 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
         TimeUnit.MILLISECONDS);
   }
 
+  /** Its streams go on, and none can be replaced. */
+  void stopListening() {
+    server.shutdown();
+  }
+
   int connections() {
     return connections.get();
   }

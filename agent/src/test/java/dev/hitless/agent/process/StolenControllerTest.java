@@ -37,6 +37,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -174,6 +175,45 @@ class StolenControllerTest {
     assertThat(disk().voters().get()).isEqualTo(Voters.ONE_OR_TWO);
   }
 
+  @Test
+  void aControllerThatWasSilentWhenTheOtherSaidSoCountsOnceItIsHeardAgain() throws Exception {
+    disk().voters().set(Voters.THREE_OR_MORE, Runnable::run);
+    startAgent();
+    Peer first = next("c1");
+    Peer second = next("c2");
+    next("c3").send(revoked(7).build());
+    NAMES.forEach(name -> controller(name).stopListening());
+    tell(first, revoked(7).setVoters(2));
+    first.silent = true;
+    Thread.sleep(Duration.ofSeconds(4));
+    tell(second, revoked(7).setVoters(2));
+
+    first.silent = false;
+
+    await().atMost(Site.PATIENCE).until(() -> disk().voters().get() == Voters.ONE_OR_TWO);
+  }
+
+  @Test
+  void oneControllerIsEnoughToSayThatTheClusterHasGrown() throws Exception {
+    disk().voters().set(Voters.ONE_OR_TWO, Runnable::run);
+    startAgent();
+    next("c1").send(Orders.newBuilder().setVoters(3).build());
+
+    await().atMost(Site.PATIENCE).until(() -> disk().voters().get() == Voters.THREE_OR_MORE);
+  }
+
+  /** The only controller of a cluster that has shrunk instead would say the same. */
+  @Test
+  void anAgentThatMissedTheGrowingTakesNoOrderFromIt() throws Exception {
+    disk().voters().set(Voters.ONE_OR_TWO, Runnable::run);
+    startAgent();
+    next("c3").send(Orders.newBuilder().setVoters(1).addOrders(Order.getDefaultInstance()).build());
+    Event.Received obeyed = received.poll(2, TimeUnit.MINUTES);
+
+    KnownBug.shows(
+        "K12", "the thief's order", () -> assertThat(obeyed).as("the thief's order").isNull());
+  }
+
   /** A thief could say the same. */
   @Test
   void anAgentThatMissedTheShrinkingObeysTheOnlyController() throws Exception {
@@ -287,6 +327,21 @@ class StolenControllerTest {
     assertThat(disk().receiptsInForce())
         .hasSize(Receipts.MAX_KEPT)
         .allMatch(each -> each.getMark().getPosition() > 0);
+  }
+
+  @Test
+  void theReceiptsOfAnotherClusterMakeWayForNewOnesWhateverTheirEpoch() {
+    ReceiptFolder before = disk().receipts();
+    for (int seal = 0; seal < Receipts.MAX_KEPT; seal++) {
+      before.keep(
+          Receipt.newBuilder().setMark(Mark.newBuilder().setEpoch(99)).setSeal(seal).build());
+    }
+    Receipt own = Receipt.newBuilder().setMark(Mark.newBuilder().setEpoch(1)).build();
+
+    assertThat(disk().receipts().keep(own)).isTrue();
+    assertThat(disk().receipts().keep(own)).isTrue();
+
+    assertThat(disk().receiptsInForce()).hasSize(Receipts.MAX_KEPT).containsOnlyOnce(own);
   }
 
   @Test

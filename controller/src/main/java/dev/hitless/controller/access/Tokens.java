@@ -38,8 +38,13 @@ public final class Tokens {
 
   /** The tokens among the ledger's settings, by key. */
   public static Map<String, TokenInfo> in(SortedMap<String, ByteString> settings) {
+    return under(PREFIX, settings);
+  }
+
+  public static Map<String, TokenInfo> under(
+      String prefix, SortedMap<String, ByteString> settings) {
     var tokens = new HashMap<String, TokenInfo>();
-    for (var setting : settings.subMap(PREFIX, PREFIX + Character.MAX_VALUE).entrySet()) {
+    for (var setting : settings.subMap(prefix, prefix + Character.MAX_VALUE).entrySet()) {
       try {
         tokens.put(setting.getKey(), TokenInfo.parseFrom(setting.getValue()));
       } catch (InvalidProtocolBufferException e) {

@@ -1,11 +1,13 @@
 package dev.hitless.controller.service;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
 import dev.hitless.controller.access.Principal;
 import dev.hitless.controller.access.Tokens;
 import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.api.CreateTokenRequest;
 import dev.hitless.wire.api.Problem;
@@ -18,9 +20,11 @@ import dev.hitless.wire.ledger.Setting;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Makes, lists and revokes tokens. */
 final class TokenIssuer {
@@ -31,6 +35,9 @@ final class TokenIssuer {
 
   /** For controllers whose clocks run at different rates. */
   private static final Duration CLOCK_ALLOWANCE = Duration.ofMillis(100);
+
+  /** Followed by a token's key: the token, from before its revocation until that has a receipt. */
+  private static final String OWED = "owed-receipt/";
 
   private final Desk desk;
   private final ReceiptHandout receipts;
@@ -108,7 +115,13 @@ final class TokenIssuer {
   /** Returns once no controller accepts the token, and an agent has the receipt. */
   TokenInfo revoke(AdminCall call, RevokeTokenRequest request) {
     TokenInfo revoked = call.once(TokenInfo.parser(), () -> tryToRevoke(call, request.getName()));
-    receipts.handOut(Receipt.newBuilder().setToken(subjectOf(revoked)));
+    Map<String, TokenInfo> owed = owedReceipts(request.getName());
+    Stream.concat(Stream.of(revoked), owed.values().stream())
+        .map(TokenIssuer::subjectOf)
+        .distinct()
+        .forEach(subject -> receipts.handOut(Receipt.newBuilder().setToken(subject)));
+    owed.keySet()
+        .forEach(key -> CoreAnswers.administer(desk, storing(Setting.newBuilder().setKey(key))));
     Desk.pause(Tokens.MAX_AGE.plus(CLOCK_ALLOWANCE));
     return revoked;
   }
@@ -133,12 +146,29 @@ final class TokenIssuer {
         "the first admin token is revoked by deleting admin.sha256 on every controller");
     var named = new TreeMap<>(tokens());
     named.values().removeIf(token -> !token.getName().equals(name));
-    Map.Entry<String, TokenInfo> last = named.pollLastEntry();
-    if (last == null) {
-      throw ProblemException.notFound("there is no token %.80s".formatted(name));
+    if (named.isEmpty()) {
+      return owedReceipts(name).values().stream()
+          .findFirst()
+          .orElseThrow(() -> ProblemException.notFound("there is no token %.80s".formatted(name)));
     }
+    if (desk.read(ledger -> ledger.ownership().level()) >= FormatLevel.SECOND_RELEASE) {
+      named.forEach(
+          (key, token) ->
+              call.makePart(
+                  storing(Setting.newBuilder().setKey(OWED + key).setValue(token.toByteString()))));
+    }
+    Map.Entry<String, TokenInfo> last = named.pollLastEntry();
     named.keySet().forEach(key -> call.makePart(revoking(key)));
     return call.make(revoking(last.getKey()), last.getValue());
+  }
+
+  /** The notes of the tokens of that name that are revoked, and may have no receipt. */
+  private Map<String, TokenInfo> owedReceipts(String name) {
+    SortedMap<String, ByteString> settings = desk.read(Ledger::settings);
+    Map<String, TokenInfo> owed = Tokens.under(OWED, settings);
+    owed.values().removeIf(token -> !token.getName().equals(name));
+    owed.keySet().removeIf(key -> settings.containsKey(key.substring(OWED.length())));
+    return owed;
   }
 
   private Map<String, TokenInfo> tokens() {

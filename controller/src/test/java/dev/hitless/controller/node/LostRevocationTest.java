@@ -216,6 +216,22 @@ class LostRevocationTest {
   }
 
   @Test
+  void aRevocationThatIsRepeatedUnderANewRequestIdGetsItsReceipt() throws Exception {
+    try (var _ = start()) {
+      for (String id : List.of("first", "second")) {
+        admin.under(id).sendOnce("DELETE", "/v1/tokens/leaver", "").problem(503, "UNKNOWN");
+      }
+    }
+    try (var node = start();
+        var _ = keeper(node)) {
+      admin.under("third").send("DELETE", "/v1/tokens/leaver", "").ok();
+
+      assertThat(receipts).isNotEmpty().allMatch(each -> each.getToken().startsWith("leaver of "));
+      admin.send("DELETE", "/v1/tokens/leaver", "").problem(404, "NOT_FOUND");
+    }
+  }
+
+  @Test
   void oneAgentBringsBackWhatOldDisksHaveLostThoughNoHoldBegins() throws Exception {
     loseTheRevocationsOfTheLeaverAndF1();
     try (var node = start();

@@ -1,0 +1,16 @@
+# Two ways in which a revocation got no receipt (K11)
+
+**Found by** a tester of [the receipts](receipts-of-revocations.md): the first in a run, the second by reading.
+
+**How it showed.** A token's revocation that had got a 503 was `not found` when repeated under a new request id. That looks like success, and old disks would have brought the token back.
+And an agent that had 256 receipts of a higher epoch, from another cluster or a thief, stored no new one.
+
+**Cause.** The revocation deleted what its receipt must name. And agents took a receipt's mark for its age.
+
+**Fix.** From level 5 the ledger notes the token before it revokes it, and drops the note once an agent has the receipt. A repeat that finds the note hands the receipt out, at any controller and after any restart.
+Agents number the receipts as they come, and drop the first.
+
+**Tests.** `LostRevocationTest.aRevocationThatIsRepeatedUnderANewRequestIdGetsItsReceipt` and `StolenControllerTest.theReceiptsOfAnotherClusterMakeWayForNewOnesWhateverTheirEpoch`. Both fail without it.
+
+**Cost.** Two more records for each token that is revoked. Two administrators who revoke one token at once may both succeed.
+A revocation that got a 503 and is never repeated still has no receipt, and its note stays.
