@@ -139,7 +139,7 @@ a commit of this repository. Read the first two entries first.
 - [A restore brought a revoked token back, and it made another (K11)](restore-revived-tokens.md)
 - [A restore brought an agent's revoked certificate back (K11)](agents-remember-revocations.md)
 - [An acknowledged revocation was lost with old disks, and no hold began (K11)](receipts-of-revocations.md)
-- [Two ways in which a revocation got no receipt (K11)](missing-receipts.md)
+- [Revocations that got no receipt (K11)](missing-receipts.md)
 - [A reinstated certificate was revoked again](reinstated-and-revoked-again.md)
 - [The first admin token's commits outlived it, and alarms showed another tenant's rules (A11)](first-admin-token-and-alarms.md)
 - [An operator could erase the audit trail, and it had gaps (A10, K28)](audit-trail-erased.md)

@@ -1,4 +1,4 @@
-# Two ways in which a revocation got no receipt (K11)
+# Revocations that got no receipt (K11)
 
 **Found by** a tester of [the receipts](receipts-of-revocations.md): the first in a run, the second by reading.
 
@@ -14,3 +14,10 @@ Agents number the receipts as they come, and drop the first.
 
 **Cost.** Two more records for each token that is revoked. Two administrators who revoke one token at once may both succeed.
 A revocation that got a 503 and is never repeated still has no receipt, and its note stays.
+
+## The tokens that a restore revokes
+
+Another tester saw that these had no receipt, and worked again after a second restore with `--keep-all-tokens`. The confirmation now offers receipts, and waits up to 2 s for them: `whatOneRestoreHasRevokedStaysSoAfterTheNext`.
+So a second restore of one backup can't keep a token that the first has revoked.
+
+**What is left.** It succeeds without them, since a restore must work while the agents are down, and `soDoesWhatItHasRevokedWithNoAgentInReach` is expected to fail. It offers 64 at most, lest they push out all others.

@@ -26,6 +26,34 @@ record ReceiptHandout(Parts parts) {
     parts.desk().read(ledger -> receiptIn(ledger, subject)).ifPresent(this::awaitCopies);
   }
 
+  /** Likewise, for a call that must succeed with no agent in reach. It waits only for the last. */
+  void offer(List<Receipt.Builder> subjects) {
+    List<AgentLink> direct = directLinks();
+    if (subjects.isEmpty() || direct.isEmpty()) {
+      return;
+    }
+    try {
+      List<Receipt> all =
+          parts
+              .desk()
+              .read(
+                  ledger ->
+                      subjects.stream().flatMap(each -> receiptIn(ledger, each).stream()).toList());
+      if (!all.isEmpty()) {
+        for (Receipt receipt : all.subList(0, all.size() - 1)) {
+          direct.forEach(link -> link.handOut(receipt, TIMEOUT));
+        }
+        awaitCopies(all.getLast());
+      }
+    } catch (ProblemException _) {
+      // The revocations hold all the same.
+    }
+  }
+
+  private List<AgentLink> directLinks() {
+    return parts.agents().all().stream().filter(link -> !link.isRelayed()).toList();
+  }
+
   private static Optional<Receipt> receiptIn(Ledger ledger, Receipt.Builder subject) {
     boolean canBeKept =
         ledger.ownership().level() >= FormatLevel.SECOND_RELEASE
@@ -41,8 +69,7 @@ record ReceiptHandout(Parts parts) {
     var asked = new HashSet<AgentLink>();
     var copies = new AtomicInteger();
     while (System.nanoTime() - lastNanos < 0) {
-      List<AgentLink> direct =
-          parts.agents().all().stream().filter(link -> !link.isRelayed()).toList();
+      List<AgentLink> direct = directLinks();
       for (AgentLink link : direct) {
         if (asked.add(link)) {
           link.handOut(receipt, TIMEOUT).thenAccept(kept -> copies.addAndGet(kept ? 1 : 0));

@@ -197,7 +197,7 @@ public final class Restoration {
     }
     RestorePlan plan =
         request.getConfirm()
-            ? confirmOnce(call, request)
+            ? new TokenIssuer(parts).withReceipts(() -> confirmOnce(call, request))
             : planIfHeld(tokensToRevoke(request)).build();
     return plan.toBuilder()
         .setLedgerEpoch((int) parts.desk().read(Ledger::ownership).epoch().value())

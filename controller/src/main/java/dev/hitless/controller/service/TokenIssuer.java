@@ -8,6 +8,7 @@ import dev.hitless.controller.api.ProblemException;
 import dev.hitless.controller.decider.Desk;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.protocol.Receipts;
 import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.api.CreateTokenRequest;
 import dev.hitless.wire.api.Problem;
@@ -32,6 +33,9 @@ final class TokenIssuer {
   private static final Pattern TENANTS = Pattern.compile("\\*|[a-z0-9][a-z0-9-]{0,62}\\*?");
   private static final int MOST_TOKENS = 10_000;
   private static final int MOST_TENANTS = 1_000;
+
+  /** More would push out the receipts of those that were revoked for a reason. */
+  private static final int MAX_RECEIPTS_AT_ONCE = Receipts.MAX_KEPT / 4;
 
   /** For controllers whose clocks run at different rates. */
   private static final Duration CLOCK_ALLOWANCE = Duration.ofMillis(100);
@@ -124,6 +128,20 @@ final class TokenIssuer {
         .forEach(key -> CoreAnswers.administer(desk, storing(Setting.newBuilder().setKey(key))));
     Desk.pause(Tokens.MAX_AGE.plus(CLOCK_ALLOWANCE));
     return revoked;
+  }
+
+  /** Runs a change that may revoke many tokens, and offers the agents their receipts. */
+  <T> T withReceipts(Supplier<T> change) {
+    Map<String, TokenInfo> gone = tokens();
+    T result = change.get();
+    gone.keySet().removeAll(tokens().keySet());
+    receipts.offer(
+        gone.values().stream()
+            .sorted(Comparator.comparing((TokenInfo token) -> token.getRole() != Role.ADMIN))
+            .limit(MAX_RECEIPTS_AT_ONCE)
+            .map(token -> Receipt.newBuilder().setToken(subjectOf(token)))
+            .toList());
+    return result;
   }
 
   /** False if the ledger doesn't have the receipt's token. */

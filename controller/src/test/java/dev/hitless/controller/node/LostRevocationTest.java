@@ -79,6 +79,52 @@ class LostRevocationTest {
     }
   }
 
+  @Test
+  void whatOneRestoreHasRevokedStaysSoAfterTheNext() throws Exception {
+    String confirm = "'confirm': true, 'withoutUnreachable': true";
+    try (var node = start();
+        var _ = keeper(node)) {
+      var streams = node.parts.agents().all();
+      admin.send("POST", "/v1/cluster/hold", "{}").ok();
+      restore(confirm + ", 'keepTokens': ['stayer']").ok();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () ->
+                  !receipts.isEmpty()
+                      || streams.isEmpty()
+                      || !streams.equals(node.parts.agents().all()));
+      if (receipts.isEmpty()) {
+        // A stalled machine has broken the stream, so the agent was out of reach.
+        return;
+      }
+    }
+
+    assertThat(namesKeptByARestore()).containsExactly("stayer");
+  }
+
+  /** A restore must not depend on the agents. */
+  @Test
+  void soDoesWhatItHasRevokedWithNoAgentInReach() throws Exception {
+    try (var _ = start()) {
+      admin.send("POST", "/v1/cluster/hold", "{}").ok();
+      restore("'confirm': true, 'withoutUnreachable': true").ok();
+    }
+    List<String> kept = namesKeptByARestore();
+
+    KnownBug.shows("K11", "the tokens", () -> assertThat(kept).as("the tokens").isEmpty());
+  }
+
+  private List<String> namesKeptByARestore() throws Exception {
+    Files.move(settings.dataDirectory(), folder.resolve("lost"));
+    Restoration.seed(backup, settings.ledgerDirectory());
+    try (var node = start();
+        var _ = keeper(node)) {
+      restore("'confirm': true, 'withoutUnreachable': true, 'keepAllTokens': true").ok();
+      return admin.get("/v1/tokens").ok().findValuesAsText("name");
+    }
+  }
+
   /** That is the remedy for old disks whose switches are not heard. */
   @Test
   void aRestoreAfterAnOperatorsHoldRevokesTokensToo() throws Exception {
