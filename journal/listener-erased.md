@@ -7,10 +7,12 @@ All four were ready, with no alarm, and every tenant was gone.
 
 **The cause.** In a cold start the gate took the list of voters from the best log of all, but the best log from the voters alone.
 
-**The fix.** While every voter that answers is empty and another member is not, all stay at the gate, forced or not, and say whose snapshot to restore from. The documents say so too.
+**The fix.** While every voter that answers is empty and another member is not, all stay at the gate, forced or not, even once the listener has been stopped. They say to copy its folder to one voter, which the tester found to lose nothing. The documents say so too.
 
 **The test.** `StartGateTest.emptyVotersFoundNoClusterOverAListenersLedger`.
 
-**What it cost.** To give that ledger up, its folder must be emptied. What the listener's log has after its last snapshot is kept on its disk, but no command restores it.
+**What it cost.** To give that ledger up, its folder must be emptied and all controllers started again.
+
+**What failed.** The first fix told the operator to restore from the listener's snapshot, and a killed one may have none. It also let the voters found a cluster once the listener was stopped. The same tester found both.
 
 **Not changed.** Voters that all have old disks beside a newer listener start, since a listener may well be ahead by entries that were never committed. That is a start from old disks, which the switches' marks show (K2).

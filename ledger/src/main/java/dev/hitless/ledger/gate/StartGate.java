@@ -1,6 +1,7 @@
 package dev.hitless.ledger.gate;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.naturalOrder;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Keeps a member that has just started from breaking promises that its disk may have forgotten.
@@ -19,7 +21,7 @@ import java.util.function.Predicate;
  * repeats until the gate is open. This is safe while a majority of the disks is intact.
  *
  * @param termFloor no lower than any term in which this member followed or voted before it started
- * @param bestLog in a cold start, the best log among the voters
+ * @param bestLog in a cold start, the best log among the voters, or a listener's if they have none
  * @param waitingFor a sentence for the operator; empty once open
  */
 public record StartGate(
@@ -29,6 +31,11 @@ public record StartGate(
     LogPosition bestLog,
     boolean overridden,
     String waitingFor) {
+
+  private static final String A_VOTER_WITH_A_LEDGER =
+      "a voter with a ledger: only a listener has one, which empty voters would erase. Stop all"
+          + " controllers, put a copy of the listener's data folder in place of one voter's, and"
+          + " start them all";
 
   public static StartGate shut(String self) {
     return new StartGate(self, Phase.SHUT, 0, LogPosition.EMPTY, false, "the first roll call");
@@ -83,12 +90,13 @@ public record StartGate(
               .filter(answer -> voters.all().contains(answer.member()))
               .max(comparing(Answer::log))
               .orElseThrow();
-      Set<String> holders = names(answers, each -> !each.log().equals(LogPosition.EMPTY));
-      if (best.log().equals(LogPosition.EMPTY) && !holders.isEmpty()) {
-        return waiting(
-            String.join(", ", new TreeSet<>(holders))
-                + ": only a member that doesn't vote has a ledger, which empty voters would erase."
-                + " Keep a copy of its folder, and restore from the newest of its snapshots");
+      // Remembered, since a listener that has been stopped to be copied is not waited for.
+      LogPosition heard =
+          Stream.concat(Stream.of(bestLog), answers.stream().map(Answer::log))
+              .max(naturalOrder())
+              .orElseThrow();
+      if (best.log().equals(LogPosition.EMPTY) && !heard.equals(LogPosition.EMPTY)) {
+        return new StartGate(self, phase, termFloor, heard, overridden, A_VOTER_WITH_A_LEDGER);
       }
       return admit(
           Phase.COLD_START, answers, best.log(), "the election of the voter with the best log");

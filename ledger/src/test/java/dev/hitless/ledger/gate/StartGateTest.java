@@ -55,8 +55,13 @@ class StartGateTest {
       StartGate gate = StartGate.shut(own.member()).override().onRollCall(own, others, true);
 
       assertThat(gate.phase()).isEqualTo(Phase.SHUT);
-      assertThat(gate.waitingFor()).startsWith("d:").contains("restore");
+      assertThat(gate.waitingFor()).contains("only a listener");
     }
+    Answer own = all.getFirst();
+    StartGate waiting = shut.onRollCall(own, all.subList(1, 4), true);
+    assertThat(waiting.onRollCall(own, all.subList(1, 3), true).phase()).isEqualTo(Phase.SHUT);
+    assertThat(waiting.onRollCall(own, List.of(all.get(1), restarted("c", BEST)), true).phase())
+        .isEqualTo(Phase.COLD_START);
   }
 
   @Test
