@@ -16,3 +16,6 @@ that helps another, and are refused at their deadlines. A request always has its
 **What it cost.** A request that has waited through a stall can be refused though it had up to twice the time that a wave takes.
 
 **Not taken.** Turning them away with a 503 would have a client try for ever at a switch that is slower than its `timeoutMs`. Letting them go after the others would change the order of a tenant's commits.
+
+**What the fix broke, and its mend.** The tester read that the margin had no bound. While commits kept failing at a switch that was slower than their `timeoutMs`, a more patient one for a healthy switch
+was left out after its first quarter. The margin now stays below the time of the request that ran out. `commitsThatFailAtASlowSwitchCostAPatientOneElsewhereNothing` fails without that.

@@ -42,7 +42,6 @@ final class Backlog {
   private static final int MAX_MESSAGE_LENGTH = 1_000;
 
   private static final long FIRST_MARGIN_MS = 50;
-  private static final long MAX_MARGIN_MS = 3_600_000;
 
   private static final Answer TOO_LATE =
       Answers.undecided(
@@ -221,7 +220,14 @@ final class Backlog {
    * lack it are left out, if that helps another. They can't go later, which would change the order.
    */
   void onWaveOutOfTime(Tenant tenant) {
-    marginMs = Math.clamp(2 * marginMs, FIRST_MARGIN_MS, MAX_MARGIN_MS);
+    // A more patient request outlasts those that fail, so it needs no more than they could have.
+    long mostMs =
+        refused.stream()
+            .flatMap(id -> find(id).stream())
+            .mapToLong(each -> 3 * each.quarterMs())
+            .max()
+            .orElse(0);
+    marginMs = Math.min(Math.max(2 * marginMs, FIRST_MARGIN_MS), mostMs);
     List<Request> ready =
         requests.values().stream()
             .filter(request -> !isEnding(request) && request.waitingFor.isEmpty())

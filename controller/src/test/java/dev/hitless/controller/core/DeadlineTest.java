@@ -154,6 +154,18 @@ class DeadlineTest extends ThreeSwitches {
         .isZero();
   }
 
+  @Test
+  void commitsThatFailAtASlowSwitchCostAPatientOneElsewhereNothing() {
+    bench.slowDownWrites(CORE, 12_000);
+    commitSteadily(27_000, 500);
+    var elsewhere = call(new Change.Builder().put(WEST, rule(3)), Stage.COMMITTED);
+
+    CallId patient = submit(elsewhere.setTimeoutMs(36_000));
+    commitSteadily(36_000, 500);
+
+    assertThat(bench.await(patient).hasCommitted()).isTrue();
+  }
+
   private List<CallId> commitSteadily(long forMs, long gapMs) {
     var calls = new ArrayList<CallId>();
     for (long endMs = bench.nowMs() + forMs; bench.nowMs() < endMs; bench.run(gapMs)) {
