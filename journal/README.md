@@ -254,3 +254,4 @@ a commit of this repository. Read the first two entries first.
 - [Empty voters erased the last copy of the ledger, at a listener](listener-erased.md)
 - [A switch with a dead agent waited behind upgrades](dead-agent-waited-its-turn.md)
 - [Two probes "out of order" were one drop at a blank switch (U7)](drop-looked-like-a-later-version.md)
+- [A restore that was refused had revoked tokens, and didn't say so](restore-refused-half-way.md)

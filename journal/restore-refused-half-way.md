@@ -1,0 +1,11 @@
+# A restore that was refused had revoked tokens, and didn't say so
+
+**Found by** a tester, by reading. A test of the core then reproduced it.
+
+**How it showed.** `restore --confirm` revokes the ledger's tokens one by one, and then accepts the ledger. If a switch fell silent in between, it was refused as if nothing had changed.
+
+**The fix.** The refusal now says that tokens stay revoked. They are the ones that the operator confirmed, and a second confirmation revokes the rest.
+
+**The test.** `DistrustTest.aRestoreThatIsRefusedHalfWaySaysThatItHasRevokedTokens`. **What it cost.** Nothing.
+
+**What is left.** The exit code is still 3. If the controller that revoked them fails too, the one that then refuses can't tell. `token list` shows what is left.
