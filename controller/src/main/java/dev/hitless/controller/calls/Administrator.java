@@ -50,6 +50,7 @@ public final class Administrator {
   private long heardAtRevision;
   private long nextSurveyMs;
   private boolean startedByForce;
+  private @Nullable CallId revokingFor;
 
   public Administrator(Surroundings around) {
     this.around = around;
@@ -177,7 +178,12 @@ public final class Administrator {
               queued.change().toBuilder().setAcceptLedger(record),
               applied -> onApplied(queued, applied));
       case Acceptance.UnderWay _ -> reply(queue.remove().id(), Answers.DONE);
-      case Acceptance.Refuse(String why) -> refuseFirst(why);
+      case Acceptance.Refuse(String why) ->
+          refuseFirst(
+              queued.id().equals(revokingFor)
+                  ? "the plan's tokens were being revoked, and those that are gone stay revoked. Then "
+                      + why
+                  : why);
     }
   }
 
@@ -208,6 +214,7 @@ public final class Administrator {
 
   /** It is a part of the call, and so is not made once another attempt has the outcome. */
   private void revokeFor(Queued queued, String tokenKey) {
+    revokingFor = queued.id();
     var part = queued.change().toBuilder().setSetting(Setting.newBuilder().setKey(tokenKey));
     if (part.hasCall()) {
       part.getCallBuilder().clearState();
