@@ -2,6 +2,7 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -108,6 +109,26 @@ class RestoredLinksTest extends ThreeSwitches {
   }
 
   @Test
+  void aRestoreClosesNoLinkThatTheHoldCameJustInTimeFor() {
+    holdBeforeWestHearsOfTheQuarantine();
+
+    confirm();
+
+    KnownBug.shows("U9", "west's open links", this::assertWestsLinkStaysOpen);
+  }
+
+  @Test
+  void aNewHelloShowsThatSuchALinkIsOpen() {
+    holdBeforeWestHearsOfTheQuarantine();
+    bench.disconnect(WEST);
+    connect(WEST);
+
+    confirm();
+
+    assertWestsLinkStaysOpen();
+  }
+
+  @Test
   void aSwitchWithNoOpenLinkStaysDistrusted() {
     connect(WEST);
     connect(EAST);
@@ -199,6 +220,24 @@ class RestoredLinksTest extends ThreeSwitches {
     assertThat(removeWestsLink().hasDone()).isTrue();
   }
 
+  /** East's hello comes while core's quarantine is being recorded. */
+  private void holdBeforeWestHearsOfTheQuarantine() {
+    connect(WEST);
+    markAhead(CORE);
+    bench.connect(CORE);
+    bench.run(1);
+    returnAhead(EAST);
+    assertThat(bench.ledger().distrusts(CORE)).isTrue();
+    assertThat(bench.agent(WEST).openLinks).containsExactly(49);
+  }
+
+  private void assertWestsLinkStaysOpen() {
+    for (int ms = 0; ms < 3_000; ms++) {
+      bench.run(1);
+      assertThat(bench.agent(WEST).openLinks).as("west's open links").containsExactly(49);
+    }
+  }
+
   private void assertOnlyWestsLinkIsClosedUntilRestored() {
     assertThat(bench.ledger().quarantines().isRestoring()).isTrue();
     for (int ms = 0; ms < 3_000; ms++) {
@@ -246,9 +285,13 @@ class RestoredLinksTest extends ThreeSwitches {
   }
 
   private void returnAhead(SwitchId id) {
+    markAhead(id);
+    connect(id);
+  }
+
+  private void markAhead(SwitchId id) {
     Mark newest = bench.ledger().marks().newest();
     bench.agent(id).mark = newest.toBuilder().setPosition(newest.getPosition() + 999).build();
-    connect(id);
   }
 
   private void connect(SwitchId id) {
