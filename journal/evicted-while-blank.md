@@ -14,3 +14,5 @@ The judge ends a reboot's excuse at the first whole dump, and a dump shows no ne
 
 **The test.** That run's record passes now. It still fails with any one of these changes: no eviction; no read that shows `distrusted`; one probe lost after the stream had passed again; a loss that outlasts the 5 s.
 These were tried by hand, since the record is too large to keep.
+
+**A second reader** read the change, and did not judge that record again. The excuse is wider in this one case, but never outlasts the 5 s that the brief gives a rebooted switch, and it ends for a stream with its first probe that passes. No test in the repository guards those bounds.

@@ -17,3 +17,5 @@
 **A second start** from the same old disks skipped to the same revisions again, as that reader had read. So did a second restore of one backup that heard no witness of the first.
 From format level 5 both now skip up to 100,000 more, drawn from the incarnation of the record's author, and a restore never lowers the revision. Two tests in `OldDisksTest` failed without that.
 Switches don't keep the fabric's revision, so chance is all there is: a stale `PUT` matches about one time in 100,000.
+
+**A second reader** of the drawn skip ran those tests, and read that every replica draws the same number. At level 4 the restore's revision is never below the fabric's, so nothing changes there; that was not run beside `9aeba45`.

@@ -11,3 +11,5 @@
 **The tests.** The three cases of `StarvedRoomTest.aHoldDoesNotMakeACommitMissTheWindowThatItConfirms` fail without the fix. Another case guards the hold beside long windows.
 
 **The cost.** A busy tenant whose windows are about 2 s or less is not held, and so can keep the room from a large commit.
+
+**A second reader** read the change and ran `StarvedRoomTest`, and found nothing. It can only let a commit go sooner, and leaves the time of a rollback as it was. It was not tried on real processes.

@@ -24,3 +24,6 @@ Askings that outlast the grace period give way to a commit that needs the room o
 
 The search gives up after 250,000 steps, and the longest path that it has found by then counts. In those workloads it gave up on 70 of the 9,900 tenants, the smallest with 2,054 rules.
 Rules that overlap a great deal can use the steps up sooner. Such a tenant's longer path can go unnoticed, which `KnownStalledSwitchBugsTest` shows. The search grows with the square of the rules, so no bound would do for every tenant.
+
+**A second reader** followed a packet along a row of ten switch processes with pauses of 40 to 200 ms, and then one of 2 s. All 12 arrived, but so they did with four askings, so that run shows no gain, and only `LongPathTest`, which then fails, does.
+On those three busy cores a commit was collected after 1.5 to 2.8 s, against 1.0 to 1.6 s with four askings.

@@ -22,3 +22,5 @@ The edit was refused while a tenant used that port, so no tenant's packet could 
 **A paused agent.** That can cost packets: a commit at the link's new far end doesn't wait for the switch whose port stayed the same. So an agent whose check comes over 2.4 s after the one before
 now puts its next question off as a new one does, but only once, so that pauses can't stop the questions. `LinkProofsTest.anAgentThatWasPausedForAnEditClosesNoLinkBeforeItsSurvey` failed without it.
 It then has 1.6 s to hear a controller. A cable that was swapped during the pause leaks that much longer, if the far end's agent is down too.
+
+**A second reader** read that change and its tests, and found no way for pauses to stop the questions. It was not tried again with a moved link.
