@@ -251,6 +251,7 @@ a commit of this repository. Read the first two entries first.
 - [After one outage, a tenant that committed steadily never committed again](old-commits-undid-every-wave.md)
 - [Cancelling `job;2` over HTTP cancelled `job`](semicolon-in-a-request-id.md)
 - [With an OVSDB manager, any host reached any tenant](in-band-flows.md)
+- [A mirror into a VLAN passed every rule](mirror-into-a-vlan.md)
 - [Empty voters erased the last copy of the ledger, at a listener](listener-erased.md)
 - [A switch with a dead agent waited behind upgrades](dead-agent-waited-its-turn.md)
 - [Two probes "out of order" were one drop at a blank switch (U7)](drop-looked-like-a-later-version.md)

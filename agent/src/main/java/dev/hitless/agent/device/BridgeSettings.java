@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param pinned whether it has been given a datapath id
  * @param inBand whether hidden flows may let a manager's or controller's traffic past all tables
  * @param evictingTables those of the agent's tables that make room by dropping entries
+ * @param floodingMirrors the ids of its mirrors that copy packets into a VLAN, and so to all ports
  * @param restoring whether saved flows are about to replace whatever the tables hold
  */
 record BridgeSettings(
@@ -30,6 +31,7 @@ record BridgeSettings(
     boolean secure,
     boolean inBand,
     List<Integer> evictingTables,
+    List<String> floodingMirrors,
     boolean restoring) {
 
   private static final String DATAPATH_ID = "datapath-id";
@@ -60,6 +62,7 @@ record BridgeSettings(
           pairs(bridge.get("other_config"))
               .noneMatch(pair -> is(pair.get(0), DISABLE_IN_BAND) && is(pair.get(1), "true")),
           evictingTables,
+          floodingMirrors(database, bridge),
           isRestoring(database));
     }
   }
@@ -121,7 +124,23 @@ record BridgeSettings(
                   + " %s flow_tables %d")
               .formatted(table, name, name, table));
     }
+    for (String mirror : floodingMirrors) {
+      flaws.add(
+          ("a mirror of bridge %s has an output_vlan, and floods packets to all tenants, past every"
+                  + " rule. Mirror to a port of its own instead. Run: ovs-vsctl remove bridge %s"
+                  + " mirrors %s && ovs-appctl revalidator/purge")
+              .formatted(name, name, mirror));
+    }
     return flaws;
+  }
+
+  private static List<String> floodingMirrors(JsonRpc database, JsonObject bridge)
+      throws IOException {
+    List<JsonElement> own = members(bridge.get("mirrors"));
+    return rows(database, "Mirror").stream()
+        .filter(row -> own.contains(row.get("_uuid")) && !members(row.get("output_vlan")).isEmpty())
+        .map(row -> row.getAsJsonArray("_uuid").get(1).getAsString())
+        .toList();
   }
 
   private static boolean isRestoring(JsonRpc database) throws IOException {
@@ -158,6 +177,13 @@ record BridgeSettings(
   private static Stream<JsonArray> pairs(JsonElement map) {
     return map.getAsJsonArray().get(1).getAsJsonArray().asList().stream()
         .map(JsonElement::getAsJsonArray);
+  }
+
+  /** The database writes a set as {@code ["set", [...]]}, or as its only member. */
+  private static List<JsonElement> members(JsonElement set) {
+    return set instanceof JsonArray array && is(array.get(0), "set")
+        ? array.get(1).getAsJsonArray().asList()
+        : List.of(set);
   }
 
   private static boolean is(JsonElement value, String text) {

@@ -15,7 +15,9 @@ final class BridgeWatch implements AutoCloseable {
   private static final Map<String, Map<String, List<String>>> COLUMNS =
       Map.of(
           "Open_vSwitch", Map.of("columns", List.of("other_config")),
-          "Bridge", Map.of("columns", List.of("fail_mode", "flow_tables", "other_config")),
+          "Bridge",
+              Map.of("columns", List.of("fail_mode", "flow_tables", "other_config", "mirrors")),
+          "Mirror", Map.of("columns", List.of("output_vlan")),
           "Flow_Table", Map.of("columns", List.of("overflow_policy")));
 
   private final Consumer<BridgeSettings> onChange;

@@ -829,6 +829,42 @@ class OpenVswitchTest {
     assertThat(flows()).isEqualTo(right);
   }
 
+  @Test
+  void aBridgeThatMirrorsIntoAVlanIsRefused() throws Exception {
+    EventLoopGroup loop = Endpoint.newLoops(1, "test");
+    site.own(() -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+    var address = new SwitchAddress(Site.ID, ovs.openflow(), Optional.empty());
+    String toAPort = ovs.vsctl("get", "port", "br0", "_uuid").strip();
+    addMirror("output_port=" + toAPort);
+    String flooding = addMirror("output_vlan=999");
+
+    assertThatThrownBy(Device.connect(loop, address)::join)
+        .hasMessageContaining("ovs-vsctl remove bridge br0 mirrors " + flooding);
+
+    ovs.vsctl("remove", "bridge", "br0", "mirrors", flooding);
+    site.startAgent(ovs.openflow());
+    site.nextHello();
+  }
+
+  @Test
+  void aMirrorThatIsAddedLaterFloodsNothing() throws Exception {
+    ovs.addPorts(List.of(1, LINK), Map.of());
+    site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    addMirror("output_vlan=999");
+    peer.ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+
+    String fate = ovs.appctl("ofproto/trace", "br0", "in_port=1");
+
+    KnownBug.shows("K31", "vid=999", () -> assertThat(fate).doesNotContain("push_vlan"));
+  }
+
+  private String addMirror(String output) throws IOException {
+    String command =
+        "-- --id=@m create mirror name=m select_all=true %s -- add bridge br0 mirrors @m";
+    return ovs.vsctl(command.formatted(output).split(" ")).strip();
+  }
+
   private String bridgeConfig() throws IOException {
     return ovs.vsctl("get", "bridge", "br0", "other_config");
   }

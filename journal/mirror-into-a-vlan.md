@@ -1,0 +1,18 @@
+# A mirror into a VLAN passed every rule
+
+**Found by** a tester, who looked for siblings of [the hidden flows](in-band-flows.md).
+
+**How it showed.** A bridge had a mirror with `select_all=true output_vlan=999`. One tenant's packets came out at another's port, in VLAN 999.
+A host's forged tag came out at the tenant's attachment on another switch, past a deny. There was no alarm, and a new agent accepted the bridge.
+
+**The cause.** Open vSwitch copies a packet before the tables see it, and sends the copy to every port that carries that VLAN. By default all do, links included.
+
+**The fix.** Such a mirror is a flaw of the bridge, like the wrong fail mode: the agent refuses it when it connects, logs it later, and gives the command that removes it.
+That command purges the flow cache too, since cached flows went on flooding after the mirror was gone.
+
+**The test.** `OpenVswitchTest.aBridgeThatMirrorsIntoAVlanIsRefused`, which fails without the fix.
+
+**What it cost.** A bridge with such a mirror gets no new agent until that is removed, even if its ports' `trunks` confine the VLAN.
+
+**What is left (K31).** The agent removes no mirror, since that is a setting which an operator made on purpose. So it floods until the operator acts, as `aMirrorThatIsAddedLaterFloodsNothing` shows.
+A mirror with an `output_port` is not judged at all.
