@@ -13,3 +13,6 @@ And a stage that idled too long is first sent once more, so a pause needs neithe
 **The tests.** `OpenVswitchTest.aBundleThatTheSwitchGaveUpAfterAFlipIsSentAgain` and the one after it. Both saw the stamp written three times without the fix. With it, the tester's packets met version 1 and then 2, and none was lost.
 
 **The cost.** Such a refusal now ends the agent's streams until it has read its tables again.
+
+**A second reader** paused the agent, and Open vSwitch, beyond a bundle's time-out of 2 s, both in the middle of a bundle and just before its commit, and lowered the tables' limits after flips.
+Stages timed out, and three writes broke off after packets had seen them. No flip was taken back, and every commit succeeded.

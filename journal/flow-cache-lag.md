@@ -70,3 +70,16 @@ not be cached again. The kernel's datapath was again not available.
 The flush costs a bridge's neighbours little that the purge didn't. In `scripts/measure-cache-throughput`, five rounds on three cores at a load
 average of 35, the datapath carried a median of 579,000 packets/s untouched, 444,000 (397,000 to 477,000) with 20 purges a second, and
 430,000 (363,000 to 453,000) with 20 of the whole cure.
+
+## A flip reaches flows a moment apart
+
+**Found by** a tester. Between a flip and its purge, a cached flow still gets the old stamp, while one that isn't cached gets the new. One edge sent 2,000 flows in random order, through 30 commits of one rule, with no fault:
+
+| | packets that met an older version than an earlier packet | in how many flips | at most so long after the first of the newer |
+|---|---|---|---|
+| `9aeba45` | 15 of 71,781 | 6 | 3 ms |
+| `585b1711` | 20 of 75,006 | 7 | 5 ms |
+| `585b1711` with `flow-limit=0` | 0 of 75,501 | 0 | |
+
+No single flow went back. It is not fixed: the one cure that we know is to have no cache, at the price above, and the agent leaves that choice to the operator.
+It has no test, since Open vSwitch's revalidator ends the window by itself, and a test would race with it.

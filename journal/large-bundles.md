@@ -101,3 +101,6 @@ These still take a large bundle. Each has a test that is expected to fail, in `S
 
 **A second reader** of the fixes for whole slices and attachments swapped 5,700 attachments on each of two bridges eleven times, on dummy ports, while agents were upgraded, or killed with marks in the tables.
 No packet was lost or met a mix, and no mark was left. But [a connection that broke during a large commit](mend-after-a-reconnection.md) dropped that tenant's packets for seconds, which is mended.
+
+**A second reader** of the rarer writes aimed some 80 faults at chosen bundles: agents killed, paused and replaced, also by `9aeba45` at format level 4, connections cut, limits lowered, and Open vSwitch paused and restarted, also with flows saved in mid-write.
+No packet met a mix or reached another tenant, and none was lost but while a switch was down, dark or paused. Five packets met an older version just after a flip, [as some do on `9aeba45`](flow-cache-lag.md#a-flip-reaches-flows-a-moment-apart).

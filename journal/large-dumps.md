@@ -44,3 +44,5 @@ and nothing was repaired. Paged rules that `ovs-ofctl` deleted or altered were m
 Their two tables were still dumped whole. Beside 32,000 attachments, two restarts of the agent cost another tenant 382 and 1,476 packets. A part with over 4,000 of them is now read in pieces, by the low bits of the VLAN.
 A stray may name no VLAN, so the pieces must add up to the switch's count, or the part is dumped whole after all. Two restarts then lost none, and took 7 s where they had taken 4.5 and 6 s.
 The test is `OpenVswitchTest.manyAttachmentsAreReadBackInSmallDumps...`.
+
+**A second reader** killed and replaced agents and cut their connections in flips of 3,600 attachments for as many others. No packet was lost or met a mix, and the tables ended with the right numbers of entries. A stray without a VLAN was only read.

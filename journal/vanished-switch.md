@@ -19,3 +19,6 @@ in a row, or 12 s, without a word from the switch (`Silence`). A bundle gets ano
 **The tests.** `SilenceTest`, of which the two first fail without the fix. No test in CI shows that this connection has keep-alives.
 
 **The cost.** A switch over TCP that hangs for more than 12 s is read again when it wakes. One that is back sooner can still wait for TCP's next try, some 6 s at most on a fast network. Unix sockets are as before.
+
+**A second reader** paused built-in switches over TCP for 9 to 35 s, and an agent for 20 s, under commits. Only the pauses of 15 and 35 s ended a connection; one of 22 s did not, probably because a write was under way. No packet was lost, and commits went on within 3 s.
+A commit of 60,000 rules that took a minute kept its connection too.
