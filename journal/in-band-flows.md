@@ -13,3 +13,5 @@ existing bridge does and the upgrade would stop. If the database refuses the wri
 **The test.** `OpenVswitchTest.inBandControlIsTurnedOffAndKeptOff` looks at the setting. The tester's packets, sent again, came out nowhere.
 
 **What it cost.** A manager that was reached through the tenants' bridge is cut off by the upgrade. agent.md has always asked for another bridge for that.
+
+**A second reader** added a manager under a running agent, and removed the setting and set it to false: nothing leaked 1.5 s later. With the setting removed and the agent down the packets leaked, until the agent was back. `forward-bpdu`, multicast snooping and `flood_vlans` leaked nothing, but [a mirror did](mirror-into-a-vlan.md).

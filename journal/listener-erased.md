@@ -16,3 +16,5 @@ All four were ready, with no alarm, and every tenant was gone.
 **What failed.** The first fix told the operator to restore from the listener's snapshot, and a killed one may have none. It also let the voters found a cluster once the listener was stopped. The same tester found both.
 
 **Not changed.** Voters that all have old disks beside a newer listener start, since a listener may well be ahead by entries that were never committed. That is a start from old disks, which the switches' marks show (K2).
+
+**A second reader** ran the tester's script on the mended gate: all four waited, and the voters still did once the listener was stopped. The run was cut short before the copied folder had started. A voter that restarts after the listener has stopped was not tried; by the code it remembers nothing.

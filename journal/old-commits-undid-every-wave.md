@@ -13,9 +13,11 @@ that helps another, and are refused at their deadlines. A request always has its
 
 **The test.** `DeadlineTest.aSteadyStreamOfCommitsRecoversFromAnOutage`, with writes of 0.1 to 2 s. Without the fix no later commit succeeds in any of its four cases; with it all do.
 
-**What it cost.** A request that has waited through a stall can be refused though it had up to twice the time that a wave takes.
+**What it cost.** A request that has waited through a stall can be refused though it had time enough. After a switch that was slow rather than down, that can be up to three quarters of its `timeoutMs`.
 
 **Not taken.** Turning them away with a 503 would have a client try for ever at a switch that is slower than its `timeoutMs`. Letting them go after the others would change the order of a tenant's commits.
 
 **What the fix broke, and its mend.** The tester read that the margin had no bound. While commits kept failing at a switch that was slower than their `timeoutMs`, a more patient one for a healthy switch
 was left out after its first quarter. The margin now stays below the time of the request that ran out. `commitsThatFailAtASlowSwitchCostAPatientOneElsewhereNothing` fails without that.
+
+**A second reader** ran 25 cases on the core's bench with a new rule in each commit (the test's own commits change nothing once both of their rules are in), without the fix, with it and with its mend: no commit changed its place, and the stream recovered beside hasty commits too. The unbounded margin refused a patient commit in 8 cases of 8, and the mend in none; real processes didn't show that. The cost remains: after a switch was slow for 12 to 20 s, 35 to 43 waiting commits succeeded where 49 did without the fix.

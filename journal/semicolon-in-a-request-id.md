@@ -9,3 +9,5 @@
 **The fix.** A URL with a bare semicolon gets a 400, which says to write `%3B`. gRPC was not affected.
 
 **The test.** `CommitApiTest.aSemicolonDoesNotMakeOneRequestIdAnother`. **What it cost.** Nothing that worked before.
+
+**A second reader** looked up ids with `;`, `/`, `?`, `#`, `%`, `+`, `:` and a space on a real cluster, and each named its own commit. A bare semicolon got the 400 in an id, in a tenant's name and in a query.

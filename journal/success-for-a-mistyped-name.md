@@ -15,3 +15,5 @@ A change in JSON whose tenant or comment was the word `endpoints` was also read 
 
 **What it cost.** One more read for the first two. A `fabric remove` that is run again without a request id exits with 1.
 While all controllers are unfit alike, `cluster wait` holds an upgrade back until their probations are over.
+
+**A second reader** gave mistyped names to `fabric remove`, `drain`, `undrain` and `capacity`, `rollback`, `switch evict` and `release`, and `token revoke` on a real cluster. All failed, but for `fabric remove --request-id`, which warned, and `rollback --to 0` of a true tenant still works. `raise-level` and `cluster wait` were only read.
