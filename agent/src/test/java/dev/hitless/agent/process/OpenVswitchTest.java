@@ -554,6 +554,45 @@ class OpenVswitchTest {
     }
   }
 
+  /** One packet at a time, to a host whose flow is cached and to new ones in turn. */
+  @Test
+  void aFlipReachesAllFlowsOfAnEdgeAtOnce() throws Exception {
+    ovs.addPorts(List.of(1, LINK), Map.of());
+    site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    Slice slice = forwarding(0, 2_000).with(Slice.of(attachment(1, 20)));
+    peer.ask(write(1, 7, settled(1, slice))).join();
+    SocketChannel link = connect(LINK);
+    SocketChannel edge = connect(1);
+    ovs.appctl("version");
+    var met = new ArrayList<Integer>();
+
+    for (int version = 2; version <= 20; version++) {
+      assertThat(passes(edge, link, 0, 1_000)).containsOnly(version - 1);
+      var flipped =
+          new LiveSlice(settled(1, slice).rows(), true, Stamp.firstOf(new Version(version)));
+      var written = peer.ask(write(1, 7, flipped, slice));
+      for (int host = 1_000; host < 2_000 && !written.isDone(); host++) {
+        met.addAll(passes(edge, link, host, host + 1));
+        met.addAll(passes(edge, link, host - 1_000, host - 999));
+      }
+      written.join();
+    }
+
+    long back = IntStream.range(1, met.size()).filter(i -> met.get(i) < met.get(i - 1)).count();
+    KnownBug.mayShow("K32", "steps back", () -> assertThat(back).as("steps back").isZero());
+  }
+
+  private static List<Integer> passes(SocketChannel edge, SocketChannel link, int from, int to)
+      throws IOException {
+    var versions = new ArrayList<Integer>();
+    for (int host = from; host < to; host++) {
+      send(edge, frame(20, host));
+      versions.add(nextVersion(link));
+    }
+    return versions;
+  }
+
   @Test
   void noCachedDropOutlivesAPrepareAndNoCachedRuleACollection() throws Exception {
     ovs.addPorts(List.of(LINK), Map.of());
