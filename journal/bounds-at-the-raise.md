@@ -11,3 +11,5 @@
 **Test.** `RaisedLevelBoundsTest`, whose two cases fail without it.
 
 **Cost.** One more record for each wave that is being begun at the moment of the raise.
+
+**A second reader** raised the level on real processes while 16 tenants committed. None was refused, and the twelve busiest had one version for each answer. That run used the admin token, so it did not try the bound itself.

@@ -16,3 +16,5 @@
 
 **Other states**, by reading. A controller that is handed over, leaving or judged unfit still signs. One whose deciding thread is stuck, or whose peer port is cut off, votes and does not sign, but its own stream vouches to every agent that hears it.
 A countersignature waits behind a large write on a slow path. If the lease ends meanwhile, the write waits for the next one.
+
+**A second reader** asked a controller for signatures from its start on, after it had been down while another was revoked. It signed for a good certificate while it warmed up, but never for a revoked one, for a revoked caller, a stranger or an agent, or without a majority. An upgrade from `9aeba45` with warm-ups, and one step back, lost no commit and no probe.

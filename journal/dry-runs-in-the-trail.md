@@ -11,3 +11,5 @@
 **Cost.** Dry runs fill `attempts.jsonl` twice as fast.
 
 **What stays.** Commits and cancellations that turn out to be refused or to change nothing still share `begun.jsonl`, since nobody knows that beforehand. It takes 448 MiB of their entries to push one out. Whoever may send them can push out `changes.jsonl` with real commits too.
+
+**A second reader** made six dry runs at three controllers: all twelve entries were in `attempts.jsonl`, and the API showed each run once. Dry runs also succeeded beside `9aeba45`. No file was filled.

@@ -21,3 +21,5 @@ Another tester saw that these had no receipt, and worked again after a second re
 So a second restore of one backup can't keep a token that the first has revoked.
 
 **What is left.** It succeeds without them, since a restore must work while the agents are down, and `soDoesWhatItHasRevokedWithNoAgentInReach` is expected to fail. It offers 64 at most, lest they push out all others.
+
+**A second reader** repeated revocations that had got a 503, after a restart of all controllers, and raced six of one token: each got its receipt. Of 94 tokens that a restore revoked, 64 stayed revoked after the next, all administrators among them. But when the confirming controller was killed half way, the repeat gave no receipts for the 5 tokens that were gone by then, and those worked again after the next restore. That is open, and has no test of its own.
