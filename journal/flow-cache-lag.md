@@ -82,4 +82,4 @@ average of 35, the datapath carried a median of 579,000 packets/s untouched, 444
 | `585b1711` with `flow-limit=0` | 0 of 75,501 | 0 | |
 
 No single flow went back. It is not fixed: the one cure that we know is to have no cache, at the price above, and the agent leaves that choice to the operator.
-It has no test, since Open vSwitch's revalidator ends the window by itself, and a test would race with it.
+It is K32. `OpenVswitchTest.aFlipReachesAllFlowsOfAnEdgeAtOnce` is expected to fail, and did in three runs of three. It may pass, since Open vSwitch's revalidator ends the window by itself.

@@ -22,4 +22,9 @@ So a second restore of one backup can't keep a token that the first has revoked.
 
 **What is left.** It succeeds without them, since a restore must work while the agents are down, and `soDoesWhatItHasRevokedWithNoAgentInReach` is expected to fail. It offers 64 at most, lest they push out all others.
 
-**A second reader** repeated revocations that had got a 503, after a restart of all controllers, and raced six of one token: each got its receipt. Of 94 tokens that a restore revoked, 64 stayed revoked after the next, all administrators among them. But when the confirming controller was killed half way, the repeat gave no receipts for the 5 tokens that were gone by then, and those worked again after the next restore. That is open, and has no test of its own.
+**A second reader** repeated revocations that had got a 503, after a restart of all controllers, and raced six of one token: each got its receipt. Of 94 tokens that a restore revoked, 64 stayed revoked after the next, all administrators among them. But when the confirming controller was killed half way, the repeat gave no receipts for the 5 tokens that were gone by then, and those worked again after the next restore.
+
+## A confirmation that was broken off
+
+That reader's find came of looking only at which tokens vanished during one attempt. A confirmation now notes the tokens first, as a single revocation does, and each later confirmation offers what is owed, even one that is refused.
+`aRepeatedConfirmationGivesTheReceiptsThatTheFirstCouldNot` fails without it. It costs up to 128 more records for each confirmation.

@@ -26,28 +26,25 @@ record ReceiptHandout(Parts parts) {
     parts.desk().read(ledger -> receiptIn(ledger, subject)).ifPresent(this::awaitCopies);
   }
 
-  /** Likewise, for a call that must succeed with no agent in reach. It waits only for the last. */
-  void offer(List<Receipt.Builder> subjects) {
+  /** Likewise, but it waits only for the last, and is false at once if no agent is in reach. */
+  boolean offer(List<Receipt.Builder> subjects) {
     List<AgentLink> direct = directLinks();
     if (subjects.isEmpty() || direct.isEmpty()) {
-      return;
+      return false;
     }
-    try {
-      List<Receipt> all =
-          parts
-              .desk()
-              .read(
-                  ledger ->
-                      subjects.stream().flatMap(each -> receiptIn(ledger, each).stream()).toList());
-      if (!all.isEmpty()) {
-        for (Receipt receipt : all.subList(0, all.size() - 1)) {
-          direct.forEach(link -> link.handOut(receipt, TIMEOUT));
-        }
-        awaitCopies(all.getLast());
+    List<Receipt> all =
+        parts
+            .desk()
+            .read(
+                ledger ->
+                    subjects.stream().flatMap(each -> receiptIn(ledger, each).stream()).toList());
+    if (!all.isEmpty()) {
+      for (Receipt receipt : all.subList(0, all.size() - 1)) {
+        direct.forEach(link -> link.handOut(receipt, TIMEOUT));
       }
-    } catch (ProblemException _) {
-      // The revocations hold all the same.
+      awaitCopies(all.getLast());
     }
+    return true;
   }
 
   private List<AgentLink> directLinks() {

@@ -196,14 +196,20 @@ public final class Restoration {
               + " revocation. If it is gone, make one with hitless certs --new-admin-token");
     }
     RestorePlan plan =
-        request.getConfirm()
-            ? new TokenIssuer(parts).withReceipts(() -> confirmOnce(call, request))
-            : planIfHeld(tokensToRevoke(request)).build();
+        request.getConfirm() ? confirm(call, request) : planIfHeld(tokensToRevoke(request)).build();
     return plan.toBuilder()
         .setLedgerEpoch((int) parts.desk().read(Ledger::ownership).epoch().value())
         .setConfirmed(
             request.getConfirm() || parts.desk().read(ledger -> ledger.quarantines().isRestoring()))
         .build();
+  }
+
+  private RestorePlan confirm(AdminCall call, FinishRestoreRequest request) {
+    try {
+      return confirmOnce(call, request);
+    } finally {
+      new TokenIssuer(parts).offerOwedReceipts();
+    }
   }
 
   private RestorePlan confirmOnce(AdminCall call, FinishRestoreRequest request) {
@@ -213,7 +219,9 @@ public final class Restoration {
             RestorePlan.parser(),
             () -> {
               List<String> kept = keysOfKeptTokens(request);
-              RestorePlan plan = planIfHeld(tokensToRevoke(request)).build();
+              Map<String, String> tokens = tokensToRevoke(request);
+              new TokenIssuer(parts).oweReceipts(call, tokens.keySet());
+              RestorePlan plan = planIfHeld(tokens).build();
               own.set(plan);
               return call.make(acceptance(request, plan, kept), abridged(plan));
             });

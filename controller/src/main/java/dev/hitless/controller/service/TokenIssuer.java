@@ -21,10 +21,12 @@ import dev.hitless.wire.ledger.Setting;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Makes, lists and revokes tokens. */
@@ -121,27 +123,55 @@ final class TokenIssuer {
     TokenInfo revoked = call.once(TokenInfo.parser(), () -> tryToRevoke(call, request.getName()));
     Map<String, TokenInfo> owed = owedReceipts(request.getName());
     Stream.concat(Stream.of(revoked), owed.values().stream())
-        .map(TokenIssuer::subjectOf)
         .distinct()
-        .forEach(subject -> receipts.handOut(Receipt.newBuilder().setToken(subject)));
-    owed.keySet()
-        .forEach(key -> CoreAnswers.administer(desk, storing(Setting.newBuilder().setKey(key))));
+        .forEach(token -> receipts.handOut(receiptOf(token)));
+    strike(owed.keySet());
     Desk.pause(Tokens.MAX_AGE.plus(CLOCK_ALLOWANCE));
     return revoked;
   }
 
-  /** Runs a change that may revoke many tokens, and offers the agents their receipts. */
-  <T> T withReceipts(Supplier<T> change) {
-    Map<String, TokenInfo> gone = tokens();
-    T result = change.get();
-    gone.keySet().removeAll(tokens().keySet());
-    receipts.offer(
-        gone.values().stream()
-            .sorted(Comparator.comparing((TokenInfo token) -> token.getRole() != Role.ADMIN))
+  /** Before a restore revokes these, so that whoever finishes it can offer their receipts. */
+  void oweReceipts(AdminCall call, Set<String> keys) {
+    Map<String, TokenInfo> tokens = tokens();
+    tokens.keySet().retainAll(keys);
+    note(call, firstInLine(tokens));
+  }
+
+  /** What no agent has stored stays owed. */
+  void offerOwedReceipts() {
+    try {
+      Map<String, TokenInfo> owed = firstInLine(owedReceipts());
+      if (receipts.offer(owed.values().stream().map(TokenIssuer::receiptOf).toList())) {
+        strike(owed.keySet());
+      }
+    } catch (ProblemException _) {
+      // The revocations hold all the same.
+    }
+  }
+
+  private static Map<String, TokenInfo> firstInLine(Map<String, TokenInfo> tokens) {
+    return new TreeMap<>(tokens)
+        .entrySet().stream()
+            .sorted(Comparator.comparing(token -> token.getValue().getRole() != Role.ADMIN))
             .limit(MAX_RECEIPTS_AT_ONCE)
-            .map(token -> Receipt.newBuilder().setToken(subjectOf(token)))
-            .toList());
-    return result;
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  private void note(AdminCall call, Map<String, TokenInfo> tokens) {
+    if (desk.read(ledger -> ledger.ownership().level()) >= FormatLevel.SECOND_RELEASE) {
+      tokens.forEach(
+          (key, token) ->
+              call.makePart(
+                  storing(Setting.newBuilder().setKey(OWED + key).setValue(token.toByteString()))));
+    }
+  }
+
+  private void strike(Set<String> notes) {
+    notes.forEach(key -> CoreAnswers.administer(desk, storing(Setting.newBuilder().setKey(key))));
+  }
+
+  private static Receipt.Builder receiptOf(TokenInfo token) {
+    return Receipt.newBuilder().setToken(subjectOf(token));
   }
 
   /** False if the ledger doesn't have the receipt's token. */
@@ -169,22 +199,22 @@ final class TokenIssuer {
           .findFirst()
           .orElseThrow(() -> ProblemException.notFound("there is no token %.80s".formatted(name)));
     }
-    if (desk.read(ledger -> ledger.ownership().level()) >= FormatLevel.SECOND_RELEASE) {
-      named.forEach(
-          (key, token) ->
-              call.makePart(
-                  storing(Setting.newBuilder().setKey(OWED + key).setValue(token.toByteString()))));
-    }
+    note(call, named);
     Map.Entry<String, TokenInfo> last = named.pollLastEntry();
     named.keySet().forEach(key -> call.makePart(revoking(key)));
     return call.make(revoking(last.getKey()), last.getValue());
   }
 
-  /** The notes of the tokens of that name that are revoked, and may have no receipt. */
   private Map<String, TokenInfo> owedReceipts(String name) {
+    Map<String, TokenInfo> owed = owedReceipts();
+    owed.values().removeIf(token -> !token.getName().equals(name));
+    return owed;
+  }
+
+  /** The notes of the tokens that are revoked, and may have no receipt. */
+  private Map<String, TokenInfo> owedReceipts() {
     SortedMap<String, ByteString> settings = desk.read(Ledger::settings);
     Map<String, TokenInfo> owed = Tokens.under(OWED, settings);
-    owed.values().removeIf(token -> !token.getName().equals(name));
     owed.keySet().removeIf(key -> settings.containsKey(key.substring(OWED.length())));
     return owed;
   }

@@ -103,6 +103,28 @@ class LostRevocationTest {
     assertThat(namesKeptByARestore()).containsExactly("stayer");
   }
 
+  /** It finds the tokens gone, as it does after a confirmation that was broken off. */
+  @Test
+  void aRepeatedConfirmationGivesTheReceiptsThatTheFirstCouldNot() throws Exception {
+    String confirm = "{'confirm': true, 'withoutUnreachable': true, 'keepTokens': ['stayer']}";
+    try (var _ = start()) {
+      admin.send("POST", "/v1/cluster/hold", "{}").ok();
+      admin.under("once").send("POST", "/v1/restore", confirm).ok();
+    }
+    try (var node = start();
+        var _ = keeper(node)) {
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () -> {
+                admin.under("once").send("POST", "/v1/restore", confirm).ok();
+                return !receipts.isEmpty();
+              });
+    }
+
+    assertThat(namesKeptByARestore()).containsExactly("stayer");
+  }
+
   /** A restore must not depend on the agents. */
   @Test
   void soDoesWhatItHasRevokedWithNoAgentInReach() throws Exception {
