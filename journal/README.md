@@ -256,3 +256,6 @@ a commit of this repository. Read the first two entries first.
 - [A switch with a dead agent waited behind upgrades](dead-agent-waited-its-turn.md)
 - [Two probes "out of order" were one drop at a blank switch (U7)](drop-looked-like-a-later-version.md)
 - [A restore that was refused had revoked tokens, and didn't say so](restore-refused-half-way.md)
+- [A tenant wrote another's policy through the administrator's hands](source-of-another-tenant.md)
+- [`cluster hold` during a restore said that it had worked, and held nothing](hold-in-a-restore.md)
+- [Agents dropped a member that had been moved](moved-member-disowned-itself.md)

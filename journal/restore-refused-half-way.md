@@ -8,4 +8,6 @@
 
 **The test.** `DistrustTest.aRestoreThatIsRefusedHalfWaySaysThatItHasRevokedTokens`. **What it cost.** Nothing.
 
-**What is left.** The exit code is still 3. If the controller that revoked them fails too, the one that then refuses can't tell. `token list` shows what is left.
+**What is left.** The exit code is still 3. `token list` shows what is left.
+
+**What failed.** At first only the attempt that had revoked one said so. A tester paused the other controllers, and the repeat after the 503 was refused in silence. Now every refusal of such a confirmation says it.

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A command exits with 0 only if it did what was asked. */
 class TrueExitCodesTest {
   private final List<String> cancelled = new CopyOnWriteArrayList<>();
+  private volatile String source = "";
   private Server server;
   private String address;
 
@@ -154,6 +155,24 @@ class TrueExitCodesTest {
     inProcess("apply", "-f", file.toString(), "--controller", address).succeeded();
   }
 
+  /** An administrator pipes it into apply, which goes by the tenant that it names. */
+  @Test
+  void aSourceThatWouldChangeAnotherTenantIsNotPrinted() {
+    for (String forged :
+        List.of(
+            "tenant: bank\nendpoints: {}",
+            "{tenant: bank, endpoints: {}}",
+            "{\"tenant\": \"bank\", \"replace\": true}")) {
+      source = forged;
+      assertThat(inProcess("get", "shop", "--source", "--controller", address).exitedWith(3))
+          .contains("not a network file of shop")
+          .doesNotContain("bank");
+    }
+    source = "tenant: shop\nendpoints: {}\n";
+    assertThat(inProcess("get", "shop", "--source", "--controller", address).succeeded())
+        .isEqualTo(source);
+  }
+
   private ProcessBuilder queue() {
     String java = ProcessHandle.current().info().command().orElseThrow();
     var command =
@@ -198,7 +217,7 @@ class TrueExitCodesTest {
       if (request.getTenant().equals("mall")) {
         policy.getConfirmByBuilder().setSeconds(1);
       }
-      reply(answer, policy.setVersion(5).setInForceVersion(4).build());
+      reply(answer, policy.setVersion(5).setInForceVersion(4).setSource(source).build());
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.hitless.cli.session.Session;
 import dev.hitless.cli.session.TextFiles;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.Network;
+import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -18,7 +19,7 @@ import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
 /** The file that plan and apply take. */
-final class ChangeFile {
+public final class ChangeFile {
   private static final Pattern ESCAPED_LINE_BREAK = Pattern.compile("\\\\u00(0d|85)");
   private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");
   private static final Pattern ENDPOINTS_KEY = Pattern.compile("endpoints\\s*:");
@@ -46,6 +47,15 @@ final class ChangeFile {
                     .matcher(text)
                     .replaceAll(found -> found.group().equals("\"endpoints\"") ? "endpoints" : ""))
             .find();
+  }
+
+  /** Whether applying this text could do more than compile a network for that tenant. */
+  public static boolean reachesBeyond(String tenant, String text) {
+    try {
+      return isChange(text) || !NetworkReader.read(tenant, text).tenant().value().equals(tenant);
+    } catch (NetworkException _) {
+      return false;
+    }
   }
 
   /** Mistakes that show without the fabric are reported without a cluster. */

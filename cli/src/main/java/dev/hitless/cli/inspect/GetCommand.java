@@ -1,5 +1,6 @@
 package dev.hitless.cli.inspect;
 
+import dev.hitless.cli.change.ChangeFile;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.output.Words;
 import dev.hitless.cli.session.CommandFailure;
@@ -77,6 +78,13 @@ public final class GetCommand extends OperatorCommand implements Runnable {
       throw new CommandFailure(
           Exit.REFUSED,
           "not found: version %d of %s was not compiled from a network file"
+              .formatted(policy.getVersion(), policy.getTenant()));
+    }
+    String printed = Words.escaped(policy.getSource().stripTrailing()) + System.lineSeparator();
+    if (!wantsJson() && ChangeFile.reachesBeyond(policy.getTenant(), printed)) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "the source of version %d is not a network file of %s, and applying it could change another tenant. To read it, add -o json"
               .formatted(policy.getVersion(), policy.getTenant()));
     }
     print(policy, policy::getSource);

@@ -50,7 +50,6 @@ public final class Administrator {
   private long heardAtRevision;
   private long nextSurveyMs;
   private boolean startedByForce;
-  private @Nullable CallId revokingFor;
 
   public Administrator(Surroundings around) {
     this.around = around;
@@ -143,6 +142,11 @@ public final class Administrator {
     } else if (proposal == null && around.replica().hasJoined()) {
       if (first != null && first.change().hasAcceptLedger()) {
         accept(first);
+      } else if (first != null
+          && first.change().hasHold()
+          && around.ledger().quarantines().isRestoring()) {
+        refuseFirst(
+            "a restore is under way, which a hold can't stop. Hold the cluster once it has finished: hitless cluster status");
       } else if (first != null && first.change().hasRelease()) {
         acceptance()
             .objectionTo(first.change().getRelease())
@@ -180,8 +184,8 @@ public final class Administrator {
       case Acceptance.UnderWay _ -> reply(queue.remove().id(), Answers.DONE);
       case Acceptance.Refuse(String why) ->
           refuseFirst(
-              queued.id().equals(revokingFor)
-                  ? "the plan's tokens were being revoked, and those that are gone stay revoked. Then "
+              queued.change().getAcceptLedger().hasRevokeUnder()
+                  ? "any tokens that a confirmation has revoked so far stay revoked (hitless token list), but "
                       + why
                   : why);
     }
@@ -214,7 +218,6 @@ public final class Administrator {
 
   /** It is a part of the call, and so is not made once another attempt has the outcome. */
   private void revokeFor(Queued queued, String tokenKey) {
-    revokingFor = queued.id();
     var part = queued.change().toBuilder().setSetting(Setting.newBuilder().setKey(tokenKey));
     if (part.hasCall()) {
       part.getCallBuilder().clearState();

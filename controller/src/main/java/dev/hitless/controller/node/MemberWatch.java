@@ -10,11 +10,16 @@ import dev.hitless.ledger.state.ControllerId;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tells the core, the peer streams and the agents who the log's members are. */
 final class MemberWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberWatch.class);
+
   private final Decider decider;
   private final Parts parts;
   private final List<ControllerAddresses> configured;
@@ -43,14 +48,8 @@ final class MemberWatch {
       return;
     }
     known = members;
-    var all = new TreeMap<ControllerId, ControllerAddresses>();
-    members.forEach(each -> all.put(new ControllerId(each.name()), ControllerAddresses.of(each)));
+    SortedMap<ControllerId, ControllerAddresses> all = addresses(members, configured);
     parts.peers().listenTo(members, parts.self());
-    for (ControllerAddresses given : configured) {
-      all.computeIfPresent(
-          new ControllerId(given.name()),
-          (_, logged) -> logged.addedAt() > given.addedAt() ? logged : given);
-    }
     decider.post(new Event.MembersChanged(Set.copyOf(all.keySet())));
 
     var peers = new TreeMap<ControllerId, String>();
@@ -58,9 +57,43 @@ final class MemberWatch {
     peers.remove(parts.self());
     parts.peers().connectTo(peers);
 
-    List<String> forAgents =
+    parts.agents().announce(forAgents(all, configured, parts.self()));
+  }
+
+  static SortedMap<ControllerId, ControllerAddresses> addresses(
+      List<Member> members, List<ControllerAddresses> configured) {
+    var all = new TreeMap<ControllerId, ControllerAddresses>();
+    members.forEach(each -> all.put(new ControllerId(each.name()), ControllerAddresses.of(each)));
+    for (ControllerAddresses given : configured) {
+      all.computeIfPresent(
+          new ControllerId(given.name()),
+          (_, logged) -> logged.addedAt() > given.addedAt() ? logged : given);
+    }
+    return all;
+  }
+
+  static List<String> forAgents(
+      SortedMap<ControllerId, ControllerAddresses> all,
+      List<ControllerAddresses> configured,
+      ControllerId self) {
+    ControllerAddresses own = all.get(self);
+    for (ControllerAddresses given : configured) {
+      // It may have moved, or only be spelt otherwise. An agent drops a controller that disowns the
+      // address at which it was reached.
+      if (own != null
+          && given.name().equals(own.name())
+          && given.agents().isPresent()
+          && !given.agents().equals(own.agents())) {
+        LOG.warn(
+            "{} names no controllers to agents, since its --member has another address for them than it was added with. If it has moved, start it with --moved {}",
+            self,
+            self);
+        return List.of();
+      }
+    }
+    List<String> named =
         all.values().stream().map(ControllerAddresses::agents).flatMap(Optional::stream).toList();
     // A partial list would make agents drop the controllers that it leaves out.
-    parts.agents().announce(forAgents.size() == all.size() ? forAgents : List.of());
+    return named.size() == all.size() ? named : List.of();
   }
 }

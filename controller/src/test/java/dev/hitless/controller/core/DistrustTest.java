@@ -15,6 +15,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.peer.Stage;
@@ -98,6 +99,20 @@ class DistrustTest {
     bench.disconnect(LEAF);
 
     assertThat(bench.await(confirm).getRefused().getMessage()).contains("leaf", "stay revoked");
+    CallId repeat = bench.administer(AdminRecord.newBuilder().setAcceptLedger(accept));
+    assertThat(bench.await(repeat).getRefused().getMessage()).contains("leaf", "stay revoked");
+  }
+
+  /** The restore would go on, and end that hold with its own. */
+  @Test
+  void aHoldIsRefusedWhileARestoreIsUnderWay() {
+    restore(AcceptLedger.newBuilder());
+    bench.disconnect(SPINE);
+    assertThat(bench.ledger().quarantines().isRestoring()).isTrue();
+
+    CallId hold = bench.administer(AdminRecord.newBuilder().setHold(Hold.Cause.OPERATOR));
+
+    assertThat(bench.await(hold).getRefused().getMessage()).contains("restore is under way");
   }
 
   private void restore(AcceptLedger.Builder accept) {
