@@ -134,13 +134,14 @@ final class TokenIssuer {
   void oweReceipts(AdminCall call, Set<String> keys) {
     Map<String, TokenInfo> tokens = tokens();
     tokens.keySet().retainAll(keys);
-    note(call, firstInLine(tokens));
+    int room = Math.max(0, MAX_RECEIPTS_AT_ONCE - owedReceipts().size());
+    note(call, firstInLine(tokens, room));
   }
 
   /** What no agent has stored stays owed. */
   void offerOwedReceipts() {
     try {
-      Map<String, TokenInfo> owed = firstInLine(owedReceipts());
+      Map<String, TokenInfo> owed = firstInLine(owedReceipts(), MAX_RECEIPTS_AT_ONCE);
       if (receipts.offer(owed.values().stream().map(TokenIssuer::receiptOf).toList())) {
         strike(owed.keySet());
       }
@@ -149,11 +150,11 @@ final class TokenIssuer {
     }
   }
 
-  private static Map<String, TokenInfo> firstInLine(Map<String, TokenInfo> tokens) {
+  private static Map<String, TokenInfo> firstInLine(Map<String, TokenInfo> tokens, int most) {
     return new TreeMap<>(tokens)
         .entrySet().stream()
             .sorted(Comparator.comparing(token -> token.getValue().getRole() != Role.ADMIN))
-            .limit(MAX_RECEIPTS_AT_ONCE)
+            .limit(most)
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 

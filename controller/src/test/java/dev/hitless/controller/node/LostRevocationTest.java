@@ -125,6 +125,30 @@ class LostRevocationTest {
     assertThat(namesKeptByARestore()).containsExactly("stayer");
   }
 
+  /** More would push out the receipts of the tokens that were revoked for a reason. */
+  @Test
+  void allAttemptsAtAConfirmationTogetherOweNoMoreThan64Receipts() throws Exception {
+    try (var node = start()) {
+      for (int each = 0; each < 70; each++) {
+        String token = "{'name': 't%d', 'role': 'VIEWER'}".formatted(each);
+        admin.under("t" + each).send("POST", "/v1/tokens", token).ok();
+      }
+      admin.send("POST", "/v1/cluster/hold", "{}").ok();
+      restore("'confirm': true").problem(409, "CONFLICT");
+      // It is gone and has no receipt, as if that attempt had got so far.
+      admin.sendOnce("DELETE", "/v1/tokens/leaver", "").problem(503, "UNKNOWN");
+
+      try (var _ = keeper(node)) {
+        restore("'confirm': true").problem(409, "CONFLICT");
+      }
+
+      assertThat(receipts).isEmpty();
+      assertThat(node.parts.desk().read(Ledger::settings).keySet())
+          .filteredOn(key -> key.startsWith("owed-receipt/"))
+          .hasSize(64);
+    }
+  }
+
   /** A restore must not depend on the agents. */
   @Test
   void soDoesWhatItHasRevokedWithNoAgentInReach() throws Exception {
