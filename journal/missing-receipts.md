@@ -28,3 +28,7 @@ So a second restore of one backup can't keep a token that the first has revoked.
 
 That reader's find came of looking only at which tokens vanished during one attempt. A confirmation now notes the tokens first, as a single revocation does, and each later confirmation offers what is owed, even one that is refused.
 `aRepeatedConfirmationGivesTheReceiptsThatTheFirstCouldNot` fails without it. It costs up to 128 more records for each confirmation.
+
+**A second reader** killed the confirming controller half way, and repeated the call under its own id and under a new one. Of the 17 and 18 tokens that were gone by then, none worked after the next restore. Kept tokens stayed, and level 4 was as before.
+But the limit of 64 now holds for each attempt, and no longer for a restore. With 4,006 tokens and no fault, a confirmation took six attempts, since each ends after 10 s. Their receipts pushed out all others,
+and an administrator's token that had been revoked by name worked again after the next restore. Before this fix, the same backup left 65 receipts after fourteen attempts.

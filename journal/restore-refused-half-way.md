@@ -9,3 +9,6 @@
 **The test.** `DistrustTest.aRestoreThatIsRefusedHalfWaySaysThatItHasRevokedTokens`. **What it cost.** Nothing.
 
 **What is left.** The exit code is still 3. If the controller that revoked them fails too, the one that then refuses can't tell. `token list` shows what is left.
+
+**A second reader** stopped an agent half way, five times, and each refusal said so. But only the attempt that revoked can tell, even if its controller lives. With the two other controllers also paused for 11 s, that attempt got a 503, and `hitless restore` repeated it.
+It then exited with 3 and said nothing of the 11 and 13 tokens that were gone, in two runs of two.
