@@ -10,4 +10,5 @@
 
 **What is left.** The exit code is still 3. `token list` shows what is left.
 
-**What failed.** At first only the attempt that had revoked one said so. A tester paused the other controllers, and the repeat after the 503 was refused in silence. Now every refusal of such a confirmation says it.
+**A second reader** stopped an agent half way, five times, and each refusal said so. But in the first fix only the attempt that revoked could tell. With the two other controllers also paused for 11 s, that attempt got a 503, and `hitless restore` repeated it.
+It then exited with 3 and said nothing of the 11 and 13 tokens that were gone, in two runs of two. Now every refusal of such a confirmation says it.
