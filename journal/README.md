@@ -259,3 +259,6 @@ a commit of this repository. Read the first two entries first.
 - [A tenant wrote another's policy through the administrator's hands](source-of-another-tenant.md)
 - [`cluster hold` during a restore said that it had worked, and held nothing](hold-in-a-restore.md)
 - [Agents dropped a member that had been moved](moved-member-disowned-itself.md)
+- [Sound switches were blamed while nobody could vouch for their controller](blamed-for-want-of-a-witness.md)
+- [A mistyped name was refused only after the command had changed something](typo-changed-something.md)
+- [A refused edit of the fabric named ports that nobody used](unused-ports-named.md)

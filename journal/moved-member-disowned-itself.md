@@ -6,10 +6,10 @@
 
 **Cause.** The documents gave `--moved` only to the others. So the member told agents the address that it was added with, and an agent drops a controller that disowns the address at which it was reached.
 
-**Fix.** A member whose own `--member` disagrees with the ledger names no controllers, and logs why. The documents give it `--moved` too.
+**Fix.** The procedure was wrong, and now gives the member `--moved` too. With that the tester's script passes, with no change of code, so no test fails without the fix.
+A member whose own `--member` disagrees with the ledger logs a warning. If the flag is left out, the bug is as it was.
 
-**Turned down**, by reasoning: letting its own line win. Where that only spells the address otherwise than `cluster add` did, the others would disagree with it, and the same loop would begin.
+**What failed.** Such a member at first named no controllers at all. It can't tell a move from another spelling of its address, and a second tester showed the harm: with `localhost` for `127.0.0.1`, agents never learned of new members,
+and one death left every switch unreachable. That is undone, and `MemberWatchTest` keeps it so. Letting its own line win would, by reasoning, begin the first loop in that same cluster.
 
-**Test.** `MemberWatchTest.aMemberThatMayHaveMovedDoesNotDisownItsNewAddress` fails without it.
-
-**Cost.** If every member is in that doubt, agents learn no new address but from their flags.
+**Cost.** None.

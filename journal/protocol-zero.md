@@ -19,3 +19,5 @@ format level: an agent adds it at its first survey, one of the release before re
 
 **A second reader** looked for a narrower fix, and found none. Dropping only where a rule marks the packet or sends it over a link would still overrule a matching rule, and
 dropping only on Open vSwitch would leave `trace` wrong for one kind of switch. `plan` shows rules, and promises no delivery. The page on network files now names the exception too.
+
+**A wrong sentence.** The page on formats then said that every malformed IP header is dropped. A tester found that only its lengths are checked. OpenFlow can match neither the checksum nor the version, and rules apply to such a packet as to any other. The page now says so.

@@ -140,7 +140,7 @@ public final class Authority {
   }
 
   /** Controllers, agents and the authority share the folder's file names. */
-  private void requireOwnName(Identity identity) {
+  void requireOwnName(Identity identity) {
     Path file = PemFiles.certificateFile(folder, identity.name());
     if (Files.exists(file)
         && Identity.of(PemFiles.readCertificates(file).getFirst())

@@ -92,6 +92,12 @@ public final class CertsCommand implements Callable<Integer> {
     }
     boolean founded = !Files.exists(Authority.certificateFile(folder));
     Authority authority = Authority.in(folder, Duration.ofDays(days));
+    // Before any key is overwritten, since a failure prints no former serial number.
+    controllers.forEach(name -> authority.requireOwnName(Identity.controller(name)));
+    agents.forEach(name -> authority.requireOwnName(Identity.agent(name)));
+    if (controllers.stream().anyMatch(agents::contains)) {
+      throw new IllegalArgumentException("a controller and an agent can't have the same name");
+    }
     List<String> replaced = serialsOfExisting();
     controllers.forEach(name -> issueController(authority, name));
     authority.issueAgents(agents);

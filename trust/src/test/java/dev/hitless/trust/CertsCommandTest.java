@@ -27,6 +27,19 @@ class CertsCommandTest {
     assertThat(names()).doesNotContain("ctl.example.net");
   }
 
+  @Test
+  void aWrongNameOverwritesNoOthersCertificate() {
+    certs("--controller c1 --agent leaf");
+    SerialNumber before = SerialNumber.read(folder.resolve("c1.pem"));
+
+    for (String wrong :
+        List.of("--agent Leaf_2", "--controller leaf", "--controller x --agent x")) {
+      String[] arguments = ("--dir " + folder + " --controller c1 " + wrong).split(" ");
+      assertThat(new CommandLine(new CertsCommand()).execute(arguments)).isOne();
+      assertThat(SerialNumber.read(folder.resolve("c1.pem"))).as(wrong).isEqualTo(before);
+    }
+  }
+
   private String certs(String arguments) {
     var out = new StringWriter();
     var command = new CommandLine(new CertsCommand()).setOut(new PrintWriter(out, true));

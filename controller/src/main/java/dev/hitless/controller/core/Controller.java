@@ -129,6 +129,7 @@ public final class Controller {
       case Event.Computed(long id, Object result) -> workers.onComputed(id, result);
       case Event.Administered(CallId id, AdminRecord change) -> administrator.take(id, change);
       case Event.StartedByForce _ -> administrator.onStartedByForce();
+      case Event.Unvouched _ -> replica.onUnvouched();
       case Event.HandOver(CallId id, long forMs) -> steward.handOver(id, forMs);
     }
   }

@@ -65,6 +65,9 @@ public sealed interface Event {
   /** An operator lets this controller start without all voters, so commits may have been lost. */
   record StartedByForce() implements Event {}
 
+  /** An agent asked for another controller's word for this one, and none could be had. */
+  record Unvouched() implements Event {}
+
   /**
    * Give every shard away, and take none for this long. Answered once none is left, or can't go.
    */

@@ -212,7 +212,16 @@ public final class AgentPort implements AutoCloseable {
   void countersign(Challenge challenge, AgentLink link) {
     Objects.requireNonNull(service)
         .collectCountersignatures(
-            challenge, each -> link.send(Orders.newBuilder().setCountersignature(each).build()));
+            challenge,
+            each -> link.send(Orders.newBuilder().setCountersignature(each).build()),
+            this::onUnvouched);
+  }
+
+  /** With fewer than three voters, agents obey a controller alone. */
+  private void onUnvouched() {
+    if (voters >= 3) {
+      decider.post(new Event.Unvouched());
+    }
   }
 
   /** Called every {@link #PART_PERIOD}, by one thread. */

@@ -3,12 +3,14 @@ package dev.hitless.controller.link;
 import com.google.protobuf.BytesValue;
 import dev.hitless.controller.reach.Routes;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.Problems;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Challenge;
 import dev.hitless.wire.agent.Countersignature;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Relay;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.peer.PeerQueriesGrpc;
 import io.grpc.BindableService;
 import io.grpc.Channel;
@@ -20,6 +22,7 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -63,8 +66,18 @@ public final class AgentStreams {
         });
   }
 
-  /** Asks all other controllers, since any of them may be down. */
-  void collectCountersignatures(Challenge challenge, Consumer<Countersignature> each) {
+  /**
+   * Asks all other controllers, since any of them may be down.
+   *
+   * @param unanswered runs if none could either sign or refuse to
+   */
+  void collectCountersignatures(
+      Challenge challenge, Consumer<Countersignature> each, Runnable unanswered) {
+    var signers = peers.channelsToSigners();
+    var left = new AtomicInteger(signers.size());
+    if (signers.isEmpty()) {
+      unanswered.run();
+    }
     var answers =
         new StreamObserver<Countersignature>() {
           @Override
@@ -75,12 +88,19 @@ public final class AgentStreams {
           @Override
           public void onError(Throwable failure) {
             // The agent asks again.
+            boolean refused =
+                Problems.in(failure)
+                    .filter(problem -> problem.getReason() != Problem.Reason.UNKNOWN)
+                    .isPresent();
+            if (!refused && left.decrementAndGet() == 0) {
+              unanswered.run();
+            }
           }
 
           @Override
           public void onCompleted() {}
         };
-    peers.channelsToSigners().stream()
+    signers.stream()
         .map(channel -> PeerQueriesGrpc.newStub(channel).withDeadlineAfter(COUNTERSIGN_TIMEOUT))
         .forEach(peer -> peer.countersign(challenge, answers));
   }

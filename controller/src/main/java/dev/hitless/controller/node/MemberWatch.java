@@ -78,17 +78,14 @@ final class MemberWatch {
       ControllerId self) {
     ControllerAddresses own = all.get(self);
     for (ControllerAddresses given : configured) {
-      // It may have moved, or only be spelt otherwise. An agent drops a controller that disowns the
-      // address at which it was reached.
       if (own != null
           && given.name().equals(own.name())
           && given.agents().isPresent()
           && !given.agents().equals(own.agents())) {
         LOG.warn(
-            "{} names no controllers to agents, since its --member has another address for them than it was added with. If it has moved, start it with --moved {}",
+            "{} names itself to agents as it was added, and not as its --member says. If it has moved, they will drop it: start it with --moved {}",
             self,
             self);
-        return List.of();
       }
     }
     List<String> named =

@@ -31,6 +31,10 @@ public final class Replica {
   private static final long PROBE_EVERY_MS = 500;
   private static final long OUT_OF_TOUCH_MS = 2_500;
   private static final long REOPENING_MS = 1_000;
+
+  /** An agent asks once a second for as long as nobody has vouched. */
+  private static final long UNVOUCHED_MS = 1_500 + REOPENING_MS;
+
   private static final long MAX_LAG_MS = 5_000;
 
   /** A record on its way, proposed again and again until it shows up in the log. */
@@ -83,6 +87,7 @@ public final class Replica {
   private long readBegunMs;
   private long readSentMs;
   private long lastOutOfTouchMs;
+  private long unvouchedUntilMs = Long.MIN_VALUE;
   private OptionalLong freshAsOfMs = OptionalLong.empty();
 
   public Replica(ControllerId self, long incarnation, Retention retention, Outbox out) {
@@ -142,6 +147,15 @@ public final class Replica {
   /** Out of touch now, or so lately that the agents are still being heard again. */
   public boolean wasJustOutOfTouch() {
     return !isInTouch() || out.nowMs() - lastOutOfTouchMs < REOPENING_MS + lagMs();
+  }
+
+  public void onUnvouched() {
+    unvouchedUntilMs = out.nowMs() + UNVOUCHED_MS + lagMs();
+  }
+
+  /** Agents then hold its orders back, and seem silent. */
+  public boolean wasJustUnvouched() {
+    return out.nowMs() < unvouchedUntilMs;
   }
 
   public void onJudged(Verdict latest) {

@@ -59,6 +59,13 @@ final class Backlog {
               "the deadline passed while the tenant's controller could not reach a majority of"
                   + " the controllers. Send it again with a new request id, and see: hitless status")
           .build();
+  private static final Refusal UNVOUCHED =
+      Refusal.newBuilder()
+          .setReason(Refusal.Reason.TIMED_OUT)
+          .setMessage(
+              "the deadline passed while no other controller could vouch to the agents for the"
+                  + " tenant's controller. Send it again with a new request id, and see: hitless status")
+          .build();
 
   private final Surroundings around;
   private final Timer timer;
@@ -310,7 +317,8 @@ final class Backlog {
     if (!refused.add(requestId)) {
       return;
     }
-    Refusal refusal = isForWantOfMajority(found) ? NO_MAJORITY : asMetBy(requestId, tenant, found);
+    Refusal refusal =
+        faultOfTheControllers(found).orElseGet(() -> asMetBy(requestId, tenant, found));
     String stays =
         tenant.version().equals(Version.NONE)
             ? ". Nothing has changed."
@@ -353,10 +361,13 @@ final class Backlog {
   }
 
   /** Without the ledger no switch counts as reachable, and no change gets its turn. */
-  private boolean isForWantOfMajority(Refusal refusal) {
-    return (refusal.getReason() == Refusal.Reason.SWITCH_UNREACHABLE
-            || refusal.getReason() == Refusal.Reason.TIMED_OUT)
-        && around.replica().wasJustOutOfTouch();
+  private Optional<Refusal> faultOfTheControllers(Refusal refusal) {
+    boolean blamesASwitch = refusal.getReason() == Refusal.Reason.SWITCH_UNREACHABLE;
+    if ((blamesASwitch || refusal.getReason() == Refusal.Reason.TIMED_OUT)
+        && around.replica().wasJustOutOfTouch()) {
+      return Optional.of(NO_MAJORITY);
+    }
+    return Optional.of(UNVOUCHED).filter(_ -> blamesASwitch && around.replica().wasJustUnvouched());
   }
 
   /** Drops the requests that end with no outcome, and gives what to answer them. */

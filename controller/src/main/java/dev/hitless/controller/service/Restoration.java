@@ -217,6 +217,9 @@ public final class Restoration {
         call.once(
             RestorePlan.parser(),
             () -> {
+              // The ledger would refuse a wrong name only once the tokens are gone.
+              Fabric fabric = parts.desk().read(Ledger::fabric);
+              request.getWithoutSwitchesList().forEach(name -> fabric.require(new SwitchId(name)));
               List<String> kept = keysOfKeptTokens(request);
               Map<String, String> tokens = tokensToRevoke(request);
               new TokenIssuer(parts).oweReceipts(call, tokens.keySet());

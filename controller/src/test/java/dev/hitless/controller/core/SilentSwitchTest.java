@@ -151,6 +151,27 @@ class SilentSwitchTest extends ThreeSwitches {
     assertThat(refusal.getMessage()).contains("majority", "Version 1 stays in force");
   }
 
+  /** Two that have just started vote while they load the ledger, and sign only afterwards. */
+  @Test
+  void norForAnAgentThatNobodyTellsToObeyThisController() {
+    bench.disconnect(CORE);
+    Call.Builder unvouched = call(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE);
+    submit(unvouched);
+    for (int second = 0; second < 12; second++) {
+      bench.tellAll(new Event.Unvouched());
+      bench.run(1_000);
+    }
+
+    Refusal refusal = bench.await(submit(unvouched)).getRefused();
+    assertThat(refusal.getReason()).isEqualTo(Refusal.Reason.TIMED_OUT);
+    assertThat(refusal.getMessage()).contains("vouch", "Version 1 stays in force");
+
+    bench.run(5_000);
+    Call.Builder later = call(new Change.Builder().put(CORE, rule(3)), Stage.IN_FORCE);
+    assertThat(bench.await(submit(later)).getRefused().getReason())
+        .isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
+  }
+
   @Test
   void aSilentEdgePinsOneVersionWhileHundredsAreCollected() {
     bench.disconnect(EAST);

@@ -69,6 +69,8 @@ class LostRevocationTest {
       assertThat(restore("").ok().get("tokensToRevoke")).hasSize(2);
       restore("'confirm': true, 'withoutUnreachable': true, 'keepTokens': ['stayr']")
           .problem(400, "INVALID");
+      restore("'confirm': true, 'withoutUnreachable': true, 'withoutSwitches': ['laef-1']")
+          .problem(400, "INVALID");
       restore("'confirm': true").problem(409, "CONFLICT");
       assertThat(admin.get("/v1/tokens").text()).contains("leaver", "stayer");
 

@@ -15,8 +15,8 @@ class MemberWatchTest {
   private static final ControllerAddresses NEW = ControllerAddresses.parse("c4=new:3,new:2,new:1");
 
   @Test
-  void aMemberThatMayHaveMovedDoesNotDisownItsNewAddress() {
-    assertThat(toldBy("c4", NEW)).isEmpty();
+  void aMemberThatSpellsItsAddressOtherwiseStillNamesAll() {
+    assertThat(toldBy("c4", NEW)).containsExactly("c1:1", "old:1");
   }
 
   @Test

@@ -135,11 +135,18 @@ record FabricChange(
         && (linked.isEmpty() || !held.hasAttachmentOn(linked::contains))) {
       return Optional.empty();
     }
+    List<Integer> used =
+        changed.stream()
+            .filter(
+                port ->
+                    held.sendsTo(port)
+                        || (linked.contains(port) && held.hasAttachmentOn(port::equals)))
+            .toList();
     return usedBy(id, slice -> uses(slice, changed, linked))
         .map(
             users ->
                 "ports "
-                    + changed
+                    + used
                     + " of "
                     + id
                     + " are used by "

@@ -44,6 +44,14 @@ class RewiringTest extends OneSwitchLedger {
   }
 
   @Test
+  void aRefusalNamesOnlyThePortsThatAreUsed() {
+    cable(49, 50);
+    commit(ACME, "a", sendingTo(49));
+
+    assertThat(cable().orElseThrow()).contains("ports [49] of leaf");
+  }
+
+  @Test
   void theStoreHoldsTheFabricAsItWasLastEdited() {
     cable(49, 50);
     cable(50, 51);

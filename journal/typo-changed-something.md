@@ -1,0 +1,11 @@
+# A mistyped name was refused only after the command had changed something
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** `restore --confirm --without s22` was refused, since there is no such switch, and every token was gone. `certs --controller c1 --agent Leaf_2` failed, had overwritten c1's key, and never printed the former serial number.
+
+**Cause.** Each name was checked only when its turn came.
+
+**Fix.** Both commands check all names first.
+
+**Tests.** `LostRevocationTest.afterARestoreOnlyTheTokensThatAreKeptEverWork` and `CertsCommandTest.aWrongNameOverwritesNoOthersCertificate` fail without it. **Cost.** None.
