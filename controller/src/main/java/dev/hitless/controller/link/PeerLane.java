@@ -3,6 +3,7 @@ package dev.hitless.controller.link;
 import dev.hitless.wire.peer.PeerMessages;
 import dev.hitless.wire.peer.PeerStreamGrpc;
 import io.grpc.Channel;
+import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
@@ -53,7 +54,7 @@ final class PeerLane implements AutoCloseable {
   synchronized void check() {
     Attempt last = attempt;
     if (last == null || last.failed || last.silentChecks.incrementAndGet() > MOST_SILENT_CHECKS) {
-      close();
+      Optional.ofNullable(last).ifPresent(Attempt::giveUp);
       redial();
     }
   }
@@ -64,7 +65,7 @@ final class PeerLane implements AutoCloseable {
     try {
       var next = new Attempt(dial.get());
       attempt = next;
-      PeerStreamGrpc.newStub(next.channel).send(next);
+      next.streamScope.run(() -> PeerStreamGrpc.newStub(next.channel).send(next));
     } catch (RuntimeException e) {
       if (!complained) {
         complained = true;
@@ -81,6 +82,7 @@ final class PeerLane implements AutoCloseable {
 
   private static final class Attempt implements ClientResponseObserver<PeerMessages, PeerMessages> {
     final ManagedChannel channel;
+    final Context.CancellableContext streamScope = Context.ROOT.withCancellation();
     final AtomicInteger silentChecks = new AtomicInteger();
     volatile @Nullable Outflow<PeerMessages> outflow;
     volatile boolean heard;
@@ -88,6 +90,16 @@ final class PeerLane implements AutoCloseable {
 
     Attempt(ManagedChannel channel) {
       this.channel = channel;
+    }
+
+    /** A controller that starts is silent, and may be signing. Those calls have deadlines. */
+    void giveUp() {
+      if (heard) {
+        channel.shutdownNow();
+      } else {
+        channel.shutdown();
+      }
+      streamScope.cancel(null);
     }
 
     void send(PeerMessages messages) {

@@ -42,6 +42,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -166,7 +167,7 @@ public final class Node implements AutoCloseable {
             scrapes::text);
     streams = new AgentStreams(agents, parts.peers(), health::routes);
     members = new MemberWatch(decider, parts, settings.members());
-    whenCaughtUp("peer-port", this::openPeerPort);
+    when(log.whenVoting(), "peer-port", this::openPeerPort);
     beforeApi.accept(credentials);
     api = new ApiServer(settings.listening().api(), credentials, content);
   }
@@ -229,20 +230,18 @@ public final class Node implements AutoCloseable {
     return parts.log().admission().join() == Phase.CATCHING_UP;
   }
 
-  /** From then on it counts towards the ledger's majority. */
+  /** By then it counts towards the ledger's majority, and has loaded its state. */
   public void awaitCaughtUp() {
     follower.whenCaughtUp().join();
   }
 
   /** Once it has caught up with the log, it takes its place in the cluster. Returns at once. */
   public void joinWhenCaughtUp() {
-    whenCaughtUp("join", this::join);
+    when(follower.whenCaughtUp(), "join", this::join);
   }
 
-  private void whenCaughtUp(String thread, Chore chore) {
-    follower
-        .whenCaughtUp()
-        .thenRun(() -> Thread.ofPlatform().name(thread).daemon().start(guarded(chore)));
+  private void when(CompletableFuture<?> moment, String thread, Chore chore) {
+    moment.thenRun(() -> Thread.ofPlatform().name(thread).daemon().start(guarded(chore)));
   }
 
   /** A controller whose majority depends on this one's vote also depends on its signature. */

@@ -42,6 +42,7 @@ import java.util.function.Supplier;
 /** What only this controller can do or tell, for its own callers and for other controllers'. */
 public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
   private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration ROLL_CALL_PATIENCE = Duration.ofSeconds(5);
 
   private final Desk desk;
   private final ReplicatedLog log;
@@ -198,7 +199,7 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
 
   private Countersignature countersignatureOf(Challenge challenge) {
     SerialNumber serial = CertificateCalls.parse(challenge.getCertificate());
-    if (desk.read(ledger -> ledger.setting(RevokedCertificates.keyOf(serial))).isPresent()) {
+    if (isRevoked(serial)) {
       throw new ProblemException(Problem.Reason.FORBIDDEN, "that certificate is revoked");
     }
     var endorsement = Endorsement.of(serial, challenge.getNonce(), credentials.keys());
@@ -207,6 +208,16 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
         .setCertificates(ByteString.copyFrom(endorsement.certificates()))
         .setSignature(ByteString.copyFrom(endorsement.signature()))
         .build();
+  }
+
+  /** A controller votes long before it has loaded the ledger. Until then it asks the others. */
+  private boolean isRevoked(SerialNumber serial) {
+    if (credentials.revocations().isCurrent()) {
+      return desk.read(ledger -> ledger.setting(RevokedCertificates.keyOf(serial))).isPresent();
+    }
+    return Desk.await(log.revokedByRollCall(), ROLL_CALL_PATIENCE)
+        .orElseThrow(() -> ProblemException.askElsewhere("this controller is loading the ledger"))
+        .contains(serial);
   }
 
   private static <A> void answer(StreamObserver<A> reply, Supplier<A> work) {

@@ -33,12 +33,15 @@ import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.StreamObserver;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -117,6 +120,77 @@ class AgentsHearOfRevocationsTest {
       assertThat(signerOf(given, "f2")).contains("b");
       assertThat(serving.parts.peers().channelTo(new ControllerId("b"))).isEmpty();
     }
+  }
+
+  @Test
+  void aControllerThatVotesCountersignsWhileItLoadsTheLedger() throws Exception {
+    List<NodeSettings> three = PrivateCluster.in(folder.resolve("three"), List.of("a", "b", "c"));
+    settings = three.getFirst();
+    try (var cluster = new TestCluster(three, _ -> {})) {
+      cluster.node(1).close();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .untilAsserted(() -> cluster.api(0).send("POST", REVOKED, "{'id': 'f1'}").ok());
+      // With c away its gate stays shut, so it can't catch up before its thread is held.
+      cluster.node(2).close();
+      var loaded = new CompletableFuture<Void>();
+      try (var loading = new Node(three.get(1), _ -> {})) {
+        try {
+          holdDecidingThread(loading, loaded);
+          cluster.restart(2);
+          holdDecidingThread(cluster.node(2), loaded);
+
+          await()
+              .atMost(Duration.ofSeconds(30))
+              .ignoreExceptions()
+              .until(() -> isSignedBy("b", new Listener("spare").challengeInTurn("f2")));
+          assertThat(refusalToSign(loading, "f1")).hasMessageContaining("revoked");
+
+          cluster.node(0).close();
+          cluster.node(2).close();
+          assertThat(refusalToSign(loading, "f2")).hasMessageContaining("loading");
+        } finally {
+          loaded.complete(null);
+        }
+      }
+    }
+  }
+
+  private static void holdDecidingThread(Node node, CompletableFuture<Void> until) {
+    var held = new CompletableFuture<Boolean>();
+    Thread.startVirtualThread(
+        () ->
+            catchThrowable(
+                () -> node.parts.desk().peek(_ -> held.complete(true) && until.join() == null)));
+    held.join();
+  }
+
+  private boolean isSignedBy(String name, Countersignature given) {
+    return signerOf(given, "f2").equals(Optional.of(name));
+  }
+
+  /** Null if it signs. */
+  private static Throwable refusalToSign(Node node, String serial) {
+    var outcome = new CompletableFuture<Countersignature>();
+    node.parts
+        .own()
+        .countersign(
+            Challenge.newBuilder().setCertificate(serial).build(),
+            new StreamObserver<>() {
+              @Override
+              public void onNext(Countersignature given) {
+                outcome.complete(given);
+              }
+
+              @Override
+              public void onError(Throwable refusal) {
+                outcome.completeExceptionally(refusal);
+              }
+
+              @Override
+              public void onCompleted() {}
+            });
+    return catchThrowable(outcome::join);
   }
 
   private Optional<String> signerOf(Countersignature given, String serial) {

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,10 +28,12 @@ public final class ReplicatedLog implements AutoCloseable {
       until you have seen what the switches hold, and confirmed it: hitless restore""";
 
   final Replication parts;
+  private final RevocationPoll revocations;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   private ReplicatedLog(Replication parts) {
     this.parts = parts;
+    revocations = new RevocationPoll(parts.rollCall);
   }
 
   /**
@@ -97,6 +101,19 @@ public final class ReplicatedLog implements AutoCloseable {
   /** The first phase after the gate was shut, which says whether the others run without it. */
   public CompletableFuture<Phase> admission() {
     return parts.standing.admission().thenApplyAsync(phase -> phase);
+  }
+
+  /** From then on it counts towards a majority, though its state may load for much longer. */
+  public CompletableFuture<Void> whenVoting() {
+    return parts.standing.opening().thenApplyAsync(open -> open);
+  }
+
+  /**
+   * The certificates that any voter has as revoked, by a roll call that begins after this call.
+   * Empty unless a majority answers, and with it a leader that has caught up.
+   */
+  public CompletableFuture<Optional<Set<SerialNumber>>> revokedByRollCall() {
+    return revocations.ask().thenApplyAsync(revoked -> revoked);
   }
 
   public LogStatus status() {

@@ -19,6 +19,7 @@ import io.grpc.Status;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -109,10 +110,14 @@ final class RollCall {
    * cluster.
    */
   CompletableFuture<Optional<RollCallAnswer>> ask(String member) {
+    return ask(member, callers.addTo(request));
+  }
+
+  private CompletableFuture<Optional<RollCallAnswer>> ask(String member, RollCallRequest asked) {
     if (member.equals(raft.name())) {
       return CompletableFuture.completedFuture(Optional.of(own()));
     }
-    return call(member)
+    return call(member, asked)
         .handle(
             (answer, _) ->
                 Optional.ofNullable(answer)
@@ -142,23 +147,37 @@ final class RollCall {
 
   /** Whether a call fails at once, as when nothing listens, and not by taking too long. */
   CompletableFuture<Boolean> isRefusedBy(String member) {
-    return call(member)
+    return call(member, callers.addTo(request))
         .handle(
             (_, failure) ->
                 failure != null
                     && Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE);
   }
 
-  private CompletableFuture<RollCallAnswer> call(String member) {
-    return transport.call(member, Calls.ROLL_CALL, callers.addTo(request), DEADLINE);
+  private CompletableFuture<RollCallAnswer> call(String member, RollCallRequest asked) {
+    return transport.call(member, Calls.ROLL_CALL, asked, DEADLINE);
   }
 
   /** The answers by name. */
   CompletableFuture<Map<String, RollCallAnswer>> askAll(Collection<String> members) {
+    return askAll(members, callers.addTo(request));
+  }
+
+  /** Each other voter sends its whole list, even one that seems older than this member's. */
+  CompletableFuture<Map<String, RollCallAnswer>> askVotersForRevocations() {
+    var voters = new HashSet<>(Roster.names(raft.voters()));
+    voters.addAll(Roster.names(raft.outgoingVoters()));
+    return askAll(voters, request.toBuilder().setRevocationsRevision(0).build());
+  }
+
+  private CompletableFuture<Map<String, RollCallAnswer>> askAll(
+      Collection<String> members, RollCallRequest asked) {
     Map<String, RollCallAnswer> answers = new ConcurrentHashMap<>();
     var calls =
         members.stream()
-            .map(name -> ask(name).thenAccept(got -> got.ifPresent(a -> answers.put(name, a))))
+            .map(
+                name ->
+                    ask(name, asked).thenAccept(got -> got.ifPresent(a -> answers.put(name, a))))
             .toArray(CompletableFuture[]::new);
     return CompletableFuture.allOf(calls).thenApply(_ -> answers);
   }

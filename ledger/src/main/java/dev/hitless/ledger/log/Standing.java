@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class Standing {
   private final Logger logger;
   private final CompletableFuture<Phase> admission = new CompletableFuture<>();
+  private final CompletableFuture<Void> opening = new CompletableFuture<>();
   private final Duration heartbeat;
   private final BooleanSupplier stateCanLead;
   private volatile StartGate gate;
@@ -46,6 +47,10 @@ final class Standing {
     return admission;
   }
 
+  CompletableFuture<Void> opening() {
+    return opening;
+  }
+
   StartGate gate() {
     return gate;
   }
@@ -56,6 +61,9 @@ final class Standing {
     if (gate.phase() != before.phase()) {
       logger.info("start gate: {}, from term {}", gate.phase(), gate.termFloor());
       admission.complete(gate.phase());
+      if (gate.phase() == Phase.OPEN) {
+        opening.complete(null);
+      }
       signal();
     }
   }
