@@ -135,6 +135,7 @@ a commit of this repository. Read the first two entries first.
 - [A revoked controller took a switch over (K12)](revoked-controller-took-a-switch.md)
 - [An agent that had missed a controller's revocation obeyed it (K12)](second-controller-vouches.md)
 - [A controller that warmed up voted, and did not countersign](countersigning-while-warming-up.md)
+- [A controller that loaded its ledger voted, and did not countersign](countersigning-while-loading.md)
 - [Three agents' keys held the whole cluster (K30)](false-marks.md)
 - [A restore brought a revoked token back, and it made another (K11)](restore-revived-tokens.md)
 - [A restore brought an agent's revoked certificate back (K11)](agents-remember-revocations.md)

@@ -8,6 +8,8 @@
 
 **Fix.** The port opens at the catching up. Until the controller joins it shows no sign of life there, so to the others it is as absent as before. They send only their challenges over such a connection.
 
+It votes sooner than that, so [this was not enough](countersigning-while-loading.md).
+
 **Turned down**, by reasoning: ending the warm-up when a member is lost. Two controllers can warm up at once, with none lost.
 
 **Test.** `AgentsHearOfRevocationsTest.aControllerThatWarmsUpCountersignsAndTakesNoOtherPart`. The tester's script passes too.

@@ -21,7 +21,7 @@ An honest controller can get that whenever it has a majority, which it needs bef
 **Cost.** A new stream of an agent that hears one controller waits 100 ms and a signature. It then costs each other controller a read and a signature every 5 s. That was not measured at full size.
 After 15 s without a majority, the last controller's orders wait until there is one. Agents must be restarted after a restore from three controllers to one.
 
-**A bug that it caused.** A controller that warmed up voted, and [did not countersign](countersigning-while-warming-up.md).
+**A bug that it caused.** A controller that warmed up voted, and [did not countersign](countersigning-while-warming-up.md). Nor did [one that loaded its ledger](countersigning-while-loading.md).
 
 ## What is left
 
