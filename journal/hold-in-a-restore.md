@@ -11,3 +11,5 @@
 **Test.** `DistrustTest.aHoldIsRefusedWhileARestoreIsUnderWay` fails without it.
 
 **Cost.** None. A confirmed restore still can't be stopped.
+
+**A second reader** saw the hold refused by the first script, and at each of three controllers, of which one had been paused through the confirmation. One gap is left at `0832bd5d`: while a confirmation is still revoking tokens, a hold at another controller is answered with success, and the restore then ends it. The two calls overlap, so it reads as a hold before the confirmation.

@@ -13,3 +13,5 @@ A member whose own `--member` disagrees with the ledger logs a warning. If the f
 and one death left every switch unreachable. That is undone, and `MemberWatchTest` keeps it so. Letting its own line win would, by reasoning, begin the first loop in that same cluster.
 
 **Cost.** None.
+
+**A second reader** broke the code of `0832bd5d`. The first script passed, but members that only spelt their own address otherwise named no newcomer to agents. One death of three then left every switch unreachable, which the release before survived. The move with `--moved` on all passed under load on that commit. The agents' loop also starts without a move, in the release before too: if each founder spells its own address for agents otherwise than the others do, about 100 streams end each second, and commits are refused.

@@ -12,3 +12,5 @@ with `hitless get shop --source | hitless apply -f -`. That rewrote the other te
 **Test.** `TrueExitCodesTest.aSourceThatWouldChangeAnotherTenantIsNotPrinted` fails without it.
 
 **Cost.** Such a source is shown only with `-o json`. The command line of the release before still prints it, and so does the API, whose `source` remains whatever was sent.
+
+**A second reader** couldn't break it. The first script passes. Thirteen more forged sources (byte order marks, odd line breaks, a repeated or merged key, two documents, escapes) were refused by `get` or by `apply`, and `-o json` piped into `apply` changed no other tenant.
