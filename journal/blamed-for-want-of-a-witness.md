@@ -12,3 +12,6 @@
 
 **Cost.** In that time a switch that really is dead is not named. **The commits are still refused** until a second controller has loaded the ledger, which `9aeba45` did not wait for.
 That is a cost of K12's fix: to sign earlier would be to vouch without knowing the revocations.
+
+**A second reader** ran the first case again, with outages of 0, 12 and 20 s. No commit was refused as `SWITCH_UNREACHABLE`, and 137 got the new reason. Another 19 timed out while they waited for the switch, and said so.
+With one controller and one agent dead, the dead switch was still named, 7 times of 7.

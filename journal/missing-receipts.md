@@ -33,3 +33,10 @@ That reader's find came of looking only at which tokens vanished during one atte
 But in that first form every attempt offered 64, even one that failed. With 4,006 tokens and no fault, a confirmation took six attempts, since each ends after 10 s. Their receipts pushed out all others,
 and an administrator's token that had been revoked by name worked again after the next restore. Before this fix, the same backup left 65 receipts after fourteen attempts.
 All attempts now share the 64, and `allAttemptsAtAConfirmationTogetherOweNoMoreThan64Receipts` fails without that. So a confirmation that is broken off and never repeated gives none.
+
+**A second reader** of that budget ran the 4,006 tokens again. Six attempts left 65 receipts, and no revoked administrator worked after the next restore. But it opened two gaps, each shown twice, and neither on the commit before:
+
+- The notes of an earlier restore count against it. After one that revoked 70 viewers with the agents down, the next gave all its receipts to those, and none to the three administrators that it revoked.
+- The confirming controller was killed just as the ledger was accepted. A repeat under a new request id was refused, since nothing was held, and offered nothing. One under the same id gave all six receipts.
+
+In both, the tokens worked again after a further restore with `--keep-all-tokens`.

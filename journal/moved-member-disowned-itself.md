@@ -13,3 +13,5 @@ A member whose own `--member` disagrees with the ledger logs a warning. If the f
 and one death left every switch unreachable. That is undone, and `MemberWatchTest` keeps it so. Letting its own line win would, by reasoning, begin the first loop in that same cluster.
 
 **Cost.** None.
+
+**A second reader** ran the case of the other spelling again. No switch was relayed, and commits flowed after the death.

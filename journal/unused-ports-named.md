@@ -7,3 +7,5 @@
 **Cause and fix.** It listed every port that the edit changed, and now lists those in use.
 
 **Test.** `RewiringTest.aRefusalNamesOnlyThePortsThatAreUsed` fails without it. **Cost.** None.
+
+**A second reader** removed links, crossed them, and put new ones on an attached port and a free one. Each of four refusals named just the ports in use.
