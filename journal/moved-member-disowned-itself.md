@@ -15,3 +15,5 @@ and one death left every switch unreachable. That is undone, and `MemberWatchTes
 **Cost.** None.
 
 **A second reader** broke the code of `0832bd5d`. The first script passed, but members that only spelt their own address otherwise named no newcomer to agents. One death of three then left every switch unreachable, which the release before survived. The move with `--moved` on all passed under load on that commit. The agents' loop also starts without a move, in the release before too: if each founder spells its own address for agents otherwise than the others do, about 100 streams end each second, and commits are refused.
+
+**A second reader** ran the case of the other spelling again. No switch was relayed, and commits flowed after the death.
