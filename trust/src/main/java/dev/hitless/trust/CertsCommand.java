@@ -24,6 +24,8 @@ import picocli.CommandLine.Spec;
       "  hitless certs --dir pki --controller c1,c2,c3 --host ctl.example.net --agent leaf-1,leaf-2"
     })
 public final class CertsCommand implements Callable<Integer> {
+  private static final int MAX_DAYS = 36_500;
+
   @Spec private CommandSpec spec;
 
   @Option(names = "--dir", required = true, description = "The certificate folder.")
@@ -87,8 +89,8 @@ public final class CertsCommand implements Callable<Integer> {
   }
 
   private void issue() {
-    if (days < 1) {
-      throw new IllegalArgumentException("--days must be at least 1");
+    if (days < 1 || days > MAX_DAYS) {
+      throw new IllegalArgumentException("--days must be from 1 to " + MAX_DAYS);
     }
     boolean founded = !Files.exists(Authority.certificateFile(folder));
     Authority authority = Authority.in(folder, Duration.ofDays(days));

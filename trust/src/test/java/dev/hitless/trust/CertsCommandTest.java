@@ -33,7 +33,8 @@ class CertsCommandTest {
     SerialNumber before = SerialNumber.read(folder.resolve("c1.pem"));
 
     for (String wrong :
-        List.of("--agent Leaf_2", "--controller leaf", "--controller x --agent x")) {
+        List.of(
+            "--agent Leaf_2", "--controller leaf", "--controller x --agent x", "--days 9999999")) {
       String[] arguments = ("--dir " + folder + " --controller c1 " + wrong).split(" ");
       assertThat(new CommandLine(new CertsCommand()).execute(arguments)).isOne();
       assertThat(SerialNumber.read(folder.resolve("c1.pem"))).as(wrong).isEqualTo(before);

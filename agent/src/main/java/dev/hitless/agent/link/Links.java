@@ -45,6 +45,10 @@ public final class Links implements AutoCloseable {
   private final Dialer dialer;
   private final Function<Event, CompletableFuture<Void>> core;
   private final Map<ControllerAddress, Link> links = new LinkedHashMap<>();
+
+  /** By controller. They outlast the links, which a list may close. */
+  private final Map<String, List<ControllerAddress>> lastLists = new LinkedHashMap<>();
+
   private final List<RelayedLink> relays = new ArrayList<>();
   private final RelayChoice relayChoice = new RelayChoice(nowMs());
   private final ScheduledFuture<?> beat;
@@ -266,9 +270,15 @@ public final class Links implements AutoCloseable {
       log.warn("{} ignores a list of controllers: {}", dialer.id(), e.getMessage());
       return;
     }
-    List<ControllerAddress> listed = from.named();
+    String speaker = from.inUse().map(Call::controller).orElse("");
+    lastLists.put(speaker, from.named());
+    // It has moved, or spells its address otherwise. To follow it and the others would never end.
+    boolean atOdds =
+        !from.named().contains(from.address()) && isNamedByAnother(from.address(), speaker);
+    List<ControllerAddress> listed =
+        from.named().stream().filter(each -> !atOdds || isNamedByAnother(each, speaker)).toList();
     List<ControllerAddress> left =
-        links.keySet().stream().filter(each -> hasLeft(each, from)).toList();
+        links.keySet().stream().filter(each -> hasLeft(each, from, atOdds)).toList();
     left.forEach(address -> Optional.ofNullable(links.remove(address)).ifPresent(Link::close));
     controllers =
         new Controllers(
@@ -282,11 +292,16 @@ public final class Links implements AutoCloseable {
     dialMissing();
   }
 
+  private boolean isNamedByAnother(ControllerAddress address, String speaker) {
+    return lastLists.entrySet().stream()
+        .anyMatch(list -> !list.getKey().equals(speaker) && list.getValue().contains(address));
+  }
+
   /**
-   * It takes that controller's own word, or two others'. A stolen one could otherwise keep the
-   * agent from those that would tell it of the revocation.
+   * It takes two controllers' word, or that one's own if no other contradicts it. A stolen one
+   * could otherwise keep the agent from those that would tell it of the revocation.
    */
-  private boolean hasLeft(ControllerAddress address, Link from) {
+  private boolean hasLeft(ControllerAddress address, Link from, boolean atOdds) {
     long witnesses =
         links.values().stream()
             .filter(link -> !link.named().isEmpty() && !link.named().contains(address))
@@ -294,7 +309,8 @@ public final class Links implements AutoCloseable {
             .map(Call::controller)
             .distinct()
             .count();
-    return !from.named().contains(address) && (address.equals(from.address()) || witnesses > 1);
+    return !from.named().contains(address)
+        && ((address.equals(from.address()) && !atOdds) || witnesses > 1);
   }
 
   private void dialMissing() {

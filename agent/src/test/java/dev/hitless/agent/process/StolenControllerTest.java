@@ -363,6 +363,35 @@ class StolenControllerTest {
     assertThat(links.controllers().addresses()).containsExactly(address("c1"), address("c2"));
   }
 
+  /** It has moved, or spells its own address otherwise. The others would have it dialled again. */
+  @Test
+  void aControllerThatDisownsTheAddressWhichAnotherNamesIsNotDropped() throws Exception {
+    Links links = startAgent();
+    tell(next("c1"), naming("c1", "c2", "c3"));
+    next("c2")
+        .send(
+            naming("c1", "c3")
+                .addControllers("127.0.0.1:1")
+                .addOrders(Order.getDefaultInstance())
+                .build());
+
+    assertThat(received.poll(30, TimeUnit.SECONDS)).as("its order").isNotNull();
+    assertThat(links.controllers().addresses())
+        .containsExactlyInAnyOrder(address("c1"), address("c2"), address("c3"));
+  }
+
+  @Test
+  void oneThatHasBeenRemovedIsDroppedOnceAnotherAgrees() throws Exception {
+    Links links = startAgent();
+    Peer first = next("c1");
+    Peer third = next("c3");
+    tell(first, naming("c1", "c2", "c3"));
+    tell(third, naming("c1", "c2"));
+    tell(first, naming("c1", "c2"));
+
+    assertThat(links.controllers().addresses()).containsExactly(address("c1"), address("c2"));
+  }
+
   private RevokedFolder disk() {
     return new RevokedFolder(folder.resolve("disk/revoked"));
   }

@@ -29,6 +29,7 @@ public final class HealthMonitor {
   private long stopwatchMs;
   private long beatMs;
   private long awakeMs;
+  private long stoodStillAtAwakeMs = Long.MIN_VALUE / 2;
   private long pauseEndedMs = Long.MIN_VALUE / 2;
 
   public HealthMonitor(ControllerId self, long silenceMs, long nowMs) {
@@ -105,13 +106,16 @@ public final class HealthMonitor {
 
   private Judge judge() {
     return new Judge(
-        members.values().stream().map(each -> each.evidence(awakeMs)).toList(), silenceMs);
+        members.values().stream().map(each -> each.evidence(awakeMs)).toList(),
+        silenceMs,
+        awakeMs - stoodStillAtAwakeMs);
   }
 
   private void advanceTo(long nowMs) {
     long gapMs = nowMs - stopwatchMs;
     stopwatchMs = nowMs;
     awakeMs += Math.min(gapMs, 2 * periodMs());
+    stoodStillAtAwakeMs = gapMs > 2 * MAX_HEARTBEAT_PERIOD_MS ? awakeMs : stoodStillAtAwakeMs;
     pauseEndedMs = gapMs < MIN_PAUSE_MS ? pauseEndedMs : nowMs;
   }
 }

@@ -62,12 +62,16 @@ final class Judge {
   private final Usual disk;
   private final int maxSwitches;
 
-  Judge(Collection<Evidence> all, long silenceMs) {
+  /**
+   * @param runningMs since this process last stood still. Heartbeats that waited for it seem fresh
+   */
+  Judge(Collection<Evidence> all, long silenceMs, long runningMs) {
     this.all = all;
     long gapMs = median(each -> each.lately.heartbeatMs());
     maxSilenceMs = Math.max(silenceMs, Math.min(SILENCE_FACTOR * gapMs, MAX_HEARTBEAT_GAP_MS));
     starved = maxSilenceMs > silenceMs;
-    mostAreOverdue = median(Evidence::silentMs) >= 2 * HealthMonitor.MAX_HEARTBEAT_PERIOD_MS;
+    long overdueMs = 2 * HealthMonitor.MAX_HEARTBEAT_PERIOD_MS;
+    mostAreOverdue = median(Evidence::silentMs) >= overdueMs || runningMs < overdueMs;
     // Hosts that are late with their heartbeats are late with everything.
     long lateMs = Math.max(0, gapMs - 2 * HealthMonitor.MAX_HEARTBEAT_PERIOD_MS);
     decider = usual(Delays::deciderMs, lateMs);

@@ -83,7 +83,7 @@ final class MemberWatch {
           && given.agents().isPresent()
           && !given.agents().equals(own.agents())) {
         LOG.warn(
-            "{} names itself to agents as it was added, and not as its --member says. If it has moved, they will drop it: start it with --moved {}",
+            "{} names itself to agents as it was added, and not as its --member says. If it has moved, start it with --moved {}",
             self,
             self);
       }

@@ -204,11 +204,12 @@ public final class Restoration {
         .build();
   }
 
-  /** Receipts wait for the attempt that succeeds, or each that fails would push out older ones. */
   private RestorePlan confirm(AdminCall call, FinishRestoreRequest request) {
-    RestorePlan plan = confirmOnce(call, request);
-    new TokenIssuer(parts).offerOwedReceipts();
-    return plan;
+    try {
+      return confirmOnce(call, request);
+    } finally {
+      new TokenIssuer(parts).offerOwedReceipts();
+    }
   }
 
   private RestorePlan confirmOnce(AdminCall call, FinishRestoreRequest request) {

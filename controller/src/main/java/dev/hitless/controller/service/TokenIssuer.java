@@ -132,16 +132,25 @@ final class TokenIssuer {
 
   /** Before a restore revokes these, so that whoever finishes it can offer their receipts. */
   void oweReceipts(AdminCall call, Set<String> keys) {
-    Map<String, TokenInfo> tokens = tokens();
-    tokens.keySet().retainAll(keys);
-    int room = Math.max(0, MAX_RECEIPTS_AT_ONCE - owedReceipts().size());
-    note(call, firstInLine(tokens, room));
+    Map<String, TokenInfo> line = tokens();
+    line.keySet().retainAll(keys);
+    owedReceipts().forEach((note, token) -> line.put(note.substring(OWED.length()), token));
+    Map<String, TokenInfo> first = new TreeMap<>(firstInLine(line));
+    first.keySet().retainAll(keys);
+    note(call, first);
   }
 
-  /** What no agent has stored stays owed. */
+  /**
+   * Not before the ledger is accepted, or each attempt that fails would push out older receipts.
+   * What no agent has stored stays owed.
+   */
   void offerOwedReceipts() {
     try {
-      Map<String, TokenInfo> owed = firstInLine(owedReceipts(), MAX_RECEIPTS_AT_ONCE);
+      if (desk.read(
+          ledger -> ledger.quarantines().isHeld() && !ledger.quarantines().isRestoring())) {
+        return;
+      }
+      Map<String, TokenInfo> owed = firstInLine(owedReceipts());
       if (receipts.offer(owed.values().stream().map(TokenIssuer::receiptOf).toList())) {
         strike(owed.keySet());
       }
@@ -150,11 +159,11 @@ final class TokenIssuer {
     }
   }
 
-  private static Map<String, TokenInfo> firstInLine(Map<String, TokenInfo> tokens, int most) {
+  private static Map<String, TokenInfo> firstInLine(Map<String, TokenInfo> tokens) {
     return new TreeMap<>(tokens)
         .entrySet().stream()
             .sorted(Comparator.comparing(token -> token.getValue().getRole() != Role.ADMIN))
-            .limit(most)
+            .limit(MAX_RECEIPTS_AT_ONCE)
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 

@@ -166,6 +166,22 @@ class HealthMonitorTest {
   }
 
   @Test
+  void norIfThisOneStoodStillWithThem() {
+    all.forEach(each -> each.paused = true);
+    run(700);
+    // What they said before has waited for it, and seems fresh.
+    a.paused = false;
+    beat(b);
+    beat(c);
+    all.forEach(each -> each.syncMs = 300);
+    run(50);
+    all.forEach(each -> each.paused = false);
+    run(2_000);
+
+    assertThat(everFound).isEmpty();
+  }
+
+  @Test
   void onAStarvedHostTheLongestBacklogIsNoSymptom() {
     all.forEach(each -> each.oldestEventMs = 400);
     a.oldestEventMs = 5_000;

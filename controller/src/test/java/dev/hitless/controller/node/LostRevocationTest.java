@@ -127,6 +127,22 @@ class LostRevocationTest {
     assertThat(namesKeptByARestore()).containsExactly("stayer");
   }
 
+  @Test
+  void soDoesOneUnderANewRequestIdThoughItIsRefused() throws Exception {
+    String confirm = "'confirm': true, 'withoutUnreachable': true";
+    try (var _ = start()) {
+      admin.send("POST", "/v1/cluster/hold", "{}").ok();
+      restore(confirm).ok();
+      await().atMost(TestCluster.PATIENCE).until(() -> !admin.get("/v1/cluster").ok().has("hold"));
+    }
+    try (var node = start();
+        var _ = keeper(node)) {
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> restore(confirm).status() == 409 && !receipts.isEmpty());
+    }
+  }
+
   /** More would push out the receipts of the tokens that were revoked for a reason. */
   @Test
   void allAttemptsAtAConfirmationTogetherOweNoMoreThan64Receipts() throws Exception {
@@ -148,6 +164,28 @@ class LostRevocationTest {
       assertThat(node.parts.desk().read(Ledger::settings).keySet())
           .filteredOn(key -> key.startsWith("owed-receipt/"))
           .hasSize(64);
+    }
+  }
+
+  @Test
+  void whatAnEarlierRestoreStillOwesKeepsNoAdministratorFromItsReceipt() throws Exception {
+    String confirm = "'confirm': true, 'withoutUnreachable': true";
+    try (var node = start()) {
+      for (int each = 0; each < 64; each++) {
+        String token = "{'name': 't%d', 'role': 'VIEWER'}".formatted(each);
+        admin.under("t" + each).send("POST", "/v1/tokens", token).ok();
+      }
+      admin.send("POST", "/v1/cluster/hold", "{}").ok();
+      restore(confirm + ", 'keepTokens': ['leaver']").ok();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> admin.send("POST", "/v1/cluster/hold", "{}").status() == 200);
+      restore(confirm).ok();
+
+      try (var _ = keeper(node)) {
+        admin.under("late").send("DELETE", "/v1/tokens/leaver", "").ok();
+      }
+      assertThat(receipts).anyMatch(each -> each.getToken().startsWith("leaver of "));
     }
   }
 
