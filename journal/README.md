@@ -263,3 +263,4 @@ a commit of this repository. Read the first two entries first.
 - [Sound switches were blamed while nobody could vouch for their controller](blamed-for-want-of-a-witness.md)
 - [A mistyped name was refused only after the command had changed something](typo-changed-something.md)
 - [A refused edit of the fabric named ports that nobody used](unused-ports-named.md)
+- [A removed switch forwards between its own ports under `IN_FORCE` (K33)](removed-switch-forwards.md)

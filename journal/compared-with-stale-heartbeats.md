@@ -13,3 +13,8 @@
 **What it cost.** On starved hosts a slow disk is found some heartbeats later.
 
 **A second reader** read the change, and ran nothing. One dead controller of three, or two of five, don't move the median, so disks are still judged then.
+
+## Heartbeats that had waited
+
+**Found by** the simulation's seeds 9021186 and 9040953, with the same needless change of leader. A heartbeat's age is counted by a clock that stops while the judge stands still, so old ones seem fresh when it wakes.
+Now it judges no disk until it has run for 100 ms. Both seeds pass, and `norWithHeartbeatsThatWaitedWhileThisOneStoodStill` fails without that. The cost: a controller that never runs for so long at a time finds no disk slow.

@@ -26,13 +26,16 @@ So a second restore of one backup can't keep a token that the first has revoked.
 
 ## A confirmation that was broken off
 
-That reader's find came of looking only at which tokens vanished during one attempt. A confirmation now notes the tokens first, as a single revocation does, and the confirmation that succeeds offers what is owed.
+That reader's find came of looking only at which tokens vanished during one attempt. A confirmation now notes the tokens first, as a single revocation does, and what is owed is offered once the ledger is accepted.
 `aRepeatedConfirmationGivesTheReceiptsThatTheFirstCouldNot` fails without it. It costs up to 128 more records for each confirmation.
 
 **A second reader** killed the confirming controller half way, and repeated the call under its own id and under a new one. Of the 17 and 18 tokens that were gone by then, none worked after the next restore. Kept tokens stayed, and level 4 was as before.
 But in that first form every attempt offered 64, even one that failed. With 4,006 tokens and no fault, a confirmation took six attempts, since each ends after 10 s. Their receipts pushed out all others,
 and an administrator's token that had been revoked by name worked again after the next restore. Before this fix, the same backup left 65 receipts after fourteen attempts.
 All attempts now share the 64, and `allAttemptsAtAConfirmationTogetherOweNoMoreThan64Receipts` fails without that. So a confirmation that is broken off and never repeated gives none.
+
+That mend caused two more bugs, which a third tester found. What an earlier restore still owed used up the 64, so that administrators got none. And a repeat under a new request id was refused, and offered nothing.
+Administrators now go first among all that is owed, and any confirmation offers it once the ledger is accepted. `whatAnEarlierRestoreStillOwesKeepsNoAdministratorFromItsReceipt` and `soDoesOneUnderANewRequestIdThoughItIsRefused` failed without that.
 
 **A second reader** of that budget ran the 4,006 tokens again. Six attempts left 65 receipts, and no revoked administrator worked after the next restore. But it opened two gaps, each shown twice, and neither on the commit before:
 

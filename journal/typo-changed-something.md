@@ -12,3 +12,5 @@
 
 **A second reader** tried six wrong lists of switches, and four wrong names for certificates. None changed a token or a key. But `certs --days 9999999` overwrites the key, writes a certificate that nothing can read,
 and fails with no former serial number. So does the next `certs` for that name. `9aeba45` wrote such a certificate too, and reported success.
+
+More than 36,500 days are now refused, and the same test fails without that.

@@ -151,7 +151,7 @@ class SilentSwitchTest extends ThreeSwitches {
     assertThat(refusal.getMessage()).contains("majority", "Version 1 stays in force");
   }
 
-  /** Two that have just started vote while they load the ledger, and sign only afterwards. */
+  /** The others may vote, and yet be unable to sign. */
   @Test
   void norForAnAgentThatNobodyTellsToObeyThisController() {
     bench.disconnect(CORE);

@@ -166,16 +166,18 @@ class HealthMonitorTest {
   }
 
   @Test
-  void norIfThisOneStoodStillWithThem() {
-    all.forEach(each -> each.paused = true);
-    run(700);
-    // What they said before has waited for it, and seems fresh.
+  void norWithHeartbeatsThatWaitedWhileThisOneStoodStill() {
+    a.paused = true;
+    run(300);
     a.paused = false;
     beat(b);
     beat(c);
+    b.paused = true;
+    c.paused = true;
     all.forEach(each -> each.syncMs = 300);
     run(50);
-    all.forEach(each -> each.paused = false);
+    b.paused = false;
+    c.paused = false;
     run(2_000);
 
     assertThat(everFound).isEmpty();

@@ -138,7 +138,7 @@ class LostRevocationTest {
     try (var node = start();
         var _ = keeper(node)) {
       await()
-          .atMost(Duration.ofSeconds(30))
+          .atMost(TestCluster.PATIENCE)
           .until(() -> restore(confirm).status() == 409 && !receipts.isEmpty());
     }
   }
