@@ -34,6 +34,8 @@ import org.slf4j.LoggerFactory;
  * of life go on while that works on a very large slice. Any thread may call the public methods.
  */
 public final class Links implements AutoCloseable {
+  private record Listed(ControllerAddress via, List<ControllerAddress> named) {}
+
   private static final Logger log = LoggerFactory.getLogger(Links.class);
   private static final long BEAT_MS = 1_000;
   private static final int MOST_CONTROLLERS = 64;
@@ -47,7 +49,7 @@ public final class Links implements AutoCloseable {
   private final Map<ControllerAddress, Link> links = new LinkedHashMap<>();
 
   /** By controller. They outlast the links, which a list may close. */
-  private final Map<String, List<ControllerAddress>> lastLists = new LinkedHashMap<>();
+  private final Map<String, Listed> lastLists = new LinkedHashMap<>();
 
   private final List<RelayedLink> relays = new ArrayList<>();
   private final RelayChoice relayChoice = new RelayChoice(nowMs());
@@ -271,12 +273,18 @@ public final class Links implements AutoCloseable {
       return;
     }
     String speaker = from.inUse().map(Call::controller).orElse("");
-    lastLists.put(speaker, from.named());
+    Listed before = lastLists.put(speaker, new Listed(from.address(), from.named()));
+    boolean hasOtherLink =
+        before != null && from.named().contains(before.via()) && links.containsKey(before.via());
     // It has moved, or spells its address otherwise. To follow it and the others would never end.
     boolean atOdds =
-        !from.named().contains(from.address()) && isNamedByAnother(from.address(), speaker);
+        !from.named().contains(from.address())
+            && !hasOtherLink
+            && isNamedByAnother(from.address(), from.named());
     List<ControllerAddress> listed =
-        from.named().stream().filter(each -> !atOdds || isNamedByAnother(each, speaker)).toList();
+        from.named().stream()
+            .filter(each -> !atOdds || isNamedByAnother(each, from.named()))
+            .toList();
     List<ControllerAddress> left =
         links.keySet().stream().filter(each -> hasLeft(each, from, atOdds)).toList();
     left.forEach(address -> Optional.ofNullable(links.remove(address)).ifPresent(Link::close));
@@ -292,9 +300,10 @@ public final class Links implements AutoCloseable {
     dialMissing();
   }
 
-  private boolean isNamedByAnother(ControllerAddress address, String speaker) {
-    return lastLists.entrySet().stream()
-        .anyMatch(list -> !list.getKey().equals(speaker) && list.getValue().contains(address));
+  /** Only the lists of these members count, since that of a removed one is never renewed. */
+  private boolean isNamedByAnother(ControllerAddress address, List<ControllerAddress> members) {
+    return lastLists.values().stream()
+        .anyMatch(list -> members.contains(list.via()) && list.named().contains(address));
   }
 
   /**

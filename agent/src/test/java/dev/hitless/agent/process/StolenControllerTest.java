@@ -41,6 +41,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -378,6 +379,36 @@ class StolenControllerTest {
     assertThat(received.poll(30, TimeUnit.SECONDS)).as("its order").isNotNull();
     assertThat(links.controllers().addresses())
         .containsExactlyInAnyOrder(address("c1"), address("c2"), address("c3"));
+  }
+
+  @Test
+  void aSecondAddressOfOneControllerIsDroppedOnItsWord() throws Exception {
+    Links links = startAgent();
+    String alias = address("c1").toString().replaceFirst(".*:", "[::ffff:127.0.0.1]:");
+    tell(next("c1"), naming("c1", "c2", "c3"));
+    tell(next("c2"), naming("c2", "c3").addControllers(alias));
+    assertThat(links.controllers().addresses()).hasSize(4);
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              Optional.ofNullable(hellosAt("c1").poll())
+                  .ifPresent(again -> again.send(naming("c1", "c2", "c3").build()));
+              return links.controllers().addresses().size() == 3;
+            });
+  }
+
+  @Test
+  void theListOfARemovedControllerKeepsTheAgentFromNoNewcomer() throws Exception {
+    Links links = startAgent();
+    tell(next("c3"), naming("c1", "c2", "c3"));
+    next("c1").send(naming().addControllers("127.0.0.1:1").addControllers("127.0.0.1:2").build());
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> links.controllers().addresses().contains(ControllerAddress.parse("127.0.0.1:2")));
   }
 
   @Test

@@ -159,9 +159,11 @@ class AgentsHearOfRevocationsTest {
   private static void holdDecidingThread(Node node, CompletableFuture<Void> until) {
     var held = new CompletableFuture<Boolean>();
     Thread.startVirtualThread(
-        () ->
-            catchThrowable(
-                () -> node.parts.desk().peek(_ -> held.complete(true) && until.join() == null)));
+        () -> {
+          var _ =
+              catchThrowable(
+                  () -> node.parts.desk().peek(_ -> held.complete(true) && until.join() == null));
+        });
     held.join();
   }
 
