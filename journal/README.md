@@ -263,3 +263,4 @@ a commit of this repository. Read the first two entries first.
 - [Sound switches were blamed while nobody could vouch for their controller](blamed-for-want-of-a-witness.md)
 - [A mistyped name was refused only after the command had changed something](typo-changed-something.md)
 - [A refused edit of the fabric named ports that nobody used](unused-ports-named.md)
+- [Sound switches were blamed when room came at the last moment](room-at-the-last-moment.md)

@@ -1,6 +1,7 @@
 package dev.hitless.controller.rollout;
 
 import dev.hitless.controller.queue.Shares;
+import dev.hitless.ledger.state.Rollback;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
@@ -14,6 +15,9 @@ import java.util.TreeSet;
 final class Request {
   /** A commit is let out of the queue only with time for this many waves like the last. */
   private static final int WAVES_OF_SLACK = 3;
+
+  /** Switches that have had less than this for a wave can't be called slow. */
+  private static final long LAST_MOMENT_MS = 250;
 
   private static final long USUAL_WAY_MS = 250;
   private static final int BYTES_READ_PER_MS = 1_024;
@@ -44,6 +48,9 @@ final class Request {
   Optional<Refusal> waitingFor = Optional.empty();
 
   List<SwitchId> waitingForSwitches = List.of();
+
+  /** The room that it still lacked just before its deadline. */
+  Optional<Refusal> lackedAtLast = Optional.empty();
 
   /** After one it shares no wave. */
   Optional<Setback> setback = Optional.empty();
@@ -131,6 +138,15 @@ final class Request {
   void onDrafted() {
     if (call.hasRollbackTo()) {
       room.ifPresent(claim -> claim.holdDraft(drafter.bytesHeld()));
+    }
+  }
+
+  /** An automatic rollback is left out, since a refusal for room can end it for good. */
+  void onHeldBack(Refusal why, long nowMs) {
+    if (why.getReason() == Refusal.Reason.TABLE_FULL
+        && deadlineMs() - nowMs < Math.min(LAST_MOMENT_MS, quarterMs())
+        && !Rollback.isReserved(id())) {
+      lackedAtLast = Optional.of(why);
     }
   }
 

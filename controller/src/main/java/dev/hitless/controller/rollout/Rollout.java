@@ -373,7 +373,10 @@ final class Rollout {
       Refusal refusal = delivery.whyUnprepared(unprepared(wave));
       wave.steps().stream()
           .filter(step -> deadlineOf(wave, step).map(timer::reached).orElse(false))
-          .forEach(step -> backlog.refuse(record, tenant, step.getRequestId(), refusal));
+          .forEach(
+              step ->
+                  backlog.refuse(
+                      record, tenant, step.getRequestId(), whyLate(wave, step, refusal)));
       if (unprepared(wave).stream().noneMatch(this::isStuck)) {
         backlog.onWaveOutOfTime(tenant);
       }
@@ -390,6 +393,15 @@ final class Rollout {
       record.setAbort(Abort.getDefaultInstance());
       unprepared(wave).stream().filter(delivery::isDeclining).forEach(id -> setBack(wave, id));
     }
+  }
+
+  /** If room came too late for sound switches to answer, the time went on waiting for that. */
+  private Refusal whyLate(Wave wave, Step step, Refusal ofTheSwitches) {
+    return backlog
+        .find(step.getRequestId())
+        .flatMap(request -> request.lackedAtLast)
+        .filter(_ -> unprepared(wave).stream().noneMatch(this::isStuck))
+        .orElse(ofTheSwitches);
   }
 
   /** The committed slice may fit without the wave's, and is cleared only while none is open. */

@@ -204,6 +204,7 @@ final class WavePlanner {
       waiting.add(request);
       if (stop.unreachable().isEmpty()) {
         appeal.makeFor(request, tenant, obstacle);
+        request.onHeldBack(obstacle.refusal(), around.nowMs());
         // Judging costs as much as the change is large, so a long wait is looked at less often.
         long waitedMs = around.nowMs() - request.arrivedMs();
         timer.reached(
