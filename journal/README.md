@@ -264,3 +264,5 @@ a commit of this repository. Read the first two entries first.
 - [A mistyped name was refused only after the command had changed something](typo-changed-something.md)
 - [A refused edit of the fabric named ports that nobody used](unused-ports-named.md)
 - [A removed switch forwards between its own ports under `IN_FORCE` (K33)](removed-switch-forwards.md)
+
+- [Sound switches were blamed when room came at the last moment](room-at-the-last-moment.md)
