@@ -266,3 +266,4 @@ a commit of this repository. Read the first two entries first.
 - [A removed switch forwards between its own ports under `IN_FORCE` (K33)](removed-switch-forwards.md)
 
 - [Sound switches were blamed when room came at the last moment](room-at-the-last-moment.md)
+- [A burst of one tenant's commits timed out with no fault (U10)](burst-timed-out.md)

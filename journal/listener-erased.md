@@ -18,3 +18,5 @@ All four were ready, with no alarm, and every tenant was gone.
 **Not changed.** Voters that all have old disks beside a newer listener start, since a listener may well be ahead by entries that were never committed. That is a start from old disks, which the switches' marks show (K2).
 
 **A second reader** ran the tester's script on the mended gate: all four waited, and the voters still did once the listener was stopped. The run was cut short before the copied folder had started. A voter that restarts after the listener has stopped was not tried; by the code it remembers nothing.
+
+**A bug that it caused**, found by the simulation's seed 9048178. The gate remembered a voter's log too. If the only voter with a log lost it during a cold start, the others waited for ever. Only a listener's is remembered now, and `aLogThatAVoterHasLostMeanwhileIsNotTakenForAListeners` fails without that.

@@ -16,3 +16,6 @@ A second tester then showed the same loop with no move, in the release before to
 
 **What failed.** At first a member whose `--member` disagreed with the ledger named no controllers at all. It can't tell a move from another spelling, and both testers showed the harm: with `localhost` for `127.0.0.1`, agents never learned of new members,
 and one death left every switch unreachable, which the release before survived. That is undone, and `MemberWatchTest` keeps it so.
+
+A third tester broke the first form of the agent's fix in two ways. The last list of a removed controller still counted, so that agents learned of no newcomer. And an agent kept two links to one controller, whose streams replaced each other.
+`theListOfARemovedControllerKeepsTheAgentFromNoNewcomer` and `aSecondAddressOfOneControllerIsDroppedOnItsWord` fail without their mends.

@@ -91,8 +91,10 @@ public record StartGate(
               .max(comparing(Answer::log))
               .orElseThrow();
       // Remembered, since a listener that has been stopped to be copied is not waited for.
+      boolean wasAListeners = phase == Phase.SHUT || waitingFor.equals(A_VOTER_WITH_A_LEDGER);
       LogPosition heard =
-          Stream.concat(Stream.of(bestLog), answers.stream().map(Answer::log))
+          Stream.concat(
+                  Stream.of(bestLog).filter(_ -> wasAListeners), answers.stream().map(Answer::log))
               .max(naturalOrder())
               .orElseThrow();
       if (best.log().equals(LogPosition.EMPTY) && !heard.equals(LogPosition.EMPTY)) {

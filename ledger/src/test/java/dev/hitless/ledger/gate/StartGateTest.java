@@ -65,6 +65,17 @@ class StartGateTest {
   }
 
   @Test
+  void aLogThatAVoterHasLostMeanwhileIsNotTakenForAListeners() {
+    Answer own = restarted("a", LogPosition.EMPTY);
+    Answer third = restarted("c", LogPosition.EMPTY);
+    StartGate gate = shut.onRollCall(own, List.of(restarted("b", BEST), third), true);
+
+    gate = gate.onRollCall(own, List.of(restarted("b", LogPosition.EMPTY), third), true);
+
+    assertThat(gate.mayBack(BEST.term() + 1, LogPosition.EMPTY)).isTrue();
+  }
+
+  @Test
   void theLeaderAloneIsNotEnoughBecauseItMayBeDeposed() {
     StartGate gate = afterRollCall(THREE, leader("b", THREE));
 

@@ -3,6 +3,7 @@ package dev.hitless.simulation.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.knownbug.KnownBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -25,6 +26,13 @@ class SimulateCommandTest {
   @Test
   void everyCheckHoldsAndEveryRarePathIsReached() {
     assertThat(passing("--seeds", "3000")).contains("Seeds 1 to 3000 passed");
+  }
+
+  /** A change to any core can make it another trial. */
+  @Test
+  void aBurstOfOneTenantIsCommittedInTime() {
+    KnownBug.mayShow(
+        "U10", "did not get its turn", () -> passing("--first-seed", "9058344", "--seeds", "1"));
   }
 
   @Test
