@@ -144,7 +144,7 @@ final class Cluster {
     ControllerId id = member(name);
     boolean running = parts.peers().channelTo(id).isPresent();
     var handOver = call.order().setName(name);
-    boolean handedOverForThis = running && handOver(handOver.build()).getMessage().isEmpty();
+    boolean handedOverForThis = running && handsOverBeforeRemoval(handOver.build());
     try {
       OwnPart.awaitMembership(parts.log().remove(name), MEMBERSHIP_PATIENCE);
     } catch (ProblemException refused) {
@@ -152,6 +152,15 @@ final class Cluster {
         handOver(handOver.setResume(true).build());
       }
       throw refused;
+    }
+  }
+
+  /** A revoked member can't, and a stolen one won't. Its shards then fail over. */
+  private boolean handsOverBeforeRemoval(HandOverOrder order) {
+    try {
+      return handOver(order).getMessage().isEmpty();
+    } catch (ProblemException _) {
+      return false;
     }
   }
 

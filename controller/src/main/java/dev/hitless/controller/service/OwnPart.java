@@ -36,6 +36,7 @@ import dev.hitless.wire.peer.QueueQuery;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
@@ -224,11 +225,19 @@ public final class OwnPart extends PeerQueriesGrpc.PeerQueriesImplBase {
     Thread.startVirtualThread(
         () -> {
           try {
-            reply.onNext(work.get());
-            reply.onCompleted();
-          } catch (ProblemException e) {
-            reply.onError(Problems.toException(e.problem()));
+            send(reply, work);
+          } catch (RejectedExecutionException _) {
+            // The port has closed meanwhile, which has ended the call.
           }
         });
+  }
+
+  private static <A> void send(StreamObserver<A> reply, Supplier<A> work) {
+    try {
+      reply.onNext(work.get());
+      reply.onCompleted();
+    } catch (ProblemException e) {
+      reply.onError(Problems.toException(e.problem()));
+    }
   }
 }

@@ -12,6 +12,7 @@ import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Problems;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.ledger.Founding;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -73,6 +74,24 @@ class MembershipApiTest {
       api.send("DELETE", "/v1/cluster/controllers/c2", "").problem(409, "CONFLICT");
 
       assertThat(cluster.node(1).parts.own().isHandedOver()).isTrue();
+    }
+  }
+
+  /** A stolen one is revoked first, and may well go on running. */
+  @Test
+  void aMemberThatCannotHandOverIsRemovedAllTheSame() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1", "c2", "c3")) {
+      Rest api = cluster.api(0);
+      SerialNumber third = SerialNumber.read(cluster.certificates().resolve("c3.pem"));
+      api.send("POST", "/v1/revoked-certificates", "{'id': '%s'}".formatted(third)).ok();
+
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () -> {
+                api.sendOnce("DELETE", "/v1/cluster/controllers/c3", "");
+                return cluster.node(0).parts.log().status().voters().size() == 2;
+              });
     }
   }
 
