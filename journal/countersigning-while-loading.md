@@ -25,3 +25,6 @@ Also, the others hang up on a starting controller every 1.5 s, and that ended th
 and that no earlier roll call told it of. That ends when it has loaded. A signature then takes up to a second if a voter is silent. There is none while the leader itself is still loading.
 
 **Turned down**, by reasoning: signing by the controller's own list, which may be from an old disk; and searching the log that is yet to be applied, which needs a second reader of records beside the ledger.
+
+**A second reader** got no signature for a revoked certificate from a controller that loaded its own, an old or an empty disk. A revocation during the loading shut the port to its holder at the next roll call, within about a second.
+Commits succeeded after two controllers were killed. But the test of the loading leaves calls waiting, whose threads throw once the port has closed. That can fail the next test in the same JVM. [The runs](../docs/runs.md#a-second-reading-of-countersigning-while-loading).
