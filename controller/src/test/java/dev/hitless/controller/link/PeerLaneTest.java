@@ -42,10 +42,11 @@ class PeerLaneTest {
   @Test
   void aSignatureThatIsUnderWayOutlastsTheRedialOfASilentController() throws Exception {
     var asked = new CompletableFuture<StreamObserver<Countersignature>>();
+    var streamBegan = new CompletableFuture<Boolean>();
     var streamEnded = new CompletableFuture<Throwable>();
     Server starting =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-            .addService(silent(streamEnded))
+            .addService(silent(streamBegan, streamEnded))
             .addService(
                 new PeerQueriesGrpc.PeerQueriesImplBase() {
                   @Override
@@ -63,6 +64,7 @@ class PeerLaneTest {
       var signature =
           PeerQueriesGrpc.newFutureStub(first).countersign(Challenge.getDefaultInstance());
       StreamObserver<Countersignature> reply = asked.get(30, SECONDS);
+      streamBegan.get(30, SECONDS);
 
       while (!first.isShutdown()) {
         lane.check();
@@ -78,10 +80,12 @@ class PeerLaneTest {
     }
   }
 
-  private static BindableService silent(CompletableFuture<Throwable> ended) {
+  private static BindableService silent(
+      CompletableFuture<Boolean> began, CompletableFuture<Throwable> ended) {
     return new PeerStreamGrpc.PeerStreamImplBase() {
       @Override
       public StreamObserver<PeerMessages> send(StreamObserver<PeerMessages> back) {
+        began.complete(true);
         return new StreamObserver<>() {
           @Override
           public void onNext(PeerMessages messages) {}

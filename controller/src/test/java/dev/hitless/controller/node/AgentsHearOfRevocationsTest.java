@@ -37,9 +37,9 @@ import io.grpc.stub.StreamObserver;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -141,10 +141,16 @@ class AgentsHearOfRevocationsTest {
           holdDecidingThread(cluster.node(2), loaded);
 
           await()
-              .atMost(Duration.ofSeconds(30))
+              .atMost(TestCluster.PATIENCE)
               .ignoreExceptions()
               .until(() -> isSignedBy("b", new Listener("spare").challengeInTurn("f2")));
-          assertThat(refusalToSign(loading, "f1")).hasMessageContaining("revoked");
+          await()
+              .atMost(TestCluster.PATIENCE)
+              .until(
+                  () ->
+                      Objects.requireNonNull(refusalToSign(loading, "f1"), "it has signed")
+                          .toString()
+                          .contains("revoked"));
 
           cluster.node(0).close();
           cluster.node(2).close();
