@@ -267,3 +267,4 @@ a commit of this repository. Read the first two entries first.
 
 - [Sound switches were blamed when room came at the last moment](room-at-the-last-moment.md)
 - [A burst of one tenant's commits timed out with no fault (U10)](burst-timed-out.md)
+- [A revoked controller that still ran could not be removed](revoked-member-unremovable.md)
