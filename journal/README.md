@@ -267,3 +267,5 @@ a commit of this repository. Read the first two entries first.
 
 - [Sound switches were blamed when room came at the last moment](room-at-the-last-moment.md)
 - [A burst of one tenant's commits timed out with no fault (U10)](burst-timed-out.md)
+- [A version made way for a commit that no longer waited (K10)](stale-appeal.md)
+- [A new agent put back a stranger's entry (U11)](stray-put-back.md)

@@ -129,7 +129,7 @@ final class Collector {
     if (!unstamped.isEmpty() && (pressedForRows || timer.reached(nextCollectionMs))) {
       unstamped.forEach(
           (version, grace) -> {
-            if (grace.checkOver(needOf(tenant, version))) {
+            if (grace.checkOver(needOf(tenant, version, grace.beganMs()))) {
               progress.addCollect(version.value());
               nextCollectionMs = around.nowMs() + around.tuning().graceMs() / 4;
               pressedForRows = false;
@@ -138,8 +138,9 @@ final class Collector {
     }
   }
 
-  private RoomNeeds.Need needOf(Tenant tenant, Version version) {
-    RoomNeeds.Need need = pressedForRows ? RoomNeeds.Need.PRESSING : needs.of(tenant, version);
+  private RoomNeeds.Need needOf(Tenant tenant, Version version, long sinceMs) {
+    RoomNeeds.Need need =
+        pressedForRows ? RoomNeeds.Need.PRESSING : needs.of(tenant, version, sinceMs);
     return need == RoomNeeds.Need.NONE && tenant.live().size() > LiveSlice.MOST_ROWS / 2
         ? RoomNeeds.Need.WAITING
         : need;

@@ -262,6 +262,10 @@ final class GracePeriod {
         };
   }
 
+  long beganMs() {
+    return beganMs;
+  }
+
   boolean isStretched() {
     return stretched && !over;
   }

@@ -46,11 +46,18 @@ final class RoomNeeds {
     }
   }
 
-  /** Each version of a commit's own tenant is in its way, as it takes a row where that changes. */
-  Need of(Tenant tenant, Version version) {
+  /**
+   * Each version of a commit's own tenant is in its way, as it takes a row where that changes. What
+   * was said before {@code sinceMs} doesn't count, since that commit may wait no longer.
+   */
+  Need of(Tenant tenant, Version version, long sinceMs) {
     forgetOld();
     Need need = Need.NONE;
-    for (Key key : saidMs.keySet()) {
+    for (Map.Entry<Key, Long> said : saidMs.entrySet()) {
+      Key key = said.getKey();
+      if (said.getValue() < sinceMs) {
+        continue;
+      }
       if (key.isTenant()
           ? key.name().equals(tenant.id().value())
           : hasOwnRow(tenant, version, new SwitchId(key.name()))) {

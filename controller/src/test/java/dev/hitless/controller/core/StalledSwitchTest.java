@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.event.CallId;
+import dev.hitless.controller.event.Event;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -13,6 +14,8 @@ import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.PeerMessage;
+import dev.hitless.wire.peer.RoomWanted;
 import dev.hitless.wire.peer.Stage;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
@@ -185,6 +188,20 @@ class StalledSwitchTest extends ThreeSwitches {
 
     Answer answer = bench.await(needy);
     assertThat(answer.hasCommitted()).as("%s", answer).isTrue();
+  }
+
+  @Test
+  void aVersionMakesNoWayForACommitThatNoLongerWaits() {
+    bench.disconnect(CORE);
+    var wanted = RoomWanted.newBuilder().setTenant(ACME.value()).setPressing(true);
+    bench.tellAll(
+        new Event.PeerSaid(owner(), PeerMessage.newBuilder().setRoomWanted(wanted).build()));
+    bench.run(1);
+
+    commit(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    bench.run(10_000);
+
+    assertThat(oldest()).isEqualTo(FIRST);
   }
 
   @Test

@@ -35,6 +35,15 @@ class SimulateCommandTest {
         "U10", "did not get its turn", () -> passing("--first-seed", "9058344", "--seeds", "1"));
   }
 
+  /** A change to any core can make it another trial. */
+  @Test
+  void aNewAgentDoesNotPutBackAStrayThatItFound() {
+    KnownBug.mayShow(
+        "U11",
+        "answered SURVEYED before it had mended",
+        () -> passing("--first-seed", "9081878", "--seeds", "1"));
+  }
+
   @Test
   void aPathThatNoSeedReachedFailsTheRun() {
     var out = new StringWriter();
