@@ -27,4 +27,4 @@ and that no earlier roll call told it of. That ends when it has loaded. A signat
 **Turned down**, by reasoning: signing by the controller's own list, which may be from an old disk; and searching the log that is yet to be applied, which needs a second reader of records beside the ledger.
 
 **A second reader** got no signature for a revoked certificate from a controller that loaded its own, an old or an empty disk. A revocation during the loading shut the port to its holder at the next roll call, within about a second.
-Commits succeeded after two controllers were killed. But the test of the loading leaves calls waiting, whose threads throw once the port has closed. That can fail the next test in the same JVM. [The runs](../docs/runs.md#a-second-reading-of-countersigning-while-loading).
+Commits succeeded after two controllers were killed. But the test of the loading leaves calls waiting, whose threads throw once the port has closed. That could fail the next test in the same JVM, and such an answer is now dropped. [The runs](../docs/runs.md#a-second-reading-of-countersigning-while-loading).

@@ -19,3 +19,7 @@ and one death left every switch unreachable, which the release before survived. 
 
 A third tester broke the first form of the agent's fix in two ways. The last list of a removed controller still counted, so that agents learned of no newcomer. And an agent kept two links to one controller, whose streams replaced each other.
 `theListOfARemovedControllerKeepsTheAgentFromNoNewcomer` and `aSecondAddressOfOneControllerIsDroppedOnItsWord` fail without their mends.
+
+## What is left
+
+A fourth tester let one of two founders spell both addresses otherwise, and 165 streams ended in 5 s, against 1,753 at the release before (U12). To the agent the other founder then looks removed. Telling them apart would take names in the list, which was not tried. `aControllerThatSpellsEveryAddressOtherwiseIsNotDropped` is expected to fail.

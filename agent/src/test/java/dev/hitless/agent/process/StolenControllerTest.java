@@ -411,6 +411,26 @@ class StolenControllerTest {
             () -> links.controllers().addresses().contains(ControllerAddress.parse("127.0.0.1:2")));
   }
 
+  /** To the agent that is just what the test above shows. */
+  @Test
+  void aControllerThatSpellsEveryAddressOtherwiseIsNotDropped() throws Exception {
+    Links links = startAgent();
+    tell(next("c2"), naming("c1", "c2"));
+    next("c1").send(naming().addControllers("127.0.0.1:1").addControllers("127.0.0.1:2").build());
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> links.controllers().addresses().contains(ControllerAddress.parse("127.0.0.1:2")));
+
+    KnownBug.shows(
+        "U12",
+        "the addresses",
+        () ->
+            assertThat(links.controllers().addresses())
+                .as("the addresses")
+                .contains(address("c1")));
+  }
+
   @Test
   void oneThatHasBeenRemovedIsDroppedOnceAnotherAgrees() throws Exception {
     Links links = startAgent();
