@@ -153,7 +153,9 @@ public record StartGate(
   }
 
   public StartGate waiting(String awaited) {
-    return phase == Phase.OPEN
+    boolean remembersAListener =
+        phase == Phase.COLD_START && waitingFor.equals(A_VOTER_WITH_A_LEDGER);
+    return phase == Phase.OPEN || remembersAListener
         ? this
         : new StartGate(self, phase, termFloor, bestLog, overridden, awaited);
   }

@@ -76,6 +76,21 @@ class StartGateTest {
   }
 
   @Test
+  void aListenersLogIsRememberedInAColdStartThoughAVoterIsAwayForAMoment() {
+    Answer own = restarted("a", LogPosition.EMPTY);
+    Answer second = restarted("b", LogPosition.EMPTY);
+    Answer third = restarted("c", LogPosition.EMPTY);
+
+    StartGate gate =
+        shut.onRollCall(own, List.of(restarted("b", BEST), third), true)
+            .onRollCall(own, List.of(second, third, restarted("d", BEST)), true)
+            .onRollCall(own, List.of(second), true)
+            .onRollCall(own, List.of(second, third), true);
+
+    assertThat(gate.mayBack(BEST.term() + 1, LogPosition.EMPTY)).isFalse();
+  }
+
+  @Test
   void theLeaderAloneIsNotEnoughBecauseItMayBeDeposed() {
     StartGate gate = afterRollCall(THREE, leader("b", THREE));
 
