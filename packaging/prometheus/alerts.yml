@@ -115,6 +115,12 @@ groups:
         annotations:
           summary: "Something other than its agent has written to a switch."
           runbook: docs/runbook.md#hitlessforeignwrites
+      - alert: HitlessLinkDown
+        expr: max by (state) (hitless_links_down{state!="unproven"}) > 0 or max by (state) (min_over_time(hitless_links_down[2m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} links are in the state {{ $labels.state }}. See: hitless link list --down"
+          runbook: docs/runbook.md#hitlesslinkdown
       - alert: HitlessPortMissing
         expr: max(hitless_edge_ports{state="missing"}) > 0
         for: 2m

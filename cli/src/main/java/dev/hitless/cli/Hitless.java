@@ -1,5 +1,6 @@
 package dev.hitless.cli;
 
+import dev.hitless.cli.fabric.LinkCommand;
 import static java.util.Map.entry;
 
 import dev.hitless.agent.server.process.AgentCommand;
@@ -74,7 +75,8 @@ public final class Hitless {
               entry("watch", WatchCommand.class),
               entry("trace", TraceCommand.class),
               entry("switch", SwitchCommand.class),
-              entry("fabric", FabricCommand.class),
+              entry("link", LinkCommand.class),
+entry("fabric", FabricCommand.class),
               entry("cluster", ClusterCommand.class),
               entry("token", TokenCommand.class),
               entry("certificate", CertificateCommand.class),

@@ -1,7 +1,7 @@
 package dev.hitless.policy;
 
 /** One port of one switch. */
-public record Port(SwitchId switchId, int number) {
+public record Port(SwitchId switchId, int number) implements Comparable<Port> {
   public static final int HIGHEST = 65_000;
 
   public Port {
@@ -17,6 +17,12 @@ public record Port(SwitchId switchId, int number) {
   }
 
   @Override
+public int compareTo(Port other) {
+int order = switchId.compareTo(other.switchId);
+return order != 0 ? order : Integer.compare(number, other.number);
+}
+
+@Override
   public String toString() {
     return switchId + ":" + number;
   }

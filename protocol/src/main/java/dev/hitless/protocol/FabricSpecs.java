@@ -37,7 +37,11 @@ public final class FabricSpecs {
     to.link(read(link.getA(), ids), read(link.getB(), ids), link.getDraining());
   }
 
-  static Port read(PortSpec port, Function<String, SwitchId> ids) {
+  public static Port port(PortSpec port) {
+return read(port, SwitchId::new);
+}
+
+static Port read(PortSpec port, Function<String, SwitchId> ids) {
     return new Port(ids.apply(port.getSwitch()), port.getPort());
   }
 

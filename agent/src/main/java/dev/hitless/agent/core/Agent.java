@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.wire.agent.Cabling;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
@@ -86,6 +87,15 @@ public final class Agent {
     return outbox.drain();
   }
 
+  /** What it knows of each of its links. */
+  public Cabling links() {
+    return proofs.all().orElse(Cabling.getDefaultInstance());
+  }
+
+  public int ruleCount() {
+    return tables.usage().rules();
+  }
+
   public List<Effect> on(Event event) {
     if (outbox.isStopped()) {
       return List.of();
@@ -122,7 +132,8 @@ public final class Agent {
         proofs.onCarrier(port, hasCarrier);
         upkeep.ports().onCarrierChanged();
       }
-      case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
+      case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
+case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
       case Event.PortsShut _ -> portsShut = true;
       case Event.Demoted _ -> outbox.stopAsReplaced();

@@ -1,5 +1,7 @@
 package dev.hitless.agent.core;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.agent.core.pipeline.LinkEntries.Trust;
 import dev.hitless.agent.core.pipeline.LinkFrames;
@@ -48,6 +50,11 @@ final class CablingChecks {
   private final LinkDrainer drainer;
   private final SortedMap<Integer, CablingCheck> byPort = new TreeMap<>();
   private final Map<Integer, Bound> instances = new HashMap<>();
+
+  /** Of all ports, since any may become a link's. */
+  private final Set<Integer> withoutCarrier = new HashSet<>();
+
+  private final Set<Integer> withBfdDown = new HashSet<>();
 
   /** Null if the switch passes no frames between its ports and its agent. It still answers. */
   private @Nullable DigestKey nonces;
@@ -192,6 +199,7 @@ final class CablingChecks {
 
   /** No cable is moved without losing its carrier. */
   void onCarrier(int port, boolean hasCarrier) {
+hasNews |= hasCarrier ? withoutCarrier.remove(port) : withoutCarrier.add(port);
     CablingCheck link = byPort.get(port);
     if (link != null && trust != Trust.LINKS_START_OPEN) {
       if (hasCarrier) {
@@ -204,7 +212,11 @@ final class CablingChecks {
     }
   }
 
-  void onCheck() {
+  void onBfd(int port, boolean isDown) {
+hasNews |= isDown ? withBfdDown.add(port) : withBfdDown.remove(port);
+}
+
+void onCheck() {
     byPort.values().forEach(CablingCheck::onCheck);
     checksSinceSurvey += surveyed && checksSinceSurvey < EARLY_CHECKS ? 1 : 0;
     hasNews = true;
@@ -303,7 +315,8 @@ final class CablingChecks {
       if (link.isUnproven()) {
         cabling.addUnproven(link.port);
       }
-      if (link.provenInstance() != 0) {
+      if (withoutCarrier.contains(link.port)) {cabling.addNoCarrier(link.port);} else if (withBfdDown.contains(link.port)) {cabling.addBfdDown(link.port);}
+if (link.provenInstance() != 0) {
         cabling.putProven(link.port, link.provenInstance());
       }
       if (all || (state != State.RIGHT && state != State.UNKNOWN)) {

@@ -107,7 +107,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
           session()
               .call(OperatorGrpc.getGetSwitchMethod(), request)
               .getLinksOrDefault(port, "unknown");
-      if (state.equals("silent") || state.startsWith("closed")) {
+      if (state.equals("silent") || state.startsWith("closed") || state.startsWith("down")) {
         return Optional.of(
             "Lost after %s: its link on port %d is %s. See: hitless switch show %1$s"
                 .formatted(at, port, state));

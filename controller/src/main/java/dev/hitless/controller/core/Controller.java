@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import dev.hitless.controller.core.links.LinkStates;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -320,7 +321,11 @@ public final class Controller {
     return switches.linkAlarms();
   }
 
-  /** The tenants that it owns and that have something under way. */
+  public LinkStates links() {
+return switches.linkStates();
+}
+
+/** The tenants that it owns and that have something under way. */
   public List<TenantId> activeTenants() {
     return rollouts.tenants();
   }

@@ -2,7 +2,7 @@ import { get, hasToken, signIn, signOut, SignedOut } from "./api.js";
 import { showActivity, showCluster, showLatest } from "./cluster.js";
 import { byId, clock, selection } from "./elements.js";
 import { showLatency } from "./latency.js";
-import { showSelectedSwitch, showSwitches } from "./switches.js";
+import { showLinks, showSelectedSwitch, showSwitches } from "./switches.js";
 import { showSelectedTenant, suggestTenants } from "./tenant.js";
 
 const REFRESH_MS = 2000;
@@ -21,6 +21,7 @@ async function refresh() {
       showLatency(activity);
     }),
     get("switches").then((list) => showSwitches((switches = list.switches ?? []))),
+    get("links?down=true").then(showLinks),
     get("watch").then(showLatest),
     showSelectedSwitch(),
     showSelectedTenant(),

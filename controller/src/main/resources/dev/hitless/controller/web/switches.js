@@ -69,3 +69,11 @@ export async function showSelectedSwitch() {
     table(["Tenant", "Rules"], tenants.slice(0, TENANTS_SHOWN).map((each) => [tenantLink(each.tenant), each.ruleCount]), "Its table is empty."),
     tenants.length > TENANTS_SHOWN ? quiet(`And ${tenants.length - TENANTS_SHOWN} more tenants.`) : []);
 }
+
+export function showLinks({ links = [], linkCount = 0 }) {
+  const end = (port) => [switchLink(port.switch), `:${port.port}`];
+  const state = (link) => element("span", { class: "bad" }, link.state.toLowerCase().replace("_", " "));
+  show("links",
+    table(["Link", "Peer", "State"], links.slice(0, FEW).map((link) => [end(link.a), end(link.b), state(link)]), `None of ${linkCount}.`),
+    links.length > FEW ? quiet(`And ${links.length - FEW} more.`) : []);
+}

@@ -43,6 +43,7 @@ import org.projectfloodlight.openflow.protocol.OFDescStatsReply;
 import org.projectfloodlight.openflow.protocol.OFFeaturesReply;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFRoleReply;
+import org.projectfloodlight.openflow.protocol.OFTableStatsEntry;
 import org.projectfloodlight.openflow.protocol.OFTableStatsReply;
 import org.projectfloodlight.openflow.types.U64;
 
@@ -200,15 +201,24 @@ public final class SwitchClient implements AutoCloseable {
 
   /** The number of entries in each table. */
   public CompletableFuture<Map<Integer, Integer>> tableSizes() {
-    Map<Integer, Integer> sizes = new TreeMap<>();
+    return tableStats(table -> (int) table.getActiveCount());
+  }
+
+  /** How many packets have matched no entry, in each table. */
+  public CompletableFuture<Map<Integer, Long>> tableMisses() {
+    return tableStats(table -> table.getLookupCount().getValue() - table.getMatchedCount().getValue());
+  }
+
+  private <T> CompletableFuture<Map<Integer, T>> tableStats(Function<OFTableStatsEntry, T> read) {
+    Map<Integer, T> byTable = new TreeMap<>();
     return stream(
             control(FACTORY.buildTableStatsRequest()),
             part -> {
               for (var table : Messages.parse(part, OFTableStatsReply.class).getEntries()) {
-                sizes.put((int) table.getTableId().getValue(), (int) table.getActiveCount());
+                byTable.put((int) table.getTableId().getValue(), read.apply(table));
               }
             })
-        .thenApply(_ -> sizes);
+        .thenApply(_ -> byTable);
   }
 
   /** The most entries that each table can hold. */

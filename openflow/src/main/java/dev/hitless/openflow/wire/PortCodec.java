@@ -19,6 +19,7 @@ public final class PortCodec {
   private static final int STATE_AT = 36;
   private static final int SWITCHED_OFF = 1;
   private static final int LINK_DOWN = 1;
+  private static final int LIVE = 4;
   private static final int DELETED = 1;
   private static final int MODIFIED = 2;
   private static final int STATUS_PORT_AT = 16;
@@ -49,7 +50,7 @@ public final class PortCodec {
     int start = Messages.begin(out, Messages.PORT_STATUS, 0);
     out.writeByte(MODIFIED).writeZero(STATUS_PORT_AT - Messages.HEADER_BYTES - 1);
     out.writeInt(port).writeShort(MIN_LENGTH).writeZero(STATE_AT - LENGTH_AT - Short.BYTES);
-    out.writeInt(hasCarrier ? 0 : LINK_DOWN);
+    out.writeInt(hasCarrier ? LIVE : LINK_DOWN);
     Structures.end(out, start);
   }
 
@@ -58,12 +59,14 @@ public final class PortCodec {
     OpenFlowError.BAD_LENGTH.unless(length >= MIN_LENGTH);
     ByteBuf port = in.readSlice(length);
     int config = port.getInt(CONFIG_AT);
-    return new PortState(
+    int state = port.getInt(STATE_AT);
+boolean hasCarrier = exists && (config & SWITCHED_OFF) == 0 && (state & LINK_DOWN) == 0;
+return new PortState(
         port.getInt(0),
         port.toString(NAME_AT, PortState.MAX_NAME_BYTES, UTF_8).replace("\0", ""),
         port.getLong(ADDRESS_AT) >>> 16,
         config,
-        exists && (config & SWITCHED_OFF) == 0 && (port.getInt(STATE_AT) & LINK_DOWN) == 0);
+        hasCarrier, hasCarrier && (state & LIVE) == 0);
   }
 
   /** Changes only the bits of the mask. */

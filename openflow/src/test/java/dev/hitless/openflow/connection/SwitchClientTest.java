@@ -119,8 +119,19 @@ final class SwitchClientTest {
 
     say(portStatus(0, 0, 4) + portStatus(2, 0, 1) + portStatus(2, 1, 0) + portStatus(1, 0, 4));
 
-    assertThat(told.take()).isEqualTo(new PortState(7, "eth1", 0x525400000001L, 0, true));
+    assertThat(told.take()).isEqualTo(new PortState(7, "eth1", 0x525400000001L, 0, true, false));
     assertThat(List.of(told.take(), told.take(), told.take())).noneMatch(PortState::hasCarrier);
+  }
+
+  @Test
+  void aPortWithACarrierThatIsNotLiveIsFailing() throws Exception {
+    say(HELLO);
+    var told = new LinkedBlockingQueue<PortState>();
+    connecting.join().onPortStatus(told::add);
+
+    say(portStatus(2, 0, 0) + portStatus(2, 0, 1));
+
+    assertThat(List.of(told.take(), told.take())).map(PortState::isFailing).containsExactly(true, false);
   }
 
   @Test

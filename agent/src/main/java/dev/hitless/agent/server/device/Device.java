@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.device;
 
+import dev.hitless.agent.core.pipeline.DropCause;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
@@ -45,6 +46,7 @@ public final class Device implements AutoCloseable {
   private final DatapathId datapath;
   private final Mastership mastership;
   private final CookieIndex census;
+private final DropCounters drops;
   private final Consumer<String> giveUp;
   private final IdleTimeout silence;
   private final boolean isRemote;
@@ -70,6 +72,7 @@ public final class Device implements AutoCloseable {
     this.giveUp = giveUp;
     mastership = new Mastership(client);
     census = new CookieIndex(client);
+drops = new DropCounters(client);
     this.vendor = vendor;
     this.limits = new ConcurrentHashMap<>(limits);
   }
@@ -171,14 +174,14 @@ public final class Device implements AutoCloseable {
   }
 
   /** For a master. The listener is called on the connection's thread. */
-  public void watchCarriers(Consumer<Event.CarrierChanged> listener) {
+  public void watchCarriers(Consumer<Event> listener) {
     Consumer<PortState> tell =
-        port -> listener.accept(new Event.CarrierChanged(port.number(), port.hasCarrier()));
+        port -> {listener.accept(new Event.BfdChanged(port.number(), port.isFailing()));listener.accept(new Event.CarrierChanged(port.number(), port.hasCarrier()));};
     client.onPortStatus(tell);
     if (vendor instanceof OpenVswitch) {
       client
           .ports()
-          .thenAccept(ports -> ports.stream().filter(port -> !port.hasCarrier()).forEach(tell));
+          .thenAccept(ports -> ports.stream().filter(port -> !port.hasCarrier() || port.isFailing()).forEach(tell));
     }
   }
 
@@ -270,6 +273,11 @@ public final class Device implements AutoCloseable {
             ? new PacedDumps(client, census).dump(filter, dump)
             : client.dump(filter, dump);
     return read.thenApply(_ -> new Event.FlowsRead(dump));
+  }
+
+  /** The packets that the switch has dropped, other than by a tenant's own rule. */
+  public CompletableFuture<Map<DropCause, Long>> drops() {
+    return drops.read();
   }
 
   public boolean cachesFlows() {

@@ -1,5 +1,7 @@
 package dev.hitless.agent.server.process;
 
+import dev.hitless.protocol.HostAndPort;
+import dev.hitless.agent.server.metrics.MetricsServer;
 import dev.hitless.agent.server.device.SwitchAddress;
 import dev.hitless.agent.server.disk.FenceFile;
 import dev.hitless.agent.server.disk.RevokedFolder;
@@ -13,6 +15,7 @@ import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.TrustException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -100,6 +103,12 @@ public final class AgentCommand implements Callable<Integer> {
               + " Default: ${DEFAULT-VALUE}.")
   private long rereadPeriodMs;
 
+  // Off by default. It gains each switch's links and drops in Prometheus, and costs nothing between
+  // scrapes. It is off because it opens a port that needs no token on every switch. Turn it on with
+  // an address of the management network. See journal/link-state.md.
+  @Option(names = "--metrics", paramLabel = "HOST:PORT", description = "Serves /metrics there, over HTTP and with no token.")
+  private @Nullable String metrics;
+
   // Off by default. It gains a timed record of what the agent did, and no speed; its cost was not
   // measured. It is off because the file is never trimmed. Turn it on to check the fence from
   // outside, or to see where a takeover's time goes, as journal/agent-upgrade-gap.md did.
@@ -127,10 +136,12 @@ public final class AgentCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     List<AgentSettings> assignments = assignments();
+Optional<InetSocketAddress> metricsAddress = metricsAddress();
     try (WriteLog witness =
             witnessFile == null ? WriteLog.silent() : WriteLog.appendingTo(witnessFile);
         var host = new AgentServer(assignments, witness, Duration.ofMillis(rereadPeriodMs));
-        var control = new ControlSocket(host)) {
+        var _ = metricsAddress.map(address -> new MetricsServer(address, host::sample)).orElse(null);
+var control = new ControlSocket(host)) {
       if (controlSocket != null) {
         control.listen(controlSocket);
       }
@@ -142,7 +153,15 @@ public final class AgentCommand implements Callable<Integer> {
     }
   }
 
-  private List<AgentSettings> assignments() {
+  private Optional<InetSocketAddress> metricsAddress() {
+try {
+return Optional.ofNullable(metrics).map(HostAndPort::parse);
+} catch (IllegalArgumentException e) {
+throw new ParameterException(spec.commandLine(), "--metrics " + e.getMessage());
+}
+}
+
+private List<AgentSettings> assignments() {
     try {
       if (rereadPeriodMs < SHORTEST_REREAD_PERIOD_MS) {
         throw new IllegalArgumentException(

@@ -1,5 +1,7 @@
 package dev.hitless.agent.server.process;
 
+import java.util.List;
+import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.device.UnfitSwitchException;
@@ -80,7 +82,13 @@ final class AgentLifecycle {
     return state;
   }
 
-  void connect() {
+  /** From any thread. Empty unless it serves. */
+CompletableFuture<List<Sample>> sample() {
+CompletableFuture<List<Sample>> none = CompletableFuture.completedFuture(List.of());
+return none.thenComposeAsync(_ -> session == null || state != State.SERVING ? none : session.sample(), loop);
+}
+
+void connect() {
     if (state.isRunning()) {
       Device.connect(loop, assignment.address(), agent.remembered())
           .whenCompleteAsync(this::connected, loop);

@@ -1,5 +1,8 @@
 package dev.hitless.agent.server.process;
 
+import java.util.ArrayList;
+import dev.hitless.agent.server.metrics.Sample;
+import java.util.TreeMap;
 import dev.hitless.agent.server.disk.WriteLog;
 import dev.hitless.agent.server.stream.ConnectWait;
 import dev.hitless.agent.server.stream.HostResolver;
@@ -86,7 +89,20 @@ final class AgentServer implements AutoCloseable {
     return station == null ? AgentLifecycle.State.STARTING : station.state();
   }
 
-  /** Starts a fresh agent, unless one is running. */
+  /** An agent whose thread hangs counts as not serving. */
+Map<SwitchId, List<Sample>> sample() {
+var asked = new TreeMap<SwitchId, CompletableFuture<List<Sample>>>();
+stations.forEach((id, station) -> asked.put(id, station.sample().completeOnTimeout(List.of(), 3, TimeUnit.SECONDS)));
+var all = new TreeMap<SwitchId, List<Sample>>();
+asked.forEach((id, answer) -> {
+var samples = new ArrayList<>(answer.join());
+samples.add(new Sample(Sample.Metric.SERVING, "", samples.isEmpty() ? 0 : 1));
+all.put(id, samples);
+});
+return all;
+}
+
+/** Starts a fresh agent, unless one is running. */
   synchronized void start(SwitchId id) {
     Seat seat = seatOf(id);
     if (!stations.containsKey(id) || !stateOf(id).isRunning()) {

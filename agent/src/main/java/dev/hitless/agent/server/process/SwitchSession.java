@@ -1,5 +1,7 @@
 package dev.hitless.agent.server.process;
 
+import dev.hitless.agent.server.metrics.Sample;
+import dev.hitless.agent.server.metrics.SessionMeters;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
@@ -66,6 +68,7 @@ final class SwitchSession {
   private final ScheduledFuture<?> rereads;
   private final ScheduledFuture<?> checks;
   private final RepairLog repairs;
+private final SessionMeters meters = new SessionMeters();
   private final CompletableFuture<Void> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> waiting = new CompletableFuture<>();
   private final CompletableFuture<End> ended = new CompletableFuture<>();
@@ -139,7 +142,11 @@ final class SwitchSession {
     waiting.thenRun(then);
   }
 
-  long replyCount() {
+  CompletableFuture<List<Sample>> sample() {
+return meters.sample(agent, device);
+}
+
+long replyCount() {
     return replyCount;
   }
 
@@ -298,6 +305,7 @@ final class SwitchSession {
   private void note(Effect.Fact fact) {
     long nanos = fact instanceof Effect.Accepted ? lastRequestNanos : WallClock.nanos();
     facilities.witness().record(nanos, assignment.id(), fact);
+meters.count(fact);
     switch (fact) {
       case Effect.Serving _ -> {
         serving.complete(null);

@@ -1,5 +1,9 @@
 package dev.hitless.agent.server.process;
 
+import dev.hitless.protocol.LinkFaults;
+import dev.hitless.wire.api.LinkStatus;
+import dev.hitless.agent.server.metrics.MetricsServer;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
@@ -13,6 +17,12 @@ import dev.hitless.wire.agent.LinkFinding;
 import dev.hitless.wire.agent.LinkFinding.State;
 import dev.hitless.wire.agent.Order;
 import java.io.IOException;
+import java.net.URI;
+import java.net.ServerSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +61,54 @@ class OpenVswitchCableTest {
       await(peer, State.RIGHT);
       assertThat(fateOfAPacket(ovs)).doesNotEndWith("drop");
       assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+    }
+  }
+
+  @Test
+  void carrierAndBfdReachTheControllerAndTheMetricsWhichCountDropsByCause(@TempDir Path folder) throws Exception {
+    try (var site = new Site(folder)) {
+      PrivateOvs ovs = site.own(PrivateOvs.start(folder));
+      ovs.addPorts(List.of(1, 50, 52), Map.of());
+      ovs.addPorts(List.of(), Map.of(49, PrivateOvs.port(folder, 50), 51, PrivateOvs.port(folder, 52)));
+      AgentServer agent = site.startAgent(ovs.openflow());
+      Peer peer = site.nextHello();
+      peer.ask(survey()).join();
+      await(peer, State.RIGHT);
+      var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+      int port = taken.getLocalPort();
+      site.own(new MetricsServer(new InetSocketAddress("127.0.0.1", port), agent::sample));
+      taken.close();
+
+      ovs.vsctl("set", "interface", "p49", "bfd:enable=true");
+      ovs.appctl("netdev-dummy/set-admin-state", "p51", "down");
+      ovs.appctl("netdev-dummy/receive", "p1", "eth(src=50:54:00:00:00:01,dst=50:54:00:00:00:02),eth_type(0x1234)");
+
+      awaitMetrics(port,
+          "hitless_agent_link_up{switch=\"%s\",port=\"49\"} 0",
+          "hitless_agent_link_up{switch=\"%s\",port=\"51\"} 0",
+          "hitless_agent_dropped_packets_total{switch=\"%s\",cause=\"not_admitted\"} 1");
+      var echo = Order.newBuilder().setEcho(Echo.newBuilder().setWithLinks(true));
+      assertThat(LinkFaults.in(peer.ask(echo).join().getEchoed().getCabling()))
+          .containsEntry(49, LinkStatus.State.BFD_DOWN)
+          .containsEntry(51, LinkStatus.State.NO_CARRIER);
+
+      ovs.vsctl("set", "interface", "p50", "bfd:enable=true");
+      awaitMetrics(port, "hitless_agent_link_up{switch=\"%s\",port=\"49\"} 1");
+    }
+  }
+
+  private static void awaitMetrics(int port, String... lines) throws InterruptedException {
+    List<String> wanted = Stream.of(lines).map(line -> line.formatted(Site.ID)).toList();
+    while (!scrape(port).containsAll(wanted)) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static List<String> scrape(int port) {
+    try (var page = URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
+      return new String(page.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
+    } catch (IOException notYetListening) {
+      return List.of();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.hitless.controller.core.switches;
 
+import dev.hitless.controller.core.links.LinkStates;
+import java.util.stream.Stream;
 import static dev.hitless.controller.core.switches.SwitchState.Condition.MISPLACED;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.BLOCKS_COMMITS;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.CONFIRMS_NOTHING;
@@ -51,6 +53,7 @@ public final class AgentSessions {
   private final SurveyScheduler surveys;
   private final SuspectSlices doubts;
   private final CablingReports links;
+private final LinkStates linkStates;
   private final LinkDrains drains;
   private final SwitchDowntimes silences = new SwitchDowntimes();
   private final Map<SwitchId, AgentSession> lines = new LinkedHashMap<>();
@@ -78,6 +81,7 @@ public final class AgentSessions {
     witnesses = new LedgerWitnesses(replica);
     doubts = new SuspectSlices(replica, this::reaches);
     links = new CablingReports(replica);
+linkStates = new LinkStates(replica, out);
     drains =
         new LinkDrains(
             replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(_ -> reaches(id)));
@@ -204,7 +208,11 @@ public final class AgentSessions {
   }
 
   public List<String> linkAlarms() {
-    return links.alarms(this::reaches);
+    return Stream.concat(links.alarms(this::reaches).stream(), linkStates.alarms().stream()).toList();
+}
+
+public LinkStates linkStates() {
+return linkStates;
   }
 
   public SwitchDowntimes silences() {
@@ -291,6 +299,7 @@ public final class AgentSessions {
 
   private void onCabling(AgentSession line, Cabling cabling) {
     changes += links.onReport(line.switchId, cabling) ? 1 : 0;
+linkStates.onReport(line.switchId, cabling);
     if (!stateOf(line.switchId).has(CONFIRMS_NOTHING)) {
       forgetUnbelieved(line);
     }
@@ -404,6 +413,7 @@ public final class AgentSessions {
       lines.remove(line.switchId);
       setOpen(line, false);
       links.onLost(line.switchId);
+linkStates.onLost(line.switchId);
       forgetUnbelieved(line);
       line.awaited.values().forEach(then -> then.accept(Optional.empty()));
     }
@@ -506,6 +516,7 @@ public final class AgentSessions {
   }
 
   public void flush() {
+linkStates.flush();
     silences.advance(out.nowMs(), replica.isInTouch() && !doubtsLedger() && !quarantines.isHeld());
     upgrades.expire(out.nowMs() - replica.lagMs());
     if ((awaitsAgents() || doubtsLedger()) && replica.isInTouch()) {

@@ -1,5 +1,7 @@
 package dev.hitless.controller.core.switches;
 
+import dev.hitless.protocol.LinkFaults;
+import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Change;
@@ -348,7 +350,11 @@ public final class CablingReports {
 
   /** For {@code switch show}. */
   public static String describe(LinkFinding finding, Cabling of, Fabric fabric) {
-    if (of.getUnprovenList().contains(finding.getPort())) {
+if (of.getNoCarrierList().contains(finding.getPort())) {
+return of.getUnprovenList().contains(finding.getPort()) ? "closed: unproven, no carrier" : LinkFaults.describe(LinkStatus.State.NO_CARRIER);
+} else if (of.getBfdDownList().contains(finding.getPort())) {
+return LinkFaults.describe(LinkStatus.State.BFD_DOWN);
+} else if (of.getUnprovenList().contains(finding.getPort())) {
       return "closed: unproven";
     }
     return switch (finding.getState()) {

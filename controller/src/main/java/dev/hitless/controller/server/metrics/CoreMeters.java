@@ -1,5 +1,8 @@
 package dev.hitless.controller.server.metrics;
 
+import java.util.EnumSet;
+import dev.hitless.wire.api.LinkStatus;
+import java.util.Locale;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.CoreLoad;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -31,7 +34,7 @@ public final class CoreMeters {
       int quarantined,
       long rules,
       double fullest,
-      long clockSkewMs,
+      List<LinkStatus.State> downLinks, long clockSkewMs,
       boolean clockWrong) {}
 
   private final ControllerId self;
@@ -51,7 +54,8 @@ public final class CoreMeters {
     }
     addLedger();
     addActivity();
-    gauge(
+addLinks();
+gauge(
         "clock.skew.seconds",
         "How far the furthest controller's clock is from this one's",
         sample -> sample.clockSkewMs / 1e3);
@@ -80,7 +84,14 @@ public final class CoreMeters {
         sample -> sample.unfinished.stream().mapToInt(tenant -> tenant.pins().size()).sum());
   }
 
-  private void addActivity() {
+  private void addLinks() {
+for (LinkStatus.State state : EnumSet.range(LinkStatus.State.SILENT, LinkStatus.State.NO_CARRIER)) {
+Gauge.builder("hitless.links.down", () -> value(sample -> Collections.frequency(sample.downLinks, state)))
+.tag("state", state.name().toLowerCase(Locale.ROOT)).description("Links that carry nothing").register(meters);
+}
+}
+
+private void addActivity() {
     busy("calls.open", "Requests under way here", CoreLoad::calls);
     busy("repairs.queued", "Slices that wait to be put right", CoreLoad::repairsQueued);
     busy("switches.reachable", "Switches that it can write to", CoreLoad::reachableSwitches);
@@ -127,7 +138,7 @@ public final class CoreMeters {
             ledger.quarantines().current().size(),
             rules,
             fullest,
-            core.clocks().skewMs(),
+            List.copyOf(core.links().down().values()), core.clocks().skewMs(),
             core.clocks().isWrong());
   }
 

@@ -225,7 +225,7 @@ public final class ControllerProcess {
           engine.note(node, () -> "raises an alarm: " + message);
       case Effect.AgentTurnedAway(_, TurnAway why) -> engine.coverage().add(why.getReason(), 1);
       case Effect.AgentAccepted _ -> {}
-      case Effect.Timed _, Effect.Moving _, Effect.RolledBack _ -> {}
+      case Effect.Timed _, Effect.Moving _, Effect.LinkDown _, Effect.RolledBack _ -> {}
     }
   }
 

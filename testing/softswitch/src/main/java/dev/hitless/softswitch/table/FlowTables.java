@@ -26,6 +26,8 @@ public final class FlowTables {
 
   private final @Nullable FlowTable[] tables = new FlowTable[COUNT];
   private final int[] limits = new int[COUNT];
+private final long[] lookups = new long[COUNT];
+private final long[] matches = new long[COUNT];
   private FragmentMode fragmentMode = FragmentMode.NORMAL;
 
   /** Every table starts with {@code capacity} as its limit, and takes memory only as it fills. */
@@ -42,7 +44,15 @@ public final class FlowTables {
     return entries == null ? 0 : entries.size();
   }
 
-  public int limit(int table) {
+  public long lookups(int table) {
+return lookups[table];
+}
+
+public long matches(int table) {
+return matches[table];
+}
+
+public int limit(int table) {
     return limits[table];
   }
 
@@ -88,6 +98,7 @@ public final class FlowTables {
 
   /** The entry that a packet hits in a table, which counts it. */
   public @Nullable Flow hit(int table, Bits headers) {
+lookups[table]++;
     FlowTable entries = tables[table];
     if (entries == null) {
       return null;
@@ -96,7 +107,8 @@ public final class FlowTables {
     if (row == FlowTable.NONE) {
       return null;
     }
-    entries.count(row, 1);
+    matches[table]++;
+entries.count(row, 1);
     return entries.flow(row);
   }
 

@@ -1,0 +1,2 @@
+/** The agents' own numbers, for Prometheus. */
+package dev.hitless.agent.server.metrics;

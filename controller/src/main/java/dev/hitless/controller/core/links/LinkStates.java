@@ -1,0 +1,110 @@
+package dev.hitless.controller.core.links;
+
+import java.util.ArrayList;
+import dev.hitless.wire.agent.Cabling;
+import dev.hitless.controller.core.event.Effect;
+import dev.hitless.policy.Fabric;
+import java.util.HashSet;
+import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.protocol.LinkFaults;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.policy.Port;
+import java.util.Set;
+import java.util.SortedMap;
+import dev.hitless.policy.SwitchId;
+import java.util.TreeMap;
+import dev.hitless.wire.api.LinkStatus.State;
+
+/** The faults that each connected agent has last reported of its links. */
+public final class LinkStates {
+  private static final long LOG_EVERY_MS = 10_000;
+  private static final int MAX_ALARMS = 10;
+
+  private final LedgerReplica replica;
+  private final Outbox out;
+  private final Set<SwitchId> heard = new HashSet<>();
+  private final SortedMap<SwitchId, SortedMap<Integer, State>> faults = new TreeMap<>();
+  private long changes;
+  private long loggedChanges;
+  private long nextLogMs;
+  private List<String> logged = List.of();
+
+  public LinkStates(LedgerReplica replica, Outbox out) {
+    this.replica = replica;
+    this.out = out;
+  }
+
+  public void onReport(SwitchId id, Cabling cabling) {
+    heard.add(id);
+    SortedMap<Integer, State> now = LinkFaults.in(cabling);
+    now.keySet().retainAll(replica.ledger().fabric().find(id).map(on -> on.links().keySet()).orElse(Set.of()));
+    SortedMap<Integer, State> before = now.isEmpty() ? faults.remove(id) : faults.put(id, now);
+    changes += now.equals(before == null ? Map.of() : before) ? 0 : 1;
+  }
+
+  /** The other end's agent goes on reporting the link. */
+  public void onLost(SwitchId id) {
+    heard.remove(id);
+    changes += faults.remove(id) == null ? 0 : 1;
+  }
+
+  /** Rises whenever a fault comes or goes. */
+  public long changes() {
+    return changes;
+  }
+
+  /** By {@linkplain #nameOf name}. It costs only as much as there are faults. */
+  public SortedMap<Port, State> down() {
+    var down = new TreeMap<Port, State>();
+    Fabric fabric = replica.ledger().fabric();
+    faults.forEach(
+        (id, byPort) ->
+            byPort.forEach(
+                (port, state) ->
+                    fabric.find(id).map(on -> on.links().get(port))
+                        .ifPresent(link -> down.merge(nameOf(new Port(id, port), link), state, LinkFaults::graver))));
+    return down;
+  }
+
+  /** A link is named by the end that sorts first. */
+  public static Port nameOf(Port end, Fabric.LinkEnd link) {
+    return end.compareTo(link.peer()) < 0 ? end : link.peer();
+  }
+
+  public LinkSnapshot snapshot() {
+    return new LinkSnapshot(replica.ledger().fabric(), Set.copyOf(heard), down());
+  }
+
+  /** Links that are silent or miswired have alarms of their own, and every link starts unproven. */
+  public List<String> alarms() {
+    SortedMap<Port, State> dead = down();
+    dead.values().retainAll(Set.of(State.NO_CARRIER, State.BFD_DOWN));
+    var alarms = new ArrayList<String>();
+    dead.entrySet().stream().limit(MAX_ALARMS).forEach(each -> alarms.add(describe(each.getKey(), each.getValue())));
+    if (dead.size() > MAX_ALARMS) {
+      alarms.add("%d more links are down. See: hitless link list --down".formatted(dead.size() - MAX_ALARMS));
+    }
+    return alarms;
+  }
+
+  private String describe(Port end, State state) {
+    Fabric.LinkEnd link = replica.ledger().fabric().require(end.switchId()).links().get(end.number());
+    return "the link between %s and %s is %s. Check the cable and both switches"
+        .formatted(end, Objects.requireNonNull(link).peer(), LinkFaults.describe(state));
+  }
+
+  /** Logs the links that have gone down, but not so often that one which flaps fills the log. */
+  public void flush() {
+    if (loggedChanges != changes && out.nowMs() >= nextLogMs) {
+      loggedChanges = changes;
+      List<String> before = logged;
+      logged = alarms();
+      List<String> fresh = logged.stream().filter(alarm -> !before.contains(alarm)).toList();
+      fresh.forEach(alarm -> out.emit(new Effect.LinkDown(alarm)));
+      nextLogMs = out.nowMs() + (fresh.isEmpty() ? LOG_EVERY_MS / 100 : LOG_EVERY_MS);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.hitless.protocol;
+
+import java.util.function.BiConsumer;
+import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.agent.LinkFinding;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import dev.hitless.wire.api.LinkStatus.State;
+
+/** What an agent's report says against its links. */
+public final class LinkFaults {
+  private LinkFaults() {}
+
+  /** By port, the gravest. A link that is up has none. */
+  public static SortedMap<Integer, State> in(Cabling cabling) {
+    var faults = new TreeMap<Integer, State>();
+    BiConsumer<Integer, State> note = (port, state) -> faults.merge(port, state, LinkFaults::graver);
+    for (LinkFinding link : cabling.getLinksList()) {
+      if (link.getState() == LinkFinding.State.SILENT) {
+        note.accept(link.getPort(), State.SILENT);
+      } else if (link.getState() == LinkFinding.State.WRONG) {
+        note.accept(link.getPort(), State.MISWIRED);
+      }
+    }
+    cabling.getUnprovenList().forEach(port -> note.accept(port, State.UNPROVEN));
+    cabling.getBfdDownList().forEach(port -> note.accept(port, State.BFD_DOWN));
+    cabling.getNoCarrierList().forEach(port -> note.accept(port, State.NO_CARRIER));
+    return faults;
+  }
+
+  public static State graver(State one, State other) {
+    return one.getNumber() > other.getNumber() ? one : other;
+  }
+
+  public static boolean isDown(State state) {
+    return state != State.UP && state != State.UNKNOWN;
+  }
+
+  /** As it follows "is". */
+  public static String describe(State state) {
+    return switch (state) {
+      case UP -> "up";
+      case SILENT -> "silent";
+      case UNPROVEN -> "closed: unproven";
+      case BFD_DOWN -> "down: BFD hears nothing";
+      case MISWIRED -> "closed: miswired";
+      case NO_CARRIER -> "down: no carrier";
+      case UNKNOWN, UNRECOGNIZED -> "unknown";
+    };
+  }
+}
