@@ -92,8 +92,7 @@ public final class ChangeFile {
   }
 
   private CommitRequest.Builder compile(OperatorCommand command, String text, Network written) {
-    Network network =
-        command.session().has(Feature.WIDE_RULES) ? written : written.withoutIcmpTypes();
+    Network network = command.session().has(Feature.WIDE_RULES) ? written : written.belowLevel6();
     Fabric fabric = command.session().fabric();
     TenantState tenant = stateOf(command.session(), network.tenant().value());
     FileCommit commit;

@@ -41,7 +41,7 @@ public final class Drains {
       Network network = NetworkReader.read(tenant.value(), source);
       var then = new TenantState(policy, source, policy, false);
       return Optional.of(
-          FileCommit.of(source, seesIcmpTypes ? network : network.withoutIcmpTypes(), fabric, then)
+          FileCommit.of(source, seesIcmpTypes ? network : network.belowLevel6(), fabric, then)
               .policy());
     } catch (NetworkException | OverwriteException _) {
       return Optional.empty();

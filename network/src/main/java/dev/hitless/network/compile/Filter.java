@@ -2,6 +2,7 @@ package dev.hitless.network.compile;
 
 import static dev.hitless.policy.Match.ANY;
 
+import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Service;
 import dev.hitless.policy.Match;
@@ -22,6 +23,8 @@ import java.util.stream.Collectors;
 record Filter(List<Verdict> verdicts) {
   static final int SPECIFICITIES = 10;
 
+  private static final int STEPS_PER_KIND = 100;
+
   /**
    * @param opening whether it is only about the segments that open a TCP connection
    */
@@ -31,9 +34,10 @@ record Filter(List<Verdict> verdicts) {
     }
   }
 
-  static Filter of(List<Clause> clauses) {
+  static Filter of(List<Clause> clauses, Effort effort) {
     var verdicts = new ArrayList<Verdict>();
-    for (Service kind : kindsOfTraffic(clauses)) {
+    for (Service kind : kindsOfTraffic(clauses, effort)) {
+      effort.spend((long) STEPS_PER_KIND + clauses.size() + verdicts.size());
       List<Clause> covering = clauses.stream().filter(each -> each.service().covers(kind)).toList();
       boolean portDenied =
           covering.stream().anyMatch(each -> !each.allow() && each.service().dstPort() != ANY);
@@ -106,13 +110,15 @@ record Filter(List<Verdict> verdicts) {
   }
 
   /** Every kind that the clauses can tell apart, least specific first. */
-  private static List<Service> kindsOfTraffic(List<Clause> clauses) {
+  private static List<Service> kindsOfTraffic(List<Clause> clauses, Effort effort) {
     Set<Service> named = new LinkedHashSet<>(clauses.stream().map(Clause::service).toList());
     var kinds = new LinkedHashSet<>(named);
     kinds.add(new Service(Match.TCP, ANY, ANY));
     for (Service from : named) {
+      effort.spend(named.size());
       for (Service to : named) {
         if (from.protocol() == to.protocol() && from.srcPort() != ANY && to.dstPort() != ANY) {
+          effort.spend(STEPS_PER_KIND);
           kinds.add(new Service(from.protocol(), from.srcPort(), to.dstPort()));
         }
       }

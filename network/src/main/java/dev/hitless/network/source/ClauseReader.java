@@ -23,7 +23,9 @@ final class ClauseReader {
 
   List<Clause> read(YamlValue item) {
     var verbs =
-        new YamlValue("a rule", item.line(), item.node()).withKeys("allow", "deny").entries();
+        new YamlValue("a rule", item.line(), item.node(), item.effort())
+            .withKeys("allow", "deny")
+            .entries();
     if (verbs.size() != 1) {
       throw item.line().error("a rule is one allow or one deny. Start each with its own \"- \"");
     }
@@ -37,6 +39,7 @@ final class ClauseReader {
         rule.find("replies")
             .filter(value -> hasReplies(value, allow, services.getFirst().protocol()))
             .isPresent();
+    item.effort().spend((long) Effort.PER_ITEM * (services.size() + from.size() + to.size()));
     var clauses = new ArrayList<Clause>();
     for (Service service : services) {
       clauses.add(new Clause(allow, from, to, service, false));
@@ -92,6 +95,7 @@ final class ClauseReader {
     var selected = new HashSet<String>();
     for (YamlValue item : atLeastOne(list)) {
       String pattern = item.text().equals(EVERY_ENDPOINT) ? "*" : item.text();
+      item.effort().spend(endpoints.size());
       List<String> matching = endpoints.stream().filter(name -> matches(pattern, name)).toList();
       if (matching.isEmpty()) {
         throw item.line()

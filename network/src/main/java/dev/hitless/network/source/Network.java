@@ -14,6 +14,7 @@ import java.util.Set;
  * @param clauses in order: the first that covers a packet decides, and the rest is denied
  * @param throughOneOf all traffic crosses one of these; empty if it needn't
  * @param warnings what is allowed, but likely not what was meant
+ * @param isLevel6 whether it may compile to what needs that format level
  */
 public record Network(
     TenantId tenant,
@@ -21,10 +22,12 @@ public record Network(
     List<Clause> clauses,
     List<NamedSwitch> throughOneOf,
     List<NamedSwitch> avoid,
-    List<String> warnings) {
+    List<String> warnings,
+    SourceLocation start,
+    boolean isLevel6) {
 
-  /** For a cluster whose rules can't name one. All of ICMP would be too much to let in instead. */
-  public Network withoutIcmpTypes() {
+  /** Rules can then name no ICMP type, and all of ICMP would be too much to let in instead. */
+  public Network belowLevel6() {
     List<Clause> kept =
         clauses.stream()
             .filter(each -> !each.service().equals(Service.FRAGMENTATION_NEEDED))
@@ -34,7 +37,7 @@ public record Network(
       more.add(
           "below format level 6, replies don't include ICMP's \"fragmentation needed\". Apply this file again once the level is raised");
     }
-    return new Network(tenant, endpoints, kept, throughOneOf, avoid, more);
+    return new Network(tenant, endpoints, kept, throughOneOf, avoid, more, start, false);
   }
 
   /** Addresses behind an attachment. Where endpoints' addresses nest, the longest prefix wins. */

@@ -29,8 +29,9 @@ import org.yaml.snakeyaml.nodes.Tag;
  * A piece of a YAML document that knows its name and line. Scalars stay text until they are asked
  * for as something, so YAML's guesses (a MAC address as a number, "no" as false) never apply.
  */
-record YamlValue(String name, SourceLocation line, Node node) {
+record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
   private static final int MAX_ALIASES = 10_000;
+  private static final int STEPS_PER_VALUE = 30;
 
   /** Text that is copied from a web page has it. No value may. */
   private static final char NO_BREAK_SPACE = 0xa0;
@@ -53,7 +54,7 @@ record YamlValue(String name, SourceLocation line, Node node) {
       for (Node root : new Yaml(options).composeAll(new StringReader(spaced))) {
         if (!root.getTag().equals(Tag.NULL)) {
           var line = new SourceLocation(file, root.getStartMark().getLine() + 1);
-          documents.add(new YamlValue("the network", line, root));
+          documents.add(new YamlValue("the network", line, root, new Effort(line)));
         }
       }
     } catch (MarkedYAMLException e) {
@@ -80,6 +81,7 @@ record YamlValue(String name, SourceLocation line, Node node) {
 
   String text() {
     if (node instanceof ScalarNode scalar && !scalar.getValue().isEmpty()) {
+      effort.spend(scalar.getValue().length());
       return scalar.getValue();
     }
     throw line.error("%s needs a single value", name);
@@ -177,7 +179,11 @@ record YamlValue(String name, SourceLocation line, Node node) {
   }
 
   private YamlValue child(String childName, Node writtenAt, Node child) {
+    effort.spend(STEPS_PER_VALUE);
     return new YamlValue(
-        childName, new SourceLocation(line.file(), writtenAt.getStartMark().getLine() + 1), child);
+        childName,
+        new SourceLocation(line.file(), writtenAt.getStartMark().getLine() + 1),
+        child,
+        effort);
   }
 }

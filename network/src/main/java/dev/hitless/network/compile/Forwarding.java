@@ -1,0 +1,69 @@
+package dev.hitless.network.compile;
+
+import static dev.hitless.network.compile.Priorities.TO_DESTINATION;
+import static dev.hitless.network.compile.Priorities.TO_WAYPOINT;
+import static dev.hitless.policy.Match.ANY;
+
+import dev.hitless.network.compile.Routes.Hop;
+import dev.hitless.network.source.Network.Endpoint;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import java.util.List;
+import java.util.Optional;
+
+/** The rules that carry an allowed packet on from the switch where it entered. */
+final class Forwarding {
+  private final Routes routes;
+  private final Optional<SwitchId> waypoint;
+  private final Entries policy;
+
+  Forwarding(PlacedNetwork placement, Entries policy) {
+    this.routes = placement.routes();
+    this.waypoint = placement.waypoint();
+    this.policy = policy;
+  }
+
+  /**
+   * Lays the path, and gives the action that starts a packet on it, which is the same for all
+   * sources on one switch. The way to the waypoint only gets nearer to it and the way on only gets
+   * further, so no link carries both in one direction, and the port that a packet came in by tells
+   * which way it is on.
+   */
+  Action connect(Endpoint source, Endpoint target) {
+    SwitchId turn = waypoint.orElse(source.switchId());
+    PlacedNetwork.requireConnected(routes, source, turn);
+    PlacedNetwork.requireConnected(routes, target, turn);
+    List<Hop> approach = routes.path(source.switchId(), turn);
+    for (int i = 1; i < approach.size(); i++) {
+      Match arriving = from(approach.get(i - 1).in().number());
+      Hop next = approach.get(i);
+      policy.put(next.out().switchId(), new Rule(TO_WAYPOINT, arriving, onto(next)));
+    }
+    List<Hop> departure = routes.path(turn, target.switchId());
+    var bound = new Match(ANY, Prefix.ANY, target.address(), ANY, ANY, ANY, ANY);
+    int priority = TO_DESTINATION + target.address().length();
+    for (int i = approach.isEmpty() ? 1 : 0; i <= departure.size(); i++) {
+      SwitchId at = i == 0 ? turn : departure.get(i - 1).in().switchId();
+      policy.put(at, new Rule(priority, bound, step(departure, i, target)));
+    }
+    return approach.isEmpty() ? step(departure, 0, target) : onto(approach.getFirst());
+  }
+
+  private static Action step(List<Hop> path, int index, Endpoint target) {
+    return index < path.size()
+        ? onto(path.get(index))
+        : new Action.Output(
+            target.attachment().port(), target.attachment().vlan(), Action.Output.KEEP_DSCP);
+  }
+
+  private static Action onto(Hop hop) {
+    return new Action.Output(hop.out().number(), Action.Output.NO_VLAN, Action.Output.KEEP_DSCP);
+  }
+
+  static Match from(int port) {
+    return new Match(port, Prefix.ANY, Prefix.ANY, ANY, ANY, ANY, ANY);
+  }
+}
