@@ -1,6 +1,5 @@
 package dev.hitless.cli;
 
-import dev.hitless.cli.fabric.LinkCommand;
 import static java.util.Map.entry;
 
 import dev.hitless.agent.server.process.AgentCommand;
@@ -16,6 +15,7 @@ import dev.hitless.cli.change.ConfirmCommand;
 import dev.hitless.cli.change.PlanCommand;
 import dev.hitless.cli.change.RollbackCommand;
 import dev.hitless.cli.fabric.FabricCommand;
+import dev.hitless.cli.fabric.LinkCommand;
 import dev.hitless.cli.fabric.SwitchCommand;
 import dev.hitless.cli.inspect.DiffCommand;
 import dev.hitless.cli.inspect.GetCommand;
@@ -76,7 +76,7 @@ public final class Hitless {
               entry("trace", TraceCommand.class),
               entry("switch", SwitchCommand.class),
               entry("link", LinkCommand.class),
-entry("fabric", FabricCommand.class),
+              entry("fabric", FabricCommand.class),
               entry("cluster", ClusterCommand.class),
               entry("token", TokenCommand.class),
               entry("certificate", CertificateCommand.class),

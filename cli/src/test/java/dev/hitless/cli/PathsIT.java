@@ -1,20 +1,20 @@
 package dev.hitless.cli;
 
+import static dev.hitless.cli.SpineLab.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.openflow.plane.Command;
+import dev.hitless.openflow.plane.PlaneClient;
+import dev.hitless.openflow.plane.PlaneListener;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import dev.hitless.openflow.plane.Command;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import dev.hitless.openflow.plane.PlaneClient;
-import dev.hitless.openflow.plane.PlaneListener;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.hitless.cli.SpineLab.eventually;
-
-import dev.hitless.openflow.connection.Endpoint;
-import io.netty.channel.EventLoopGroup;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,29 +52,42 @@ class PathsIT {
 
     unplug(1, 1);
 
-    eventually().untilAsserted(() -> {
-      assertThat(lab.run("link list --down").out()).contains("leaf-1:49", "no carrier", "1 of 4 links down").doesNotContain("spine-2");
-      assertThat(lab.run("link list --switch spine-2").out()).contains("leaf-2:50", "up").doesNotContain("spine-1");
-      assertThat(lab.run("status").out()).contains("between leaf-1:49 and spine-1:1 is down");
-      assertThat(lab.run("trace first --from leaf-1:1:1 --to 10.0.0.1").out()).contains("Lost after leaf-1", "no carrier");
-      assertThat(lab.run("plan -f " + explicit("second", 2)).err()).contains("leaf-1:49", "no carrier");
-    });
+    eventually()
+        .untilAsserted(
+            () -> {
+              assertThat(lab.run("link list --down").out())
+                  .contains("leaf-1:49", "no carrier", "1 of 4 links down")
+                  .doesNotContain("spine-2");
+              assertThat(lab.run("link list --switch spine-2").out())
+                  .contains("leaf-2:50", "up")
+                  .doesNotContain("spine-1");
+              assertThat(lab.run("status").out())
+                  .contains("between leaf-1:49 and spine-1:1 is down");
+              assertThat(lab.run("trace first --from leaf-1:1:1 --to 10.0.0.1").out())
+                  .contains("Lost after leaf-1", "no carrier");
+              assertThat(lab.run("plan -f " + explicit("second", 2)).err())
+                  .contains("leaf-1:49", "no carrier");
+            });
     plug(1, 1);
     eventually().until(() -> lab.alarmsOfEach().noneMatch(alarms -> alarms.contains("leaf-1:49")));
   }
 
   private Path explicit(String tenant, int vlan) throws IOException {
-    return change(tenant, vlan,
+    return change(
+        tenant,
+        vlan,
         "{'switch': 'leaf-1', 'priority': 1, 'action': {'output': 49}}, {'switch': 'spine-1', 'priority': 1, 'action': {'output': 2}}");
   }
 
   /** From port 1 of leaf-1 to port 1 of leaf-2, by those rules. */
   private Path change(String tenant, int vlan, String rules) throws IOException {
-    String text = """
+    String text =
+        """
         {'tenant': '%s', 'replace': true, 'put': {
           'attachments': [{'switch': 'leaf-1', 'port': 1, 'vlan': %d}, {'switch': 'leaf-2', 'port': 1, 'vlan': %<d}],
           'rules': [{'switch': 'leaf-2', 'priority': 1, 'action': {'output': 1, 'vlan': %<d}}, %s]}}
-        """.formatted(tenant, vlan, rules);
+        """
+            .formatted(tenant, vlan, rules);
     return Files.writeString(scratch.resolve(tenant + ".json"), text.replace('\'', '"'));
   }
 
@@ -84,7 +97,13 @@ class PathsIT {
   }
 
   private void plug(int leaf, int spine) {
-    plane.execute(new Command.Link("leaf-" + leaf, 48 + spine, "spine-" + spine, leaf, switchProcess)).join();
-    plane.execute(new Command.Link("spine-" + spine, leaf, "leaf-" + leaf, 48 + spine, switchProcess)).join();
+    plane
+        .execute(
+            new Command.Link("leaf-" + leaf, 48 + spine, "spine-" + spine, leaf, switchProcess))
+        .join();
+    plane
+        .execute(
+            new Command.Link("spine-" + spine, leaf, "leaf-" + leaf, 48 + spine, switchProcess))
+        .join();
   }
 }

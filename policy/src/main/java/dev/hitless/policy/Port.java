@@ -17,12 +17,12 @@ public record Port(SwitchId switchId, int number) implements Comparable<Port> {
   }
 
   @Override
-public int compareTo(Port other) {
-int order = switchId.compareTo(other.switchId);
-return order != 0 ? order : Integer.compare(number, other.number);
-}
+  public int compareTo(Port other) {
+    int order = switchId.compareTo(other.switchId);
+    return order != 0 ? order : Integer.compare(number, other.number);
+  }
 
-@Override
+  @Override
   public String toString() {
     return switchId + ":" + number;
   }

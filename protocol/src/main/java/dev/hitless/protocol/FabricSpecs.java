@@ -38,10 +38,10 @@ public final class FabricSpecs {
   }
 
   public static Port port(PortSpec port) {
-return read(port, SwitchId::new);
-}
+    return read(port, SwitchId::new);
+  }
 
-static Port read(PortSpec port, Function<String, SwitchId> ids) {
+  static Port read(PortSpec port, Function<String, SwitchId> ids) {
     return new Port(ids.apply(port.getSwitch()), port.getPort());
   }
 

@@ -1,11 +1,11 @@
 package dev.hitless.protocol;
 
-import java.util.function.BiConsumer;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.LinkFinding;
+import dev.hitless.wire.api.LinkStatus.State;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import dev.hitless.wire.api.LinkStatus.State;
+import java.util.function.BiConsumer;
 
 /** What an agent's report says against its links. */
 public final class LinkFaults {
@@ -14,7 +14,8 @@ public final class LinkFaults {
   /** By port, the gravest. A link that is up has none. */
   public static SortedMap<Integer, State> in(Cabling cabling) {
     var faults = new TreeMap<Integer, State>();
-    BiConsumer<Integer, State> note = (port, state) -> faults.merge(port, state, LinkFaults::graver);
+    BiConsumer<Integer, State> note =
+        (port, state) -> faults.merge(port, state, LinkFaults::graver);
     for (LinkFinding link : cabling.getLinksList()) {
       if (link.getState() == LinkFinding.State.SILENT) {
         note.accept(link.getPort(), State.SILENT);

@@ -1,6 +1,5 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.wire.agent.Cabling;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
@@ -9,6 +8,7 @@ import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
 import java.util.Optional;
@@ -133,7 +133,7 @@ public final class Agent {
         upkeep.ports().onCarrierChanged();
       }
       case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
-case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
+      case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
       case Event.PortsShut _ -> portsShut = true;
       case Event.Demoted _ -> outbox.stopAsReplaced();

@@ -1,7 +1,5 @@
 package dev.hitless.agent.core;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.agent.core.pipeline.LinkEntries.Trust;
 import dev.hitless.agent.core.pipeline.LinkFrames;
@@ -23,9 +21,11 @@ import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
@@ -199,7 +199,7 @@ final class CablingChecks {
 
   /** No cable is moved without losing its carrier. */
   void onCarrier(int port, boolean hasCarrier) {
-hasNews |= hasCarrier ? withoutCarrier.remove(port) : withoutCarrier.add(port);
+    hasNews |= hasCarrier ? withoutCarrier.remove(port) : withoutCarrier.add(port);
     CablingCheck link = byPort.get(port);
     if (link != null && trust != Trust.LINKS_START_OPEN) {
       if (hasCarrier) {
@@ -213,10 +213,10 @@ hasNews |= hasCarrier ? withoutCarrier.remove(port) : withoutCarrier.add(port);
   }
 
   void onBfd(int port, boolean isDown) {
-hasNews |= isDown ? withBfdDown.add(port) : withBfdDown.remove(port);
-}
+    hasNews |= isDown ? withBfdDown.add(port) : withBfdDown.remove(port);
+  }
 
-void onCheck() {
+  void onCheck() {
     byPort.values().forEach(CablingCheck::onCheck);
     checksSinceSurvey += surveyed && checksSinceSurvey < EARLY_CHECKS ? 1 : 0;
     hasNews = true;
@@ -315,8 +315,12 @@ void onCheck() {
       if (link.isUnproven()) {
         cabling.addUnproven(link.port);
       }
-      if (withoutCarrier.contains(link.port)) {cabling.addNoCarrier(link.port);} else if (withBfdDown.contains(link.port)) {cabling.addBfdDown(link.port);}
-if (link.provenInstance() != 0) {
+      if (withoutCarrier.contains(link.port)) {
+        cabling.addNoCarrier(link.port);
+      } else if (withBfdDown.contains(link.port)) {
+        cabling.addBfdDown(link.port);
+      }
+      if (link.provenInstance() != 0) {
         cabling.putProven(link.port, link.provenInstance());
       }
       if (all || (state != State.RIGHT && state != State.UNKNOWN)) {

@@ -87,7 +87,10 @@ public sealed interface Event {
    */
   record CarrierChanged(int port, boolean hasCarrier) implements Event {}
 
-  /** Comes before each {@link CarrierChanged}: whether the port has a carrier, and BFD hears nothing. */
+  /**
+   * Comes before each {@link CarrierChanged}: whether the port has a carrier, and BFD hears
+   * nothing.
+   */
   record BfdChanged(int port, boolean isDown) implements Event {}
 
   /** The switch has another master. May come at any time, also in place of a {@link Reply}. */

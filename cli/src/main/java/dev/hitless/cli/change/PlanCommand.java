@@ -1,7 +1,5 @@
 package dev.hitless.cli.change;
 
-import dev.hitless.wire.api.LinkList;
-import dev.hitless.wire.api.ListLinksRequest;
 import dev.hitless.cli.output.DifferenceText;
 import dev.hitless.cli.output.Json;
 import dev.hitless.cli.output.Phrases;
@@ -11,6 +9,8 @@ import dev.hitless.cli.session.TextFiles;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.LinkList;
+import dev.hitless.wire.api.ListLinksRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.TableUse;
 import java.nio.file.Path;
@@ -46,10 +46,15 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
     CommitStatus checked =
         session().call(OperatorGrpc.getCommitMethod(), request.setValidateOnly(true).build());
     print(checked, () -> describe(checked));
-if (session().has(Feature.LINKS_START_CLOSED)) {
-LinkList down = session().call(OperatorGrpc.getListLinksMethod(), ListLinksRequest.newBuilder().setDown(true).build());
-DownLinkWarnings.of(checked.getPlan().getDifference().getPut().getRulesList(), down).forEach(err()::println);
-}
+    if (session().has(Feature.LINKS_START_CLOSED)) {
+      LinkList down =
+          session()
+              .call(
+                  OperatorGrpc.getListLinksMethod(),
+                  ListLinksRequest.newBuilder().setDown(true).build());
+      DownLinkWarnings.of(checked.getPlan().getDifference().getPut().getRulesList(), down)
+          .forEach(err()::println);
+    }
     if (saved != null) {
       request.clearValidateOnly().setBaseVersion(checked.getVersion());
       TextFiles.write(saved, Json.pretty(request));

@@ -1,16 +1,16 @@
 package dev.hitless.cli.fabric;
 
+import dev.hitless.cli.output.Phrases;
+import dev.hitless.cli.output.Table;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.LinkFaults;
 import dev.hitless.wire.api.LinkList;
-import java.util.List;
 import dev.hitless.wire.api.ListLinksRequest;
-import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.OperatorGrpc;
-import picocli.CommandLine.Option;
-import dev.hitless.cli.output.Phrases;
-import dev.hitless.cli.output.Table;
+import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "link",
@@ -20,15 +20,30 @@ public final class LinkCommand extends OperatorCommand {
   @Command(description = "List the links, as the agents at their ends have last reported them.")
   void list(
       @Option(names = "--down", description = "Only those that carry nothing.") boolean down,
-      @Option(names = "--switch", paramLabel = "ID", defaultValue = "", description = "Only those of this switch.") String at) {
+      @Option(
+              names = "--switch",
+              paramLabel = "ID",
+              defaultValue = "",
+              description = "Only those of this switch.")
+          String at) {
     var request = ListLinksRequest.newBuilder().setDown(down).setSwitch(at);
     LinkList list = session().call(OperatorGrpc.getListLinksMethod(), request.build());
-    print(list, () -> "%s%n%d of %s down.".formatted(table(list), list.getDownCount(), Phrases.count(list.getLinkCount(), "link")));
+    print(
+        list,
+        () ->
+            "%s%n%d of %s down."
+                .formatted(
+                    table(list), list.getDownCount(), Phrases.count(list.getLinkCount(), "link")));
   }
 
   private static Table table(LinkList list) {
-    return Table.of("LINK PEER STATE", list.getLinksList(),
-        link -> List.of(FabricSpecs.port(link.getA()), FabricSpecs.port(link.getB()),
+    return Table.of(
+        "LINK PEER STATE",
+        list.getLinksList(),
+        link ->
+            List.of(
+                FabricSpecs.port(link.getA()),
+                FabricSpecs.port(link.getB()),
                 LinkFaults.describe(link.getState()) + (link.getDraining() ? ", draining" : "")));
   }
 }

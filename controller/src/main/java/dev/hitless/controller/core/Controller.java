@@ -1,6 +1,5 @@
 package dev.hitless.controller.core;
 
-import dev.hitless.controller.core.links.LinkStates;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -16,6 +15,7 @@ import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.CoreProgress;
 import dev.hitless.controller.core.identity.AgentIdentityCheck;
+import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.controller.core.ownership.ClockExchange;
 import dev.hitless.controller.core.ownership.LedgerClockTicker;
 import dev.hitless.controller.core.ownership.ShardBalancer;
@@ -322,10 +322,10 @@ public final class Controller {
   }
 
   public LinkStates links() {
-return switches.linkStates();
-}
+    return switches.linkStates();
+  }
 
-/** The tenants that it owns and that have something under way. */
+  /** The tenants that it owns and that have something under way. */
   public List<TenantId> activeTenants() {
     return rollouts.tenants();
   }

@@ -206,7 +206,8 @@ public final class SwitchClient implements AutoCloseable {
 
   /** How many packets have matched no entry, in each table. */
   public CompletableFuture<Map<Integer, Long>> tableMisses() {
-    return tableStats(table -> table.getLookupCount().getValue() - table.getMatchedCount().getValue());
+    return tableStats(
+        table -> table.getLookupCount().getValue() - table.getMatchedCount().getValue());
   }
 
   private <T> CompletableFuture<Map<Integer, T>> tableStats(Function<OFTableStatsEntry, T> read) {

@@ -7,7 +7,8 @@ package dev.hitless.openflow.flow;
  * @param hasCarrier false also for a port that is switched off, or has just been deleted
  * @param isFailing it has a carrier, and the switch finds it dead all the same, as by BFD
  */
-public record PortState(int number, String name, long address, int config, boolean hasCarrier, boolean isFailing) {
+public record PortState(
+    int number, String name, long address, int config, boolean hasCarrier, boolean isFailing) {
   public static final int MAX_NAME_BYTES = 15;
 
   /** The port drops all that it receives. */

@@ -60,13 +60,14 @@ public final class PortCodec {
     ByteBuf port = in.readSlice(length);
     int config = port.getInt(CONFIG_AT);
     int state = port.getInt(STATE_AT);
-boolean hasCarrier = exists && (config & SWITCHED_OFF) == 0 && (state & LINK_DOWN) == 0;
-return new PortState(
+    boolean hasCarrier = exists && (config & SWITCHED_OFF) == 0 && (state & LINK_DOWN) == 0;
+    return new PortState(
         port.getInt(0),
         port.toString(NAME_AT, PortState.MAX_NAME_BYTES, UTF_8).replace("\0", ""),
         port.getLong(ADDRESS_AT) >>> 16,
         config,
-        hasCarrier, hasCarrier && (state & LIVE) == 0);
+        hasCarrier,
+        hasCarrier && (state & LIVE) == 0);
   }
 
   /** Changes only the bits of the mask. */

@@ -131,7 +131,9 @@ final class SwitchClientTest {
 
     say(portStatus(2, 0, 0) + portStatus(2, 0, 1));
 
-    assertThat(List.of(told.take(), told.take())).map(PortState::isFailing).containsExactly(true, false);
+    assertThat(List.of(told.take(), told.take()))
+        .map(PortState::isFailing)
+        .containsExactly(true, false);
   }
 
   @Test

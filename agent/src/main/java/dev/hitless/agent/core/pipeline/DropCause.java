@@ -4,6 +4,7 @@ import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
 import java.util.Optional;
+
 /** Why a switch dropped a packet, other than that a tenant's rule says so. */
 public enum DropCause {
   /** It came by an edge port, and no attachment lets it in. */
@@ -38,7 +39,8 @@ public enum DropCause {
     }
     return Optional.ofNullable(
         switch (fixture.table()) {
-          case PipelineLayout.PORTS -> fixture.match().has(Field.IP_PROTO) ? MALFORMED : NOT_ADMITTED;
+          case PipelineLayout.PORTS ->
+              fixture.match().has(Field.IP_PROTO) ? MALFORMED : NOT_ADMITTED;
           case PipelineLayout.FLOOR -> UNKNOWN_VERSION;
           case PipelineLayout.EGRESS -> NO_ROUTE;
           default -> null;

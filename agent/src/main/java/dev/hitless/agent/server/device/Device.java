@@ -1,10 +1,10 @@
 package dev.hitless.agent.server.device;
 
-import dev.hitless.agent.core.pipeline.DropCause;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.CookiePages;
+import dev.hitless.agent.core.pipeline.DropCause;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.connection.SwitchClient;
@@ -46,7 +46,7 @@ public final class Device implements AutoCloseable {
   private final DatapathId datapath;
   private final Mastership mastership;
   private final CookieIndex census;
-private final DropCounters drops;
+  private final DropCounters drops;
   private final Consumer<String> giveUp;
   private final IdleTimeout silence;
   private final boolean isRemote;
@@ -72,7 +72,7 @@ private final DropCounters drops;
     this.giveUp = giveUp;
     mastership = new Mastership(client);
     census = new CookieIndex(client);
-drops = new DropCounters(client);
+    drops = new DropCounters(client);
     this.vendor = vendor;
     this.limits = new ConcurrentHashMap<>(limits);
   }
@@ -176,12 +176,19 @@ drops = new DropCounters(client);
   /** For a master. The listener is called on the connection's thread. */
   public void watchCarriers(Consumer<Event> listener) {
     Consumer<PortState> tell =
-        port -> {listener.accept(new Event.BfdChanged(port.number(), port.isFailing()));listener.accept(new Event.CarrierChanged(port.number(), port.hasCarrier()));};
+        port -> {
+          listener.accept(new Event.BfdChanged(port.number(), port.isFailing()));
+          listener.accept(new Event.CarrierChanged(port.number(), port.hasCarrier()));
+        };
     client.onPortStatus(tell);
     if (vendor instanceof OpenVswitch) {
       client
           .ports()
-          .thenAccept(ports -> ports.stream().filter(port -> !port.hasCarrier() || port.isFailing()).forEach(tell));
+          .thenAccept(
+              ports ->
+                  ports.stream()
+                      .filter(port -> !port.hasCarrier() || port.isFailing())
+                      .forEach(tell));
     }
   }
 

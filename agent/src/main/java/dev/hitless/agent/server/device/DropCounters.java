@@ -1,14 +1,15 @@
 package dev.hitless.agent.server.device;
 
-import java.util.concurrent.CompletableFuture;
 import dev.hitless.agent.core.pipeline.DropCause;
-import java.util.EnumMap;
+import dev.hitless.agent.core.tables.TablePartition;
+import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.Flow;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import dev.hitless.openflow.connection.SwitchClient;
-import dev.hitless.agent.core.tables.TablePartition;
+
 /**
  * Sums up the switch's own counters of dropped packets, when asked. An entry's counter goes with
  * the entry, so what it dropped since the last reading is then missed.
@@ -35,11 +36,16 @@ final class DropCounters {
     hits.forEach(
         (fixture, packets) -> {
           long before = lastRead.getOrDefault(fixture, 0L);
-          byFixtures.merge(DropCause.of(fixture).orElseThrow(), packets < before ? packets : packets - before, Long::sum);
+          byFixtures.merge(
+              DropCause.of(fixture).orElseThrow(),
+              packets < before ? packets : packets - before,
+              Long::sum);
         });
     lastRead = hits;
     var all = new EnumMap<>(byFixtures);
-    misses.forEach((table, packets) -> DropCause.ofMissIn(table).ifPresent(cause -> all.merge(cause, packets, Long::sum)));
+    misses.forEach(
+        (table, packets) ->
+            DropCause.ofMissIn(table).ifPresent(cause -> all.merge(cause, packets, Long::sum)));
     return all;
   }
 }

@@ -1,16 +1,16 @@
 package dev.hitless.agent.server.metrics;
 
-import java.time.Duration;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.hitless.policy.SwitchId;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
-import dev.hitless.policy.SwitchId;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,14 +55,19 @@ public final class MetricsServer implements AutoCloseable {
     }
   }
 
-  private static void bind(HttpServer server, InetSocketAddress address) throws InterruptedException {
+  private static void bind(HttpServer server, InetSocketAddress address)
+      throws InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
         server.bind(new InetSocketAddress(address.getHostString(), address.getPort()), 0);
         return;
       } catch (IOException e) {
         if (attempt == BINDS_BEFORE_WARNING) {
-          log.warn("No metrics are served until {}:{} can be bound: {}", address.getHostString(), address.getPort(), e.getMessage());
+          log.warn(
+              "No metrics are served until {}:{} can be bound: {}",
+              address.getHostString(),
+              address.getPort(),
+              e.getMessage());
         }
         Thread.sleep(BIND_RETRY);
       }
@@ -91,12 +96,18 @@ public final class MetricsServer implements AutoCloseable {
     var text = new StringBuilder();
     for (Sample.Metric metric : Sample.Metric.values()) {
       String name = "hitless_agent_" + metric.name().toLowerCase(Locale.ROOT);
-      text.append("# HELP %s %s\n# TYPE %s %s\n".formatted(name, metric.meaning, name, name.endsWith("_total") ? "counter" : "gauge"));
+      text.append(
+          "# HELP %s %s\n# TYPE %s %s\n"
+              .formatted(
+                  name, metric.meaning, name, name.endsWith("_total") ? "counter" : "gauge"));
       bySwitch.forEach(
           (id, samples) -> {
             for (Sample sample : samples) {
               if (sample.metric() == metric) {
-                String label = metric.labelName.isEmpty() ? "" : ",%s=\"%s\"".formatted(metric.labelName, sample.label());
+                String label =
+                    metric.labelName.isEmpty()
+                        ? ""
+                        : ",%s=\"%s\"".formatted(metric.labelName, sample.label());
                 text.append("%s{switch=\"%s\"%s} %s\n".formatted(name, id, label, sample.value()));
               }
             }

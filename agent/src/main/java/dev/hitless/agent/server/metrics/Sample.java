@@ -14,7 +14,8 @@ public record Sample(Metric metric, String label, long value) {
     WRITES_TOTAL("", "Slices written"),
     FENCED_TOTAL("", "Times that orders were rejected for an old epoch"),
     REPAIRED_ENTRIES_TOTAL("", "Flow entries that had drifted, and were put right"),
-    DROPPED_PACKETS_TOTAL("cause", "Packets that the switch dropped, other than by a tenant's rule");
+    DROPPED_PACKETS_TOTAL(
+        "cause", "Packets that the switch dropped, other than by a tenant's rule");
 
     final String labelName;
     final String meaning;

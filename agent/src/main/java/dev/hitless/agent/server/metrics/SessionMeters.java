@@ -1,20 +1,20 @@
 package dev.hitless.agent.server.metrics;
 
 import dev.hitless.agent.core.Agent;
-import java.util.ArrayList;
-import dev.hitless.wire.agent.Cabling;
-import java.util.concurrent.CompletableFuture;
-import dev.hitless.agent.server.device.Device;
-import dev.hitless.agent.core.pipeline.DropCause;
 import dev.hitless.agent.core.Effect;
+import dev.hitless.agent.core.pipeline.DropCause;
+import dev.hitless.agent.server.device.Device;
+import dev.hitless.agent.server.metrics.Sample.Metric;
 import dev.hitless.protocol.LinkFaults;
+import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.LinkFinding;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import dev.hitless.agent.server.metrics.Sample.Metric;
 
 /** The numbers of one connection to a switch. Confined to the agent's loop. */
 public final class SessionMeters {
@@ -25,7 +25,8 @@ public final class SessionMeters {
   private long repaired;
 
   /** A switch that hangs is asked only once. */
-  private CompletableFuture<Map<DropCause, Long>> drops = CompletableFuture.completedFuture(Map.of());
+  private CompletableFuture<Map<DropCause, Long>> drops =
+      CompletableFuture.completedFuture(Map.of());
 
   public void count(Effect.Fact fact) {
     switch (fact) {
@@ -57,7 +58,13 @@ public final class SessionMeters {
         .completeOnTimeout(Map.of(), SWITCH_PATIENCE_MS, TimeUnit.MILLISECONDS)
         .thenApply(
             counts -> {
-              counts.forEach((cause, packets) -> samples.add(new Sample(Metric.DROPPED_PACKETS_TOTAL, cause.name().toLowerCase(Locale.ROOT), packets)));
+              counts.forEach(
+                  (cause, packets) ->
+                      samples.add(
+                          new Sample(
+                              Metric.DROPPED_PACKETS_TOTAL,
+                              cause.name().toLowerCase(Locale.ROOT),
+                              packets)));
               return samples;
             });
   }

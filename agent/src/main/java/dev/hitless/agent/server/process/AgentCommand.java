@@ -1,16 +1,16 @@
 package dev.hitless.agent.server.process;
 
-import dev.hitless.protocol.HostAndPort;
-import dev.hitless.agent.server.metrics.MetricsServer;
 import dev.hitless.agent.server.device.SwitchAddress;
 import dev.hitless.agent.server.disk.FenceFile;
 import dev.hitless.agent.server.disk.RevokedFolder;
 import dev.hitless.agent.server.disk.WriteLog;
+import dev.hitless.agent.server.metrics.MetricsServer;
 import dev.hitless.agent.server.stream.ControllerAddress;
 import dev.hitless.agent.server.stream.ControllerList;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.HostAndPort;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.TrustException;
@@ -106,7 +106,10 @@ public final class AgentCommand implements Callable<Integer> {
   // Off by default. It gains each switch's links and drops in Prometheus, and costs nothing between
   // scrapes. It is off because it opens a port that needs no token on every switch. Turn it on with
   // an address of the management network. See journal/link-state.md.
-  @Option(names = "--metrics", paramLabel = "HOST:PORT", description = "Serves /metrics there, over HTTP and with no token.")
+  @Option(
+      names = "--metrics",
+      paramLabel = "HOST:PORT",
+      description = "Serves /metrics there, over HTTP and with no token.")
   private @Nullable String metrics;
 
   // Off by default. It gains a timed record of what the agent did, and no speed; its cost was not
@@ -136,12 +139,13 @@ public final class AgentCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     List<AgentSettings> assignments = assignments();
-Optional<InetSocketAddress> metricsAddress = metricsAddress();
+    Optional<InetSocketAddress> metricsAddress = metricsAddress();
     try (WriteLog witness =
             witnessFile == null ? WriteLog.silent() : WriteLog.appendingTo(witnessFile);
         var host = new AgentServer(assignments, witness, Duration.ofMillis(rereadPeriodMs));
-        var _ = metricsAddress.map(address -> new MetricsServer(address, host::sample)).orElse(null);
-var control = new ControlSocket(host)) {
+        var _ =
+            metricsAddress.map(address -> new MetricsServer(address, host::sample)).orElse(null);
+        var control = new ControlSocket(host)) {
       if (controlSocket != null) {
         control.listen(controlSocket);
       }
@@ -154,14 +158,14 @@ var control = new ControlSocket(host)) {
   }
 
   private Optional<InetSocketAddress> metricsAddress() {
-try {
-return Optional.ofNullable(metrics).map(HostAndPort::parse);
-} catch (IllegalArgumentException e) {
-throw new ParameterException(spec.commandLine(), "--metrics " + e.getMessage());
-}
-}
+    try {
+      return Optional.ofNullable(metrics).map(HostAndPort::parse);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), "--metrics " + e.getMessage());
+    }
+  }
 
-private List<AgentSettings> assignments() {
+  private List<AgentSettings> assignments() {
     try {
       if (rereadPeriodMs < SHORTEST_REREAD_PERIOD_MS) {
         throw new IllegalArgumentException(

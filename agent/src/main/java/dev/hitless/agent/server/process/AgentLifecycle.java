@@ -1,16 +1,16 @@
 package dev.hitless.agent.server.process;
 
-import java.util.List;
-import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.device.UnfitSwitchException;
 import dev.hitless.agent.server.disk.FenceFile;
+import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.openflow.flow.RoleState;
 import io.netty.channel.EventLoop;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.SocketException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -83,12 +83,13 @@ final class AgentLifecycle {
   }
 
   /** From any thread. Empty unless it serves. */
-CompletableFuture<List<Sample>> sample() {
-CompletableFuture<List<Sample>> none = CompletableFuture.completedFuture(List.of());
-return none.thenComposeAsync(_ -> session == null || state != State.SERVING ? none : session.sample(), loop);
-}
+  CompletableFuture<List<Sample>> sample() {
+    CompletableFuture<List<Sample>> none = CompletableFuture.completedFuture(List.of());
+    return none.thenComposeAsync(
+        _ -> session == null || state != State.SERVING ? none : session.sample(), loop);
+  }
 
-void connect() {
+  void connect() {
     if (state.isRunning()) {
       Device.connect(loop, assignment.address(), agent.remembered())
           .whenCompleteAsync(this::connected, loop);

@@ -1,9 +1,7 @@
 package dev.hitless.agent.server.process;
 
-import java.util.ArrayList;
-import dev.hitless.agent.server.metrics.Sample;
-import java.util.TreeMap;
 import dev.hitless.agent.server.disk.WriteLog;
+import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.server.stream.ConnectWait;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
@@ -14,11 +12,13 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -90,19 +90,22 @@ final class AgentServer implements AutoCloseable {
   }
 
   /** An agent whose thread hangs counts as not serving. */
-Map<SwitchId, List<Sample>> sample() {
-var asked = new TreeMap<SwitchId, CompletableFuture<List<Sample>>>();
-stations.forEach((id, station) -> asked.put(id, station.sample().completeOnTimeout(List.of(), 3, TimeUnit.SECONDS)));
-var all = new TreeMap<SwitchId, List<Sample>>();
-asked.forEach((id, answer) -> {
-var samples = new ArrayList<>(answer.join());
-samples.add(new Sample(Sample.Metric.SERVING, "", samples.isEmpty() ? 0 : 1));
-all.put(id, samples);
-});
-return all;
-}
+  Map<SwitchId, List<Sample>> sample() {
+    var asked = new TreeMap<SwitchId, CompletableFuture<List<Sample>>>();
+    stations.forEach(
+        (id, station) ->
+            asked.put(id, station.sample().completeOnTimeout(List.of(), 3, TimeUnit.SECONDS)));
+    var all = new TreeMap<SwitchId, List<Sample>>();
+    asked.forEach(
+        (id, answer) -> {
+          var samples = new ArrayList<>(answer.join());
+          samples.add(new Sample(Sample.Metric.SERVING, "", samples.isEmpty() ? 0 : 1));
+          all.put(id, samples);
+        });
+    return all;
+  }
 
-/** Starts a fresh agent, unless one is running. */
+  /** Starts a fresh agent, unless one is running. */
   synchronized void start(SwitchId id) {
     Seat seat = seatOf(id);
     if (!stations.containsKey(id) || !stateOf(id).isRunning()) {

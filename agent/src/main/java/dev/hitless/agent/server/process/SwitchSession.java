@@ -1,13 +1,13 @@
 package dev.hitless.agent.server.process;
 
-import dev.hitless.agent.server.metrics.Sample;
-import dev.hitless.agent.server.metrics.SessionMeters;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.disk.FenceFile;
+import dev.hitless.agent.server.metrics.Sample;
+import dev.hitless.agent.server.metrics.SessionMeters;
 import dev.hitless.agent.server.stream.ConnectionContext;
 import dev.hitless.agent.server.stream.ControllerConnections;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -68,7 +68,7 @@ final class SwitchSession {
   private final ScheduledFuture<?> rereads;
   private final ScheduledFuture<?> checks;
   private final RepairLog repairs;
-private final SessionMeters meters = new SessionMeters();
+  private final SessionMeters meters = new SessionMeters();
   private final CompletableFuture<Void> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> waiting = new CompletableFuture<>();
   private final CompletableFuture<End> ended = new CompletableFuture<>();
@@ -143,10 +143,10 @@ private final SessionMeters meters = new SessionMeters();
   }
 
   CompletableFuture<List<Sample>> sample() {
-return meters.sample(agent, device);
-}
+    return meters.sample(agent, device);
+  }
 
-long replyCount() {
+  long replyCount() {
     return replyCount;
   }
 
@@ -305,7 +305,7 @@ long replyCount() {
   private void note(Effect.Fact fact) {
     long nanos = fact instanceof Effect.Accepted ? lastRequestNanos : WallClock.nanos();
     facilities.witness().record(nanos, assignment.id(), fact);
-meters.count(fact);
+    meters.count(fact);
     switch (fact) {
       case Effect.Serving _ -> {
         serving.complete(null);

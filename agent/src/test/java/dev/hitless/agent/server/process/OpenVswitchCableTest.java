@@ -1,31 +1,30 @@
 package dev.hitless.agent.server.process;
 
-import dev.hitless.protocol.LinkFaults;
-import dev.hitless.wire.api.LinkStatus;
-import dev.hitless.agent.server.metrics.MetricsServer;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
+import dev.hitless.agent.server.metrics.MetricsServer;
 import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
+import dev.hitless.protocol.LinkFaults;
 import dev.hitless.wire.agent.Cable;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.LinkFinding;
 import dev.hitless.wire.agent.LinkFinding.State;
 import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.api.LinkStatus;
 import java.io.IOException;
-import java.net.URI;
-import java.net.ServerSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
-
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,11 +64,13 @@ class OpenVswitchCableTest {
   }
 
   @Test
-  void carrierAndBfdReachTheControllerAndTheMetricsWhichCountDropsByCause(@TempDir Path folder) throws Exception {
+  void carrierAndBfdReachTheControllerAndTheMetricsWhichCountDropsByCause(@TempDir Path folder)
+      throws Exception {
     try (var site = new Site(folder)) {
       PrivateOvs ovs = site.own(PrivateOvs.start(folder));
       ovs.addPorts(List.of(1, 50, 52), Map.of());
-      ovs.addPorts(List.of(), Map.of(49, PrivateOvs.port(folder, 50), 51, PrivateOvs.port(folder, 52)));
+      ovs.addPorts(
+          List.of(), Map.of(49, PrivateOvs.port(folder, 50), 51, PrivateOvs.port(folder, 52)));
       AgentServer agent = site.startAgent(ovs.openflow());
       Peer peer = site.nextHello();
       peer.ask(survey()).join();
@@ -79,14 +80,20 @@ class OpenVswitchCableTest {
       site.own(new MetricsServer(new InetSocketAddress("127.0.0.1", port), agent::sample));
       taken.close();
 
+      ovs.appctl(
+          "netdev-dummy/receive",
+          "p1",
+          "eth(src=50:54:00:00:00:01,dst=50:54:00:00:00:02),eth_type(0x1234)");
+      awaitMetrics(
+          port, "hitless_agent_dropped_packets_total{switch=\"%s\",cause=\"not_admitted\"} 1");
+
       ovs.vsctl("set", "interface", "p49", "bfd:enable=true");
       ovs.appctl("netdev-dummy/set-admin-state", "p51", "down");
-      ovs.appctl("netdev-dummy/receive", "p1", "eth(src=50:54:00:00:00:01,dst=50:54:00:00:00:02),eth_type(0x1234)");
 
-      awaitMetrics(port,
+      awaitMetrics(
+          port,
           "hitless_agent_link_up{switch=\"%s\",port=\"49\"} 0",
-          "hitless_agent_link_up{switch=\"%s\",port=\"51\"} 0",
-          "hitless_agent_dropped_packets_total{switch=\"%s\",cause=\"not_admitted\"} 1");
+          "hitless_agent_link_up{switch=\"%s\",port=\"51\"} 0");
       var echo = Order.newBuilder().setEcho(Echo.newBuilder().setWithLinks(true));
       assertThat(LinkFaults.in(peer.ask(echo).join().getEchoed().getCabling()))
           .containsEntry(49, LinkStatus.State.BFD_DOWN)

@@ -57,9 +57,9 @@ public sealed interface Effect {
   record Moving(String why) implements Effect {}
 
   /** For the log. */
-record LinkDown(String message) implements Effect {}
+  record LinkDown(String message) implements Effect {}
 
-/** For the audit trail: the one change that no caller asks for. */
+  /** For the audit trail: the one change that no caller asks for. */
   record RolledBack(TenantId tenant, String requestId, int newVersion) implements Effect {}
 
   /** For metrics: a step of a wave took this long. */

@@ -2,10 +2,10 @@ package dev.hitless.controller.core.links;
 
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
-import java.util.Set;
-import java.util.SortedMap;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.LinkStatus.State;
+import java.util.Set;
+import java.util.SortedMap;
 
 /** {@link LinkStates} at one moment, for other threads than the core's. */
 public record LinkSnapshot(Fabric fabric, Set<SwitchId> heard, SortedMap<Port, State> down) {

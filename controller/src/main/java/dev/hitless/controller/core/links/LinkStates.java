@@ -1,22 +1,22 @@
 package dev.hitless.controller.core.links;
 
-import java.util.ArrayList;
-import dev.hitless.wire.agent.Cabling;
-import dev.hitless.controller.core.event.Effect;
-import dev.hitless.policy.Fabric;
-import java.util.HashSet;
 import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.event.Effect;
+import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.LinkFaults;
+import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.api.LinkStatus.State;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import dev.hitless.controller.core.event.Outbox;
-import dev.hitless.policy.Port;
 import java.util.Set;
 import java.util.SortedMap;
-import dev.hitless.policy.SwitchId;
 import java.util.TreeMap;
-import dev.hitless.wire.api.LinkStatus.State;
 
 /** The faults that each connected agent has last reported of its links. */
 public final class LinkStates {
@@ -40,7 +40,9 @@ public final class LinkStates {
   public void onReport(SwitchId id, Cabling cabling) {
     heard.add(id);
     SortedMap<Integer, State> now = LinkFaults.in(cabling);
-    now.keySet().retainAll(replica.ledger().fabric().find(id).map(on -> on.links().keySet()).orElse(Set.of()));
+    now.keySet()
+        .retainAll(
+            replica.ledger().fabric().find(id).map(on -> on.links().keySet()).orElse(Set.of()));
     SortedMap<Integer, State> before = now.isEmpty() ? faults.remove(id) : faults.put(id, now);
     changes += now.equals(before == null ? Map.of() : before) ? 0 : 1;
   }
@@ -64,8 +66,13 @@ public final class LinkStates {
         (id, byPort) ->
             byPort.forEach(
                 (port, state) ->
-                    fabric.find(id).map(on -> on.links().get(port))
-                        .ifPresent(link -> down.merge(nameOf(new Port(id, port), link), state, LinkFaults::graver))));
+                    fabric
+                        .find(id)
+                        .map(on -> on.links().get(port))
+                        .ifPresent(
+                            link ->
+                                down.merge(
+                                    nameOf(new Port(id, port), link), state, LinkFaults::graver))));
     return down;
   }
 
@@ -83,15 +90,20 @@ public final class LinkStates {
     SortedMap<Port, State> dead = down();
     dead.values().retainAll(Set.of(State.NO_CARRIER, State.BFD_DOWN));
     var alarms = new ArrayList<String>();
-    dead.entrySet().stream().limit(MAX_ALARMS).forEach(each -> alarms.add(describe(each.getKey(), each.getValue())));
+    dead.entrySet().stream()
+        .limit(MAX_ALARMS)
+        .forEach(each -> alarms.add(describe(each.getKey(), each.getValue())));
     if (dead.size() > MAX_ALARMS) {
-      alarms.add("%d more links are down. See: hitless link list --down".formatted(dead.size() - MAX_ALARMS));
+      alarms.add(
+          "%d more links are down. See: hitless link list --down"
+              .formatted(dead.size() - MAX_ALARMS));
     }
     return alarms;
   }
 
   private String describe(Port end, State state) {
-    Fabric.LinkEnd link = replica.ledger().fabric().require(end.switchId()).links().get(end.number());
+    Fabric.LinkEnd link =
+        replica.ledger().fabric().require(end.switchId()).links().get(end.number());
     return "the link between %s and %s is %s. Check the cable and both switches"
         .formatted(end, Objects.requireNonNull(link).peer(), LinkFaults.describe(state));
   }

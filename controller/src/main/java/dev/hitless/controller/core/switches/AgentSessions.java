@@ -1,7 +1,5 @@
 package dev.hitless.controller.core.switches;
 
-import dev.hitless.controller.core.links.LinkStates;
-import java.util.stream.Stream;
 import static dev.hitless.controller.core.switches.SwitchState.Condition.MISPLACED;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.BLOCKS_COMMITS;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.CONFIRMS_NOTHING;
@@ -12,6 +10,7 @@ import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.event.StreamId;
+import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Port;
@@ -36,6 +35,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The streams from the agents. It puts the epoch on every order, and lets none out on a stream
@@ -53,7 +53,7 @@ public final class AgentSessions {
   private final SurveyScheduler surveys;
   private final SuspectSlices doubts;
   private final CablingReports links;
-private final LinkStates linkStates;
+  private final LinkStates linkStates;
   private final LinkDrains drains;
   private final SwitchDowntimes silences = new SwitchDowntimes();
   private final Map<SwitchId, AgentSession> lines = new LinkedHashMap<>();
@@ -81,7 +81,7 @@ private final LinkStates linkStates;
     witnesses = new LedgerWitnesses(replica);
     doubts = new SuspectSlices(replica, this::reaches);
     links = new CablingReports(replica);
-linkStates = new LinkStates(replica, out);
+    linkStates = new LinkStates(replica, out);
     drains =
         new LinkDrains(
             replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(_ -> reaches(id)));
@@ -208,11 +208,12 @@ linkStates = new LinkStates(replica, out);
   }
 
   public List<String> linkAlarms() {
-    return Stream.concat(links.alarms(this::reaches).stream(), linkStates.alarms().stream()).toList();
-}
+    return Stream.concat(links.alarms(this::reaches).stream(), linkStates.alarms().stream())
+        .toList();
+  }
 
-public LinkStates linkStates() {
-return linkStates;
+  public LinkStates linkStates() {
+    return linkStates;
   }
 
   public SwitchDowntimes silences() {
@@ -299,7 +300,7 @@ return linkStates;
 
   private void onCabling(AgentSession line, Cabling cabling) {
     changes += links.onReport(line.switchId, cabling) ? 1 : 0;
-linkStates.onReport(line.switchId, cabling);
+    linkStates.onReport(line.switchId, cabling);
     if (!stateOf(line.switchId).has(CONFIRMS_NOTHING)) {
       forgetUnbelieved(line);
     }
@@ -413,7 +414,7 @@ linkStates.onReport(line.switchId, cabling);
       lines.remove(line.switchId);
       setOpen(line, false);
       links.onLost(line.switchId);
-linkStates.onLost(line.switchId);
+      linkStates.onLost(line.switchId);
       forgetUnbelieved(line);
       line.awaited.values().forEach(then -> then.accept(Optional.empty()));
     }
@@ -516,7 +517,7 @@ linkStates.onLost(line.switchId);
   }
 
   public void flush() {
-linkStates.flush();
+    linkStates.flush();
     silences.advance(out.nowMs(), replica.isInTouch() && !doubtsLedger() && !quarantines.isHeld());
     upgrades.expire(out.nowMs() - replica.lagMs());
     if ((awaitsAgents() || doubtsLedger()) && replica.isInTouch()) {

@@ -1,7 +1,5 @@
 package dev.hitless.controller.core.switches;
 
-import dev.hitless.protocol.LinkFaults;
-import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Change;
@@ -10,9 +8,11 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.LinkFaults;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.LinkFinding;
 import dev.hitless.wire.agent.LinkFinding.State;
+import dev.hitless.wire.api.LinkStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -350,11 +350,13 @@ public final class CablingReports {
 
   /** For {@code switch show}. */
   public static String describe(LinkFinding finding, Cabling of, Fabric fabric) {
-if (of.getNoCarrierList().contains(finding.getPort())) {
-return of.getUnprovenList().contains(finding.getPort()) ? "closed: unproven, no carrier" : LinkFaults.describe(LinkStatus.State.NO_CARRIER);
-} else if (of.getBfdDownList().contains(finding.getPort())) {
-return LinkFaults.describe(LinkStatus.State.BFD_DOWN);
-} else if (of.getUnprovenList().contains(finding.getPort())) {
+    if (of.getNoCarrierList().contains(finding.getPort())) {
+      return of.getUnprovenList().contains(finding.getPort())
+          ? "closed: unproven, no carrier"
+          : LinkFaults.describe(LinkStatus.State.NO_CARRIER);
+    } else if (of.getBfdDownList().contains(finding.getPort())) {
+      return LinkFaults.describe(LinkStatus.State.BFD_DOWN);
+    } else if (of.getUnprovenList().contains(finding.getPort())) {
       return "closed: unproven";
     }
     return switch (finding.getState()) {

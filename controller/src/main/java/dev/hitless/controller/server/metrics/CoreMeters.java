@@ -1,8 +1,5 @@
 package dev.hitless.controller.server.metrics;
 
-import java.util.EnumSet;
-import dev.hitless.wire.api.LinkStatus;
-import java.util.Locale;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.CoreLoad;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -10,12 +7,15 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Fabric;
+import dev.hitless.wire.api.LinkStatus;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,8 @@ public final class CoreMeters {
       int quarantined,
       long rules,
       double fullest,
-      List<LinkStatus.State> downLinks, long clockSkewMs,
+      List<LinkStatus.State> downLinks,
+      long clockSkewMs,
       boolean clockWrong) {}
 
   private final ControllerId self;
@@ -54,8 +55,8 @@ public final class CoreMeters {
     }
     addLedger();
     addActivity();
-addLinks();
-gauge(
+    addLinks();
+    gauge(
         "clock.skew.seconds",
         "How far the furthest controller's clock is from this one's",
         sample -> sample.clockSkewMs / 1e3);
@@ -85,13 +86,18 @@ gauge(
   }
 
   private void addLinks() {
-for (LinkStatus.State state : EnumSet.range(LinkStatus.State.SILENT, LinkStatus.State.NO_CARRIER)) {
-Gauge.builder("hitless.links.down", () -> value(sample -> Collections.frequency(sample.downLinks, state)))
-.tag("state", state.name().toLowerCase(Locale.ROOT)).description("Links that carry nothing").register(meters);
-}
-}
+    for (LinkStatus.State state :
+        EnumSet.range(LinkStatus.State.SILENT, LinkStatus.State.NO_CARRIER)) {
+      Gauge.builder(
+              "hitless.links.down",
+              () -> value(sample -> Collections.frequency(sample.downLinks, state)))
+          .tag("state", state.name().toLowerCase(Locale.ROOT))
+          .description("Links that carry nothing")
+          .register(meters);
+    }
+  }
 
-private void addActivity() {
+  private void addActivity() {
     busy("calls.open", "Requests under way here", CoreLoad::calls);
     busy("repairs.queued", "Slices that wait to be put right", CoreLoad::repairsQueued);
     busy("switches.reachable", "Switches that it can write to", CoreLoad::reachableSwitches);
@@ -138,7 +144,8 @@ private void addActivity() {
             ledger.quarantines().current().size(),
             rules,
             fullest,
-            List.copyOf(core.links().down().values()), core.clocks().skewMs(),
+            List.copyOf(core.links().down().values()),
+            core.clocks().skewMs(),
             core.clocks().isWrong());
   }
 

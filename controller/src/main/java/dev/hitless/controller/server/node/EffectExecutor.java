@@ -79,7 +79,7 @@ final class EffectExecutor implements CoreLoop.Outside {
       case Effect.Compute job -> workers.run(job);
       case Effect.Timed step -> parts.times().record(step);
       case Effect.LinkDown(String message) -> logger.warn("{}", message);
-case Effect.Moving(String why) -> logger.info("moving shards, because {}", why);
+      case Effect.Moving(String why) -> logger.info("moving shards, because {}", why);
       case Effect.RolledBack rollback -> audit.add(Trail.CHANGES, entryFor(rollback));
       case Effect.Alarm alarm -> {
         logger.error("{}", alarm.message());

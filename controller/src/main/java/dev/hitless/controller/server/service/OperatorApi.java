@@ -72,7 +72,10 @@ public final class OperatorApi {
     addChange(OperatorGrpc.getPutFabricMethod(), ADMINISTER, fabrics::put);
     addChange(OperatorGrpc.getEditFabricMethod(), ADMINISTER, fabrics::edit);
     add(OperatorGrpc.getListSwitchesMethod(), READ, (_, _) -> switches.list());
-add(OperatorGrpc.getListLinksMethod(), READ, (_, request) -> new LinkHandler(parts.desk()).list(request));
+    add(
+        OperatorGrpc.getListLinksMethod(),
+        READ,
+        (_, request) -> new LinkHandler(parts.desk()).list(request));
     add(
         OperatorGrpc.getGetSwitchMethod(),
         READ,

@@ -80,7 +80,8 @@ record Statistics(Datapath datapath, Session asker, ByteBuf request, ByteBuf out
           .buildTableStatsEntry()
           .setTableId(TableId.of(table))
           .setActiveCount(datapath.tables().size(table))
-          .setLookupCount(U64.of(datapath.tables().lookups(table))).setMatchedCount(U64.of(datapath.tables().matches(table)))
+          .setLookupCount(U64.of(datapath.tables().lookups(table)))
+          .setMatchedCount(U64.of(datapath.tables().matches(table)))
           .build()
           .writeTo(reply.item());
     }

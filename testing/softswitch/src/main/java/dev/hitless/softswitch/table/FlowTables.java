@@ -26,8 +26,8 @@ public final class FlowTables {
 
   private final @Nullable FlowTable[] tables = new FlowTable[COUNT];
   private final int[] limits = new int[COUNT];
-private final long[] lookups = new long[COUNT];
-private final long[] matches = new long[COUNT];
+  private final long[] lookups = new long[COUNT];
+  private final long[] matches = new long[COUNT];
   private FragmentMode fragmentMode = FragmentMode.NORMAL;
 
   /** Every table starts with {@code capacity} as its limit, and takes memory only as it fills. */
@@ -45,14 +45,14 @@ private final long[] matches = new long[COUNT];
   }
 
   public long lookups(int table) {
-return lookups[table];
-}
+    return lookups[table];
+  }
 
-public long matches(int table) {
-return matches[table];
-}
+  public long matches(int table) {
+    return matches[table];
+  }
 
-public int limit(int table) {
+  public int limit(int table) {
     return limits[table];
   }
 
@@ -98,7 +98,7 @@ public int limit(int table) {
 
   /** The entry that a packet hits in a table, which counts it. */
   public @Nullable Flow hit(int table, Bits headers) {
-lookups[table]++;
+    lookups[table]++;
     FlowTable entries = tables[table];
     if (entries == null) {
       return null;
@@ -108,7 +108,7 @@ lookups[table]++;
       return null;
     }
     matches[table]++;
-entries.count(row, 1);
+    entries.count(row, 1);
     return entries.flow(row);
   }
 
