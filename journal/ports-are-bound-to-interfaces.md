@@ -65,8 +65,8 @@ interfaces beside agent deaths, lost disks and restarts, and checks packets afte
 
 ## What is left
 
-- The tables know only numbers. An interface that takes a served number by `ofport_request` is served until the agent reacts, which is for as long as the agent is down.
-  With it up, and both changes in one transaction, 43, 80 and 58 packets leaked at up to 1,000 a second, at a load average near 150.
+- The tables know only numbers. An interface that took a served number by `ofport_request` was served until the agent reacted.
+  With the agent up, and both changes in one transaction, 43, 80 and 58 packets leaked at up to 1,000 a second, at a load average near 150. [A later entry](numbers-in-service-are-pinned.md) closes what can be closed.
 - With an empty database, a port whose attachments come back by a tenant's next commit, before the refill, is bound by number again. So is one that an agent finds in saved flows.
 - If a port's last attachment goes while the switch is blank, or by a repair, its binding stays. Another interface there is then refused, with an alarm, until the binding is moved.
 - If an attachment is added to a missing port before the old one is removed, and the agent restarts in between, the binding stays too.

@@ -14,6 +14,7 @@ import dev.hitless.wire.agent.EdgePortList;
 import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,10 +60,11 @@ final class EdgePorts {
 
   private Set<Integer> handedOver = Set.of();
 
-  /** What the next three were worked out for. Null if something else has changed since. */
+  /** What the next four were worked out for. Null if something else has changed since. */
   private @Nullable Set<Integer> decidedFor;
 
   private Map<Integer, String> wantedBindings = Map.of();
+  private Map<BridgeInterface, Integer> pinChanges = Map.of();
   private Set<Integer> missing = Set.of();
   private EdgePortList report = EdgePortList.getDefaultInstance();
 
@@ -165,6 +167,7 @@ final class EdgePorts {
     }
     boolean mustStore =
         bridge != null && (!releases.isEmpty() || !wantedBindings.equals(bridge.bindings()));
+    mustRead |= !pinChanges.isEmpty();
     wentLast = mustStore || (mustRead && !wentLast);
     if (wentLast) {
       refresh(upkeep);
@@ -177,12 +180,15 @@ final class EdgePorts {
     if (mustRead && outbox.isIdle()) {
       takeTurn(upkeep);
     }
-    if (bridge != null && isOn(bridge)) {
+    if (bridge != null && isOn(bridge) && pinChanges.isEmpty()) {
       streams.tellOnce(() -> Report.newBuilder().setEdgePorts(report).build(), toldStreams);
     }
   }
 
-  /** Nothing is bound by an earlier reading: an operator may just have plugged something in. */
+  /**
+   * Nothing is bound by an earlier reading: an operator may just have plugged something in. No pin
+   * is taken away before the tables have closed the number that its interface is waiting for.
+   */
   private void refresh(DriftRepair upkeep) {
     mustRead = false;
     Set<Flow> before = Set.copyOf(upkeep.fixtures());
@@ -193,13 +199,17 @@ final class EdgePorts {
           }
         };
     ask(
-        new Effect.SyncInterfaces(Map.of(), Map.of()),
+        new Effect.SyncInterfaces(Map.of(), Map.of(), Map.of()),
         now -> {
           SortedMap<Integer, String> next = releases.takeFrom(wantedBindings);
-          if (next.equals(now.bindings())) {
+          var pins = new LinkedHashMap<>(pinChanges);
+          if (pins.containsValue(0) && !before.equals(Set.copyOf(upkeep.fixtures()))) {
+            pins.values().removeIf(pin -> pin == 0);
+          }
+          if (next.equals(now.bindings()) && pins.isEmpty()) {
             rewrite.run();
           } else {
-            ask(new Effect.SyncInterfaces(now.bindings(), next), _ -> rewrite.run());
+            ask(new Effect.SyncInterfaces(now.bindings(), next, pins), _ -> rewrite.run());
           }
         });
   }
@@ -211,6 +221,7 @@ final class EdgePorts {
         now -> {
           bridge = now;
           wantedBindings = now.bindings();
+          pinChanges = Map.of();
           decidedFor = null;
           if (isOn(now)) {
             findHandovers(now);
@@ -237,6 +248,7 @@ final class EdgePorts {
     PortBindings bindings = resolve(known, decidedFor);
     wantedBindings = new TreeMap<>(bindings.bindings());
     handedOver.forEach(port -> wantedBindings.replace(port, PortBindings.AWAITS));
+    pinChanges = bindings.pinChanges();
     missing = withoutLinks(decidedFor);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());
     releases.forgetUnless(missing::contains);

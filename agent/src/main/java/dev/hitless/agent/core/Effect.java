@@ -1,6 +1,7 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.pipeline.BundleSplitter;
+import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.ForeignFlow;
@@ -65,9 +66,11 @@ public sealed interface Effect {
 
   /**
    * Stores in the switch how the second bindings differ from the first, if at all, except where it
-   * no longer has the first. Answered by {@link Event.InterfacesRead}.
+   * no longer has the first. Likewise gives those interfaces those pins, or takes them away with 0,
+   * unless they have changed. Answered by {@link Event.InterfacesRead}.
    */
-  record SyncInterfaces(Map<Integer, String> before, Map<Integer, String> after)
+  record SyncInterfaces(
+      Map<Integer, String> before, Map<Integer, String> after, Map<BridgeInterface, Integer> pins)
       implements Request {}
 
   /** Answered by {@link Event.DiskRead}, once what it reports is durable. */

@@ -8,6 +8,8 @@ package dev.hitless.agent.core.ports;
  * @param number that it has in OpenFlow
  * @param requested the number that somebody chose for it, which it gets only if that is free; 0 if
  *     none
+ * @param pin the number that an agent has asked for in place of that; 0 if none, or {@link
+ *     #OVERRIDDEN}
  */
 public record BridgeInterface(
     String name,
@@ -15,6 +17,7 @@ public record BridgeInterface(
     String group,
     int number,
     int requested,
+    int pin,
     boolean hasCarrier,
     Role role) {
 
@@ -26,6 +29,9 @@ public record BridgeInterface(
     /** Its bond may send different connections by different members. */
     BALANCED
   }
+
+  /** Somebody has asked for another number since it was pinned. */
+  public static final int OVERRIDDEN = -1;
 
   private static final String BY_ID = "iface-id:";
 

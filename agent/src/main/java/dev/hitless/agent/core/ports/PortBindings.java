@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -72,6 +73,40 @@ public final class PortBindings {
   /** Whether some member of that interface's bond doesn't serve the port. */
   public boolean splitsBond(int port) {
     return serving(port).stream().anyMatch(each -> !serving(port).containsAll(bondOf(each)));
+  }
+
+  /**
+   * The interfaces whose pins must change, each with its new one. A switch takes a number from its
+   * holder and gives it to whoever asks, unless the holder asks for it too, and then does so as
+   * soon as the holder goes. So both the holder of a number in service and its rivals are pinned
+   * where they are.
+   */
+  public Map<BridgeInterface, Integer> pinChanges() {
+    var inService = new HashSet<Integer>();
+    inUse.forEach(port -> serving(port).forEach(each -> inService.add(each.number())));
+    var changes = new LinkedHashMap<BridgeInterface, Integer>();
+    for (BridgeInterface each : byNumber.values()) {
+      int pin = needsPin(each, inService) ? each.number() : 0;
+      if (pin != each.pin()) {
+        changes.put(each, pin);
+      }
+    }
+    return changes;
+  }
+
+  private boolean needsPin(BridgeInterface each, Set<Integer> inService) {
+    return each.requested() != each.number()
+        && (inService.contains(each.requested())
+            || (inService.contains(each.number()) && !isAboutToMove(each, inService)));
+  }
+
+  private boolean isAboutToMove(BridgeInterface each, Set<Integer> inService) {
+    return each.requested() != 0
+        && holderOf(each.requested())
+            .filter(
+                holder ->
+                    holder.requested() == holder.number() || inService.contains(holder.requested()))
+            .isEmpty();
   }
 
   private void bindIfUnbound(int port) {

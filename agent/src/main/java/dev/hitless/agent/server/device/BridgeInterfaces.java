@@ -20,6 +20,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A bridge's interfaces, and the ports that are bound to them, in Open vSwitch's database. The
@@ -28,18 +30,29 @@ import java.util.function.Function;
  */
 record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
   private static final String IDS = "external_ids";
+  private static final String REQUEST = "ofport_request";
+
+  /** Its value is the agent's request, and then the one that it has replaced, or 0. */
+  private static final String PIN = "hitless-pin";
+
+  private static final Pattern PIN_VALUE = Pattern.compile("([1-9][0-9]{0,4})-for-([0-9]{1,5})");
 
   static final List<String> PORT_COLUMNS =
       List.of("name", "interfaces", "bond_mode", "bond_active_slave");
   static final List<String> INTERFACE_COLUMNS =
-      List.of("name", "ofport", "ofport_request", "mac_in_use", IDS);
+      List.of("name", "ofport", REQUEST, "mac_in_use", IDS);
 
   CompletableFuture<Event.Reply> sync(Effect.SyncInterfaces request, SwitchClient client) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
+            var changes = new ArrayList<Map<String, ?>>();
             if (!request.before().equals(request.after())) {
-              store(request.before(), request.after());
+              changes.add(storing(request.before(), request.after()));
+            }
+            request.pins().forEach((each, pin) -> changes.addAll(pinning(each, pin)));
+            if (!changes.isEmpty()) {
+              database.transact(changes);
             }
             return read(client.ports().join());
           } catch (IOException e) {
@@ -78,7 +91,7 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
   }
 
   /** A binding that an operator has changed meanwhile stays as it is. */
-  private void store(Map<Integer, String> before, Map<Integer, String> after) throws IOException {
+  private Map<String, ?> storing(Map<Integer, String> before, Map<Integer, String> after) {
     var mutations = new ArrayList<List<?>>();
     before.forEach(
         (port, name) -> {
@@ -92,7 +105,28 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
             mutations.add(Ovsdb.insert(IDS, prefix() + port, name));
           }
         });
-    database.transact(List.of(Ovsdb.mutate(Ovsdb.ROOT, List.of(), mutations)));
+    return Ovsdb.mutate(Ovsdb.ROOT, List.of(), mutations);
+  }
+
+  /** Asking for the number that an interface has already doesn't disturb its traffic. */
+  private static List<Map<String, ?>> pinning(BridgeInterface each, int pin) {
+    List<?> unchanged =
+        List.of(
+            List.of("name", "==", each.name()),
+            List.of("ofport", "==", each.number()),
+            List.of(REQUEST, "==", requestOf(each, each.pin())));
+    var note = new ArrayList<List<?>>(List.of(Ovsdb.delete(IDS, PIN)));
+    if (pin > 0) {
+      note.add(Ovsdb.insert(IDS, PIN, pin + "-for-" + each.requested()));
+    }
+    return List.of(
+        Ovsdb.mutate("Interface", unchanged, note),
+        Ovsdb.update("Interface", unchanged, Map.of(REQUEST, requestOf(each, pin))));
+  }
+
+  private static List<?> requestOf(BridgeInterface each, int pin) {
+    int number = pin > 0 ? pin : each.requested();
+    return List.of("set", number == 0 ? List.of() : List.of(number));
   }
 
   private Map<Integer, String> bindings(Row root) {
@@ -113,12 +147,22 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
   }
 
   private static BridgeInterface describe(Row row, Row port, PortState state) {
+    int requested = row.optional(REQUEST).map(Integer::valueOf).orElse(0);
+    int pin = 0;
+    Matcher note = PIN_VALUE.matcher(row.map(IDS).getOrDefault(PIN, ""));
+    if (note.matches() && Integer.parseInt(note.group(1)) == requested) {
+      pin = requested;
+      requested = Integer.parseInt(note.group(2));
+    } else if (row.map(IDS).containsKey(PIN)) {
+      pin = BridgeInterface.OVERRIDDEN;
+    }
     return new BridgeInterface(
         row.text("name"),
         row.map(IDS).getOrDefault("iface-id", ""),
         port.text("name"),
         state.number(),
-        row.optional("ofport_request").map(Integer::valueOf).orElse(0),
+        requested,
+        pin,
         state.hasCarrier(),
         roleOf(row, port));
   }

@@ -51,7 +51,7 @@ class PortBindingsTest {
 
   @Test
   void aNewPortDoesNotTakeAnotherPortsInterfaceThatHasItsNumberByChance() {
-    var vault = new BridgeInterface("vault", "", "vault", 9, 0, true, Role.ALONE);
+    var vault = new BridgeInterface("vault", "", "vault", 9, 0, 0, true, Role.ALONE);
 
     var bindings = new PortBindings(List.of(vault), Map.of(5, "vault"), Set.of(5, 9));
 
@@ -61,7 +61,7 @@ class PortBindingsTest {
 
   @Test
   void anInterfaceGoesToANewPortWhoseNumberItWasGivenOnPurpose() {
-    var vault = new BridgeInterface("vault", "", "vault", 9, 9, true, Role.ALONE);
+    var vault = new BridgeInterface("vault", "", "vault", 9, 9, 0, true, Role.ALONE);
 
     var bindings = new PortBindings(List.of(vault), Map.of(5, "vault"), Set.of(5, 9));
 
@@ -81,6 +81,7 @@ class PortBindingsTest {
               bonded ? "bond" : "eth" + index,
               numbers.get(index),
               random.nextBoolean() ? 0 : random.nextInt(PORTS),
+              0,
               random.nextBoolean(),
               bonded ? Role.STANDBY : Role.ALONE));
     }

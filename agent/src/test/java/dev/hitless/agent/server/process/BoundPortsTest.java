@@ -73,6 +73,55 @@ class BoundPortsTest {
   }
 
   @Test
+  void nobodyTakesANumberInServiceFromItsHolderWhileTheAgentIsDown() throws Exception {
+    plug("vault");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    agent.stop(Site.ID);
+
+    plug("lodger");
+    vsctl("set interface lodger ofport_request=2");
+
+    assertThat(exits("till", 2)).containsExactly("vault");
+    assertThat(exits("lodger", 1)).isEmpty();
+  }
+
+  @Test
+  void aRivalGetsTheNumberOnlyOnceThePortIsClosed() throws Exception {
+    plug("vault", "ofport_request=2");
+    plug("lodger", "ofport_request=2");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    agent.stop(Site.ID);
+
+    vsctl("del-port vault");
+    plug("bystander");
+    assertShutOut("lodger");
+
+    restartAgent();
+    await().atMost(Site.PATIENCE).until(() -> port().getNumberHeldBy().equals("lodger"));
+    assertShutOut("lodger");
+    assertThat(vsctl("get interface lodger external_ids")).isEqualTo("{}");
+  }
+
+  @Test
+  void theAgentsOwnRequestForANumberMovesNoInterfaceToThatPort() throws Exception {
+    plug("vault");
+    plug("spare");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=spare");
+    awaitState(State.MOVED);
+    assertThat(vsctl("get interface spare ofport_request")).isEqualTo("3");
+    assertThat(vsctl("get interface vault ofport_request")).isEqualTo("[]");
+
+    peer.ask(write(1, 8, settled(1, Slice.of(attachment(3, 30))))).join();
+    surveyAt(FormatLevel.THIRD_RELEASE);
+
+    assertThat(exits("till", 2)).containsExactly("spare");
+  }
+
+  @Test
   void aNewAgentWithoutAControllerFindsThatNumbersWereSwapped() throws Exception {
     plug("vault");
     commit(1, SLICE);

@@ -27,6 +27,7 @@ final class Bridge {
   final SortedMap<Integer, String> interfaces = new TreeMap<>();
 
   final SortedMap<Integer, String> bindings = new TreeMap<>();
+  final Map<String, Integer> pins = new TreeMap<>();
   private FlowTables tables = new FlowTables(CAPACITY);
   private Roles<Object> roles = new Roles<>();
   private Event.DiskRead disk = EMPTY_DISK;
@@ -65,7 +66,15 @@ final class Bridge {
         yield new Event.Applied();
       }
       case Effect.SetLimits(int capacity) -> new Event.LimitsSet(capacity);
-      case Effect.SyncInterfaces(var before, var after) -> sync(before, after);
+      case Effect.SyncInterfaces(var before, var after, var changes) -> {
+        changes.forEach(
+            (each, pin) -> {
+              if (each.name().equals(interfaces.get(each.number()))) {
+                pins.put(each.name(), pin);
+              }
+            });
+        yield sync(before, after);
+      }
       case Effect.ReadDisk _, Effect.TakeOverDisk _ -> disk;
       case Effect.StoreGeneration(long generation) ->
           store(disk.epoch(), generation, disk.cluster());
@@ -96,7 +105,8 @@ final class Bridge {
     return new Event.InterfacesRead(all, new TreeMap<>(bindings));
   }
 
-  private static BridgeInterface describe(int number, String name) {
-    return new BridgeInterface(name, "", name, number, 0, true, BridgeInterface.Role.ALONE);
+  private BridgeInterface describe(int number, String name) {
+    return new BridgeInterface(
+        name, "", name, number, 0, pins.getOrDefault(name, 0), true, BridgeInterface.Role.ALONE);
   }
 }

@@ -41,8 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Interfaces come and go under any number, while the agent dies, loses its disk, or sees its switch
- * restart. No packet may ever use an interface that its port was not meant for, unless that has
- * taken a number in service and the agent is yet to react. At rest every packet must arrive.
+ * restart. No packet may ever use an interface that its port was not meant for, unless that was
+ * given a number in service that its holder had left, and the agent is yet to react. At rest every
+ * packet must arrive.
  */
 public final class InterfaceTrial {
   private static final int STEPS = 40;
@@ -92,6 +93,15 @@ public final class InterfaceTrial {
       run((int) dice.spread(1, 100));
     }
     settle();
+    askForEveryNumber();
+  }
+
+  private void askForEveryNumber() {
+    killAgent();
+    engine.note(this, () -> "strangers ask for every number that has a holder");
+    bridge.interfaces.replaceAll(
+        (number, name) -> number.equals(bridge.pins.get(name)) ? name : "stranger-" + number);
+    checkPackets(true);
   }
 
   private void replug(int number, String name) {
