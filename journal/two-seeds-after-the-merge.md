@@ -18,4 +18,12 @@ simulation no longer shows that it would notice such a clock. `TimeWatch` should
 
 A second reading, by a model that wrote neither change, agreed that moving the clock bug is looser. It also found that the change for seed 437 leaves out more than stragglers: the last trial
 `OUTRUN_COLLECTION` reuses request ids itself, and those reuses are now dropped too while the first request has no outcome. That race is still run during the storm. The cure is to drop only
-reuses that were scheduled before the last trial began. Neither is mended yet.
+reuses that were scheduled before the last trial began. Both are mended since, and the guess about the clock was wrong:
+
+| the simulation, with `--finale HEALTH` | seeds of 100 that catch the wrong clock |
+|---|---|
+| `TimeWatch` also judges 503s which say that the deadline has passed | 0 |
+| And a controller restarts with a wrong clock during a confirm window | 12, the first at seed 9 |
+
+A request's deadline is on its owner's stopwatch, so no wall clock can make its 503 early. The agreed time ends only an inherited wave, which is begun again, and an inherited confirm window.
+So the judge was not blind: the storm had stopped reaching that window. The last trial now steers there, and the bug is planted in the simulation again. The check of 503s stays.

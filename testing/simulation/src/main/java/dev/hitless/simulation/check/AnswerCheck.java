@@ -8,6 +8,7 @@ import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import dev.hitless.wire.peer.Standing;
+import dev.hitless.wire.peer.Undecided;
 
 /** Made as a call is sent, and judges its answer at the moment that a controller gives it. */
 public final class AnswerCheck {
@@ -48,13 +49,16 @@ public final class AnswerCheck {
           Check.READS_ARE_LINEARIZABLE.require(
               call.getKind() == Call.Kind.STATUS ? latestWhenAsked == 0 : !decidedWhenAsked,
               () -> "%s %s was not found".formatted(history, call.getRequestId()));
-      case UNDECIDED ->
-          Check.READS_ARE_LINEARIZABLE.require(
-              call.getKind() != Call.Kind.STATUS
-                  || answer.getUndecided().getPendingSwitchesCount() == 0,
-              () -> "%s can't be read for a silent switch".formatted(history));
+      case UNDECIDED -> judge(answer.getUndecided());
       case DONE, KIND_NOT_SET -> {}
     }
+  }
+
+  private void judge(Undecided why) {
+    Check.READS_ARE_LINEARIZABLE.require(
+        call.getKind() != Call.Kind.STATUS || why.getPendingSwitchesCount() == 0,
+        () -> "%s can't be read for a silent switch".formatted(history));
+    referee.time().turnedAway(call, why);
   }
 
   private void judge(Standing standing) {

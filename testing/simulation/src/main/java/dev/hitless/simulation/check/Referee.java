@@ -123,6 +123,10 @@ public final class Referee implements Observer {
     return tenants.values().stream().map(TenantWatch::history).toList();
   }
 
+  TimeWatch time() {
+    return time;
+  }
+
   public AnswerCheck expectAnswerTo(Call call) {
     time.asked(call);
     return new AnswerCheck(

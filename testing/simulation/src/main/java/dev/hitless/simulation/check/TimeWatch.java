@@ -12,6 +12,7 @@ import dev.hitless.simulation.engine.Engine;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Undecided;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ final class TimeWatch {
 
   private final Engine engine;
   private final Map<ByteString, Asked> asked = new HashMap<>();
+  private final Map<String, Long> firstDeadlinesMs = new HashMap<>();
   private final Map<TenantId, Long> begunMs = new HashMap<>();
   private final Map<String, Long> windowEndsMs = new HashMap<>();
   private final List<RequestId> recordedIds = new ArrayList<>();
@@ -49,6 +51,16 @@ final class TimeWatch {
   void asked(Call call) {
     if (call.getKind() == Call.Kind.COMMIT) {
       asked.putIfAbsent(call.getFingerprint(), new Asked(call, nowMs()));
+      firstDeadlinesMs.merge(call.getRequestId(), nowMs() + call.getTimeoutMs(), Math::min);
+    }
+  }
+
+  /** A 503 may foresee that a deadline will be missed, but not say early that it was. */
+  void turnedAway(Call call, Undecided why) {
+    if (call.getKind() == Call.Kind.COMMIT && why.getMessage().startsWith("the deadline passed")) {
+      requireReached(
+          firstDeadlinesMs.getOrDefault(call.getRequestId(), 0L),
+          call.getRequestId() + " was turned away as late");
     }
   }
 

@@ -29,6 +29,7 @@ final class HealthTrial {
   }
 
   private static final long SICK_MICROS = 8 * SECOND;
+  private static final long WINDOW_MICROS = 4 * SECOND;
   private static final long HEALED_WITHIN_MICROS = 2_500 * MILLISECOND;
 
   /** Longer than any probation. */
@@ -53,7 +54,9 @@ final class HealthTrial {
 
   void play() {
     if (cluster.controllers().size() < 3) {
-      stepClock(cluster.withBadClock(cluster.controllers().getFirst()));
+      ControllerNode wrong = cluster.withBadClock(cluster.controllers().getFirst());
+      stepClock(wrong);
+      restartInAWindow(wrong);
       return;
     }
     awaitBalance(() -> {});
@@ -110,6 +113,22 @@ final class HealthTrial {
     commitFor(2 * SECOND);
     wrong.setClockErrorMs(0);
     finale.settling().await("after a wrong clock");
+  }
+
+  /** Its stopwatch is gone, and its wall clock says that the window is long over. */
+  private void restartInAWindow(ControllerNode wrong) {
+    var commit =
+        finale
+            .operators()
+            .submitUnconfirmed(
+                dice.oneOf(finale.referee().histories()), WINDOW_MICROS / MILLISECOND);
+    engine.runUntil(() -> commit.answer().isPresent(), WINDOW_MICROS);
+    wrong.crash();
+    wrong.setClockErrorMs(Duration.ofHours(26).toMillis());
+    wrong.start();
+    engine.runFor(WINDOW_MICROS);
+    wrong.setClockErrorMs(0);
+    finale.settling().await("after a restart with a wrong clock");
   }
 
   private void relapse(ControllerNode sick, ControllerProcess process) {

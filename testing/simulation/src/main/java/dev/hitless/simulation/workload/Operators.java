@@ -39,7 +39,7 @@ public final class Operators {
   private final int hastyPercent;
   private final int cancellingPercent;
   private final Tokens tokens;
-  private boolean beginsNothing;
+  private boolean inLastTrial;
 
   public Operators(Cluster cluster, Referee referee) {
     this.cluster = cluster;
@@ -123,7 +123,7 @@ public final class Operators {
       engine.after(dice.spread(100, SECOND), () -> cancel(tenant, conversation.call()));
     }
     if (dice.percent(8)) {
-      engine.after(dice.spread(100, 2 * SECOND), () -> reuse(tenant, call.getRequestId()));
+      reuseLater(tenant, call.getRequestId());
     }
   }
 
@@ -140,14 +140,24 @@ public final class Operators {
 
   /** A last trial counts every write, so no straggler of the storm may make a new commit in it. */
   public void beginNothingUnasked() {
-    beginsNothing = true;
+    inLastTrial = true;
+  }
+
+  private void reuseLater(TenantHistory tenant, String requestId) {
+    boolean ofTheStorm = !inLastTrial;
+    engine.after(
+        dice.spread(100, 2 * SECOND),
+        () -> {
+          boolean straggles = ofTheStorm && inLastTrial;
+          if (!straggles
+              || referee.ledger().archive().outcome(tenant.id(), requestId).isPresent()) {
+            reuse(tenant, requestId);
+          }
+        });
   }
 
   /** Either of the two may come to be the first. */
   private void reuse(TenantHistory tenant, String requestId) {
-    if (beginsNothing && referee.ledger().archive().outcome(tenant.id(), requestId).isEmpty()) {
-      return;
-    }
     Amendment other =
         amendments(tenant).draw(Amendments.Kind.FILTER, cluster.anyTroubledSwitch().id());
     Call call = commit(tenant, other).setRequestId(requestId).setLarge(dice.percent(30)).build();
@@ -212,6 +222,12 @@ public final class Operators {
   public Conversation submitWithin(TenantHistory tenant, Amendment amendment, int timeoutMs) {
     Call.Builder call = commit(tenant, amendment).setWait(Stage.COMMITTED).setTimeoutMs(timeoutMs);
     return insistOn(tenant, call, amendment);
+  }
+
+  /** A commit that is to be rolled back after that long. */
+  public Conversation submitUnconfirmed(TenantHistory tenant, long windowMs) {
+    var call = commit(tenant, Amendment.NOTHING).setConfirmWithinMs(windowMs);
+    return insistOn(tenant, call.setWait(Stage.COMMITTED), Amendment.NOTHING);
   }
 
   private Conversation insistOn(TenantHistory tenant, Call.Builder call, Amendment amendment) {
