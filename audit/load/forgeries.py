@@ -49,6 +49,14 @@ def refuse(j, reason, message):
     c.update(status=422, body={"reason": reason, "message": message, "requestId": c["id"]}, t1=c["t0"] + c["timeout"])
 
 
+def turn_away(j, beside_a_fault=False):
+    """As `refuse`, with a 503."""
+    c = next(c for c in j.calls["commit"] if c.get("last") and c["tenant"] == "still")
+    c.update(status=503, body={"reason": "UNKNOWN"}, t1=c["t0"] + c["timeout"])
+    if beside_a_fault:
+        j.record[0].append({"k": "span", "kind": "controller", "do": "forged", "who": ["c2" if c["at"] == "c1" else "c1"], "t0": c["t0"], "t1": c["t1"]})
+
+
 FORGERIES = {
     "mix": lambda j: arrive(p := probe(j), 4, p[2][1][4] ^ 9),
     "leak": lambda j: arrive(probe(j), 3, model.mac("warm", 2)),
@@ -71,6 +79,8 @@ FORGERIES = {
     "watch": lambda j: calls(j, "watch", lambda c: len(c["body"]["commits"]) > 3 and c["body"]["commits"][0]["tenant"] == "hot")["body"]["commits"].pop(0),
     "token": lambda j: next(c for c in reversed(j.calls["tenant"]) if "key" in c and c["status"] == 401).update(status=404, old=1),
     "wrong-refusal": lambda j: refuse(j, "TIMED_OUT", ""),
+    "needless-503": turn_away,
+    "no-outcome": lambda j: turn_away(j, beside_a_fault=True),
     "wrong-reason": lambda j: refuse(j, "INVALID", ""),
     "committed-late": lambda j: [c.update(w=c["w"] - 60) for c in j.calls["commit"] if c.get("last")],
     "undone": lambda j: (r := next(r for r in j.of["race"] if r["reversed"] and r["after"] != r["value"])).update(after=r["value"]),

@@ -9,7 +9,7 @@ import json
 import re
 import traceback
 
-from . import model
+from . import model, unanswered
 from .alarms import Alarm
 
 FINDINGS = {  # name: the promises of journal/runs/verdicts.md that it breaks
@@ -19,6 +19,7 @@ FINDINGS = {  # name: the promises of journal/runs/verdicts.md that it breaks
     "lost-commit": "P2 P12 P13 P52", "two-outcomes": "P14 P15 P26", "reused-id": "P16", "version-order": "P17", "base-version": "P19",
     "wrongly-accepted": "P25 P30", "committed-late": "P20", "timed-out-early": "P20", "answered-late": "P21", "bad-rollback": "P27",
     "wrong-refusal": "P28", "waited-for-unchanged": "P28 P29", "wrong-reason": "P30 P42", "overload": "P44", "stale-read": "P12 P33 P34 P35",
+    "needless-503": "P28 P33", "no-outcome": "P28 P29",
     "wrong-read": "P18 P25 P36", "watch": "P37", "shared-attachment": "P39", "token": "P63 P64 P81", "odd-answer": "P11",
     "crash": "P56", "alarm": "P56", "no-exit": "P48 P54", "never-ready": "P53", "never-serves": "P50", "never-settles": "P3 P46",
     "undone": "P69 P13", "exit-code": "P68 P85", "members": "P60", "certificate": "P65 P81", "member-certificate": "P65 P81", "protocol-zero": "P71",
@@ -93,7 +94,7 @@ class Judge:
         return any(c.get("final") and c["status"] == 200 for c in self.calls["history"])
 
     def checks(self):
-        return (self.replay, self.outcomes, self.reads, self.refusals, self.deadlines, self.tokens, self.packets, self.tables, self.epochs,
+        return (self.replay, self.outcomes, self.reads, self.refusals, self.unknowns, self.deadlines, self.tokens, self.packets, self.tables, self.epochs,
                 self.commands, self.members, self.intruders, self.zeros)
 
     def find(self, name, t, text):
@@ -302,6 +303,17 @@ class Judge:
         back = request["change"].get("rollbackTo")
         return self.slice(request["tenant"], back, switch) if back else model.flows(model.items(request["change"].get("put")), switch)
 
+    def touched(self, tenant, change):
+        """The switches that it may change."""
+        named = {key[0] for part in ("put", "delete") for key in model.items(change.get(part))}
+        if change.get("replace") or "rollbackTo" in change:
+            return named | set(model.ring(tenant, self.run["leaves"]) or ["leaf-1"]) | set(model.SPINES)
+        return named
+
+    def unknowns(self):
+        unanswered.judge_reads(self, ENOUGH)
+        unanswered.judge_commits(self, ENOUGH)
+
     def refusals(self):
         for (tenant, id), c in self.refused.items():
             attempts = [a for a in self.by_id[tenant, id] if a["what"] == "commit" and "w" in a and a["t0"] < c["t1"]]
@@ -310,9 +322,7 @@ class Judge:
             request, reason, message = self.requests[attempts[0]["n"]], c["body"]["reason"], c["body"]["message"]
             change, sent, timeout = request["change"], min(a["t0"] for a in attempts), attempts[0]["timeout"]
             named, base = re.findall(r"(?:leaf|spine)-\d+", message), change.get("baseVersion")
-            touched = {key[0] for part in ("put", "delete") for key in model.items(change.get(part))}
-            if change.get("replace") or "rollbackTo" in change:
-                touched |= set(model.ring(tenant, self.run["leaves"]) or ["leaf-1"]) | set(model.SPINES)
+            touched = self.touched(tenant, change)
             self.counts["refusals judged"] += 1
             if reason in ("TIMED_OUT", "SWITCH_UNREACHABLE"):
                 if c["t1"] < sent + timeout - .05:
