@@ -19,7 +19,7 @@ An edge that came blank or was pinned is no witness. Such a commit could not hav
 They were weighed by reasoning. The choice needs no record and no level: a list that is mostly empty rides on the clock readings, four times a second. A peer of the release before sends none, and its word stands for all switches.
 On a commit's path it is one test of an empty set. It also replaces the set from which `cluster status` named the unheard switches.
 
-**What is left.** The witness may have been silent in the lost history too, and a tenant with no edge has no witness. A version's number can then still be given out twice, and `OldDisksTest` keeps that as a known bug.
+**What is left.** The witness may have been silent in the lost history too, and a tenant with no edge has no witness. A version's number can then still be given out twice, which [a later entry](version-tags.md) deals with.
 
 **Tests.** `SilentEdgesAfterColdStartTest`, and the simulation's trial `OLD_DISKS_AND_SILENT_EDGES` with a planted bug.
 

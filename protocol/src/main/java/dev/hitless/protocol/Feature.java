@@ -86,6 +86,9 @@ public enum Feature {
   /** An edge that may still stamp an old version leaves the fabric only once it is powered off. */
   REMOVAL_NEEDS_POWER_OFF(FormatLevel.THIRD_RELEASE),
 
+  /** Answers give a version's tag, which a commit can name beside its base version. */
+  VERSION_TAGS(FormatLevel.THIRD_RELEASE),
+
   /** The record that accepts a ledger also revokes its tokens. */
   RESTORE_IN_ONE_RECORD(FormatLevel.THIRD_RELEASE);
 

@@ -94,6 +94,9 @@ public final class Fingerprints {
     if (request.hasBaseVersion()) {
       terms.setBaseVersion(request.getBaseVersion());
     }
+    if (!request.getBaseTag().isEmpty()) {
+      terms.setBaseTag(request.getBaseTag());
+    }
     if (request.hasRollbackTo()) {
       terms.setRollbackTo(request.getRollbackTo());
     }

@@ -45,6 +45,9 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
     print(checked, () -> describe(checked));
     if (saved != null) {
       request.clearValidateOnly().setBaseVersion(checked.getVersion());
+      if (checked.hasVersionTag()) {
+        request.setBaseTag(checked.getVersionTag());
+      }
       TextFiles.write(saved, Json.pretty(request));
       err().println("To make exactly this change: hitless apply -f " + saved);
     }

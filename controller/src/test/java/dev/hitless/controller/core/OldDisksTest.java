@@ -3,7 +3,6 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.SwitchId;
@@ -16,6 +15,7 @@ import dev.hitless.wire.ledger.ReleaseSwitches;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
+import dev.hitless.wire.peer.Standing;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +62,7 @@ class OldDisksTest extends ThreeSwitches {
 
   @Test
   void aWaveThatIsOpenWhenTheLossShowsIsBegunAgainPastTheLostVersions() {
+    commitTo(BANK, WEST);
     commitTo(BANK, CORE);
     MemoryStore old = bench.copyLedger();
     int lost = commitTo(BANK, CORE).getCommitted().getVersion();
@@ -102,10 +103,59 @@ class OldDisksTest extends ThreeSwitches {
 
     Answer next = bench.await(submit(callOf(BANK, WEST, Stage.COMMITTED)));
 
-    KnownBug.shows(
-        "K2",
-        "not to be equal to",
-        () -> assertThat(next.getCommitted().getVersion()).isNotEqualTo(lost));
+    assertThat(next.getCommitted().getVersion()).isNotEqualTo(lost);
+    assertThat(next.getRefused().getMessage()).contains("core", "since all controllers started");
+  }
+
+  @Test
+  void aTenantWithNoSwitchWaitsForHalfOfTheFabric() {
+    commitNothing();
+    MemoryStore old = bench.copyLedger();
+    int lost = commitNothing().getCommitted().getVersion();
+    commitTo(new TenantId("shop"), CORE);
+
+    startFrom(old, WEST);
+    assertThat(commitNothing().getRefused().getReason())
+        .isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
+
+    bench.connect(CORE);
+    bench.connect(EAST);
+    bench.run(1_000);
+    assertThat(commitNothing().getCommitted().getVersion()).isGreaterThan(lost);
+  }
+
+  /** Nothing that the controllers can see tells this start from one on current disks. */
+  @Test
+  void aBaseTagIsRefusedIfItsVersionWasMadeAgainBesideAWitnessThatMissedIt() {
+    MemoryStore old = bench.copyLedger();
+    bench.disconnect(EAST);
+    Standing lost = bench.await(submit(callOf(ACME, WEST, Stage.COMMITTED))).getCommitted();
+    startFrom(old, EAST);
+    Standing again = bench.await(submit(callOf(ACME, EAST, Stage.COMMITTED))).getCommitted();
+    assertThat(again.getVersion()).isEqualTo(lost.getVersion());
+
+    assertThat(commitBasedOn(lost).getRefused().getReason()).isEqualTo(Refusal.Reason.CONFLICT);
+    assertThat(commitBasedOn(again).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void aTagOutlastsAStartFromCurrentDisks() {
+    Standing made = commitTo(ACME, WEST).getCommitted();
+    startFrom(bench.copyLedger(), WEST, CORE, EAST);
+
+    assertThat(made.getVersionTag()).isNotEmpty();
+    assertThat(commitBasedOn(made).hasCommitted()).isTrue();
+  }
+
+  private Answer commitBasedOn(Standing base) {
+    Call.Builder call = callOf(ACME, EAST, Stage.COMMITTED);
+    return bench.await(
+        submit(call.setBaseVersion(base.getVersion()).setBaseTag(base.getVersionTag())));
+  }
+
+  private Answer commitNothing() {
+    Change nothing = new Change.Builder().build(false);
+    return bench.await(submit(Bench.commitOf(BANK, "q" + ++requests, nothing, Stage.COMMITTED)));
   }
 
   @Test

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -534,6 +535,22 @@ public final class Ledger {
     return clusterId().equals(ClusterId.NONE)
         ? Optional.empty()
         : Optional.of(ownership.digestKey());
+  }
+
+  /**
+   * Tells a version from one of a lost history that has its number and another policy. It shows
+   * nothing of the digests. Empty before the first version, and below format level 6.
+   */
+  public String tagOf(TenantId tenant, Policy policy) {
+    if (!has(Feature.VERSION_TAGS) || policy.version().equals(Version.NONE)) {
+      return "";
+    }
+    long sum = 0;
+    for (SwitchId id : policy.switches()) {
+      sum += policy.sliceOn(id).digest(digestKey(id));
+    }
+    String version = "version " + policy.version() + " of " + tenant + " is " + sum;
+    return HexFormat.of().toHexDigits(ownership.digestKey().seal(version));
   }
 
   /** The key of that switch's digests. */

@@ -184,6 +184,15 @@ final class Admission {
                   + Integer.toUnsignedString(call.getBaseVersion())
                   + ". Read it again, and redo the change"));
     }
+    if (!call.getBaseTag().isEmpty()
+        && !call.getBaseTag().equals(replica.ledger().tagOf(tenant.id(), base))) {
+      return Optional.of(
+          Blocker.lasting(
+              Refusal.Reason.CONFLICT,
+              ("version %s of tenant %s is not the one that baseTag came with, so the cluster may"
+                      + " have lost commits. Read it again, and redo the change")
+                  .formatted(base.version(), tenant.id())));
+    }
     return isConfirmation(call, tenant)
         ? Optional.empty()
         : RequestIdQuota.of(replica.ledger(), tuning).obstacleToCommit(tenant, call.getRequestId());
@@ -257,8 +266,8 @@ final class Admission {
     if (witnesses.stream().anyMatch(switches::contains)) {
       return Blocker.passing(
           Refusal.Reason.SWITCH_UNREACHABLE,
-          ("this change needs %s. No edge of tenant %s has shown its tables since all controllers started, and if"
-                  + " their disks were old, those edges may hold later commits. Bring one back, or, if the disks were current: hitless switch evict %s")
+          ("this change needs %s. Too few switches have shown their tables since all controllers started, and if"
+                  + " their disks were old, tenant %s may have had later commits. Bring one back, or, if the disks were current: hitless switch evict %s")
               .formatted(named(switches), tenant.id(), witnesses.getFirst()));
     }
     List<SwitchId> silent =

@@ -387,6 +387,9 @@ final class CommitWaiters {
             .setStage(stage)
             .setTenantNumber(tenant.number().value())
             .setInForceVersion(inForce.value());
+    if (version.equals(tenant.version())) {
+      standing.setVersionTag(replica.ledger().tagOf(tenant.id(), tenant.committed()));
+    }
     if (stage == Stage.COMMITTED) {
       delivery.pendingFor(version).forEach(edge -> standing.addPendingSwitches(edge.value()));
     }

@@ -143,7 +143,7 @@ final class DryRuns {
           if (obstacle.filter(Admission::cannotFit).isPresent()) {
             answer(refusal(obstacle.get()));
           } else {
-            preview = obstacle.map(DryRuns::refusal).or(() -> Optional.of(describe(edits)));
+            preview = obstacle.map(DryRuns::refusal).or(() -> Optional.of(describe(tenant, edits)));
             drafter.examineOnWorker(tenant, edits);
           }
         }
@@ -163,11 +163,12 @@ final class DryRuns {
     return CallAnswers.refused(obstacle.refusal());
   }
 
-  private Answer describe(ResolvedChange.Edits edits) {
+  private Answer describe(Tenant tenant, ResolvedChange.Edits edits) {
     Ledger ledger = replica.ledger();
     var preview =
         Preview.newBuilder()
             .setBaseVersion(edits.basis().policy().version().value())
+            .setBaseTag(ledger.tagOf(tenant.id(), edits.basis().policy()))
             .setVersion(edits.result().version().value())
             .setDifference(edits.packed());
     edits

@@ -4,7 +4,9 @@ import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.Version;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.peer.Unwitnessed;
 import java.util.Collection;
@@ -17,7 +19,9 @@ import java.util.TreeSet;
 /**
  * Which switches have shown, since the cluster last started cold, that they saw no commit which the
  * ledger lacks. Every commit is written to every edge, so one such edge speaks for its tenant.
- * Without one, the next version's number may be a lost one's, whose packets a silent edge stamps.
+ * Without one, the next version's number may be a lost one's, whose packets a silent edge stamps. A
+ * tenant with no edge has no packets, and weaker witnesses: one of its switches or, if it has none,
+ * half of the fabric.
  *
  * <p>A controller starts out knowing nothing, and takes over what its peers know. So the doubt
  * outlasts a rolling restart, and only a cold start brings it back.
@@ -100,13 +104,29 @@ public final class LedgerWitnesses {
     return awaitedAmong(unheard);
   }
 
-  /** The edges of which one must be heard before that tenant can commit; mostly none. */
+  /** The switches of which some must be heard before that tenant can commit; mostly none. */
   public List<SwitchId> awaitedFor(Tenant tenant) {
-    if (unheard.isEmpty()) {
+    if (unheard.isEmpty() || tenant.version().equals(Version.NONE)) {
       return List.of();
     }
-    Collection<SwitchId> edges = tenant.committed().edges();
-    return edges.stream().anyMatch(id -> isWitness(id, tenant)) ? List.of() : awaitedAmong(edges);
+    Policy policy = tenant.committed();
+    if (policy.switches().isEmpty()) {
+      return awaitedOfFabric(tenant);
+    }
+    List<SwitchId> own = policy.edges().isEmpty() ? policy.switches() : policy.edges();
+    return own.stream().anyMatch(id -> isWitness(id, tenant)) ? List.of() : awaitedAmong(own);
+  }
+
+  /**
+   * The first to be heard may be one that no commit wrote to. One that never had an agent is none.
+   */
+  private List<SwitchId> awaitedOfFabric(Tenant tenant) {
+    Ledger ledger = replica.ledger();
+    List<SwitchId> awaited =
+        awaited().stream().filter(id -> ledger.bindings().of(id).instance() != 0).toList();
+    long heard =
+        ledger.fabric().switches().stream().filter(on -> isWitness(on.id(), tenant)).count();
+    return heard >= awaited.size() ? List.of() : awaited;
   }
 
   public boolean isAwaited(SwitchId id) {

@@ -75,7 +75,7 @@ final class CommitHandler {
     }
     Answer answer = ask(desk, caller, call);
     if (answer.hasPreview()) {
-      return status(call)
+      return status(call, answer.getPreview().getBaseTag())
           .setState(CommitState.VALIDATED)
           .setVersion(answer.getPreview().getBaseVersion())
           .setPlan(plan(answer.getPreview(), Duration.ofMillis(call.getTimeoutMs())))
@@ -148,7 +148,7 @@ final class CommitHandler {
           call, answer.hasTimeSpent() ? problem.setTimeSpent(answer.getTimeSpent()) : problem);
     }
     Standing standing = answer.getCommitted();
-    CommitStatus.Builder status = status(call);
+    CommitStatus.Builder status = status(call, standing.getVersionTag());
     if (answer.hasTimeSpent()) {
       status.setTimeSpent(answer.getTimeSpent());
     }
@@ -161,8 +161,10 @@ final class CommitHandler {
         .build();
   }
 
-  private static CommitStatus.Builder status(Call call) {
-    return CommitStatus.newBuilder().setTenant(call.getTenant()).setRequestId(call.getRequestId());
+  private static CommitStatus.Builder status(Call call, String tag) {
+    var status =
+        CommitStatus.newBuilder().setTenant(call.getTenant()).setRequestId(call.getRequestId());
+    return tag.isEmpty() ? status : status.setVersionTag(tag);
   }
 
   private static Plan plan(Preview preview, Duration timeout) {

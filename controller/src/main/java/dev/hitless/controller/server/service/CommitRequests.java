@@ -144,6 +144,12 @@ final class CommitRequests {
     if (request.hasBaseVersion()) {
       call.setBaseVersion(request.getBaseVersion());
     }
+    if (!request.getBaseTag().isEmpty()) {
+      require(
+          request.hasBaseVersion() && request.getBaseTag().matches("[0-9a-f]{16}"),
+          "baseTag must be a versionTag, and goes only with its baseVersion");
+      call.setBaseTag(request.getBaseTag());
+    }
     call.setConfirmWithinMs(Integer.toUnsignedLong(request.getConfirmWithinMs()))
         .getProvenanceBuilder()
         .setComment(request.getComment())

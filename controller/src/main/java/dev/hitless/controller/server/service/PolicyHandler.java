@@ -64,6 +64,9 @@ final class PolicyHandler {
             .setTenantNumber(tenant.number().value())
             .setVersion(version);
     inForce.ifPresent(answer::setInForceVersion);
+    if (version == tenant.version().value() && !view.tag().isEmpty()) {
+      answer.setVersionTag(view.tag());
+    }
     if (!request.getPolicyOnly()) {
       answer.addAllTroubledPorts(ports.troubling(policy));
     }

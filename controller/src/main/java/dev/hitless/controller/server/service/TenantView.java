@@ -14,12 +14,14 @@ import dev.hitless.wire.api.VersionInfo;
 import java.util.Optional;
 
 /** A tenant as it was at one moment, with its past. It is taken quickly, and read at leisure. */
-record TenantView(Tenant tenant, Archive archive) {
+record TenantView(Tenant tenant, String tag, Archive archive) {
   static TenantView of(Ledger ledger, TenantId id) {
     return ledger
         .tenant(id)
         .filter(tenant -> !tenant.version().equals(Version.NONE))
-        .map(tenant -> new TenantView(tenant, ledger.archive()))
+        .map(
+            tenant ->
+                new TenantView(tenant, ledger.tagOf(id, tenant.committed()), ledger.archive()))
         .orElseThrow(() -> ProblemException.notFound("there is no tenant " + id));
   }
 
