@@ -26,3 +26,4 @@ S may even be empty, if the lost commits wrote to no switch. Only the client has
 
 **Tests.** `OldDisksTest` has the former known bug with its assertion unchanged, a tenant with no switch, and the undetectable case, in which the number repeats and the tag is refused.
 Its test of an open wave now gives the tenant a rule on a switch that is heard, since the wave would no longer open otherwise.
+The drill `old-disks` with seed 45013, which had failed, passes: 254 versions and 19,273 probes, with no number used twice. Seeds 74000 to 74299 of the simulation pass.

@@ -89,6 +89,9 @@ public enum Feature {
   /** Answers give a version's tag, which a commit can name beside its base version. */
   VERSION_TAGS(FormatLevel.THIRD_RELEASE),
 
+  /** A commit's records name its caller, and its outcome is its entry in the audit trail. */
+  AUDIT_IN_RECORDS(FormatLevel.THIRD_RELEASE),
+
   /** The record that accepts a ledger also revokes its tokens. */
   RESTORE_IN_ONE_RECORD(FormatLevel.THIRD_RELEASE);
 

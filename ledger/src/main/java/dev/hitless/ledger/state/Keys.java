@@ -111,6 +111,14 @@ final class Keys {
         .array();
   }
 
+  static byte[] trailCount(boolean ofRefusals) {
+    return text(ofRefusals ? "Tr" : "Tc");
+  }
+
+  static byte[] trailEntry(boolean ofRefusals, int slot) {
+    return ByteBuffer.allocate(6).put(trailCount(ofRefusals)).putInt(slot).array();
+  }
+
   static byte[] quarantine(SwitchId switchId) {
     return text("Q" + switchId);
   }

@@ -63,6 +63,8 @@ public final class Ledger {
   private final AdminState administration;
   private final Tenants tenants;
   private final Marks marks;
+  private final OutcomeTrail madeCommits;
+  private final OutcomeTrail refusedCommits;
   private final AdminCallOutcomes calls;
   private Ownership ownership;
 
@@ -72,6 +74,8 @@ public final class Ledger {
     age = new LedgerClock(store);
     archive = new Archive(store);
     recentCommits = new RecentCommits(store);
+    madeCommits = new OutcomeTrail(store, false);
+    refusedCommits = new OutcomeTrail(store, true);
     administration = new AdminState(store);
     calls = new AdminCallOutcomes(store);
     marks = new Marks(store, Marks.MAX_RECORDS, Marks.MAX_EPOCHS);
@@ -487,6 +491,14 @@ public final class Ledger {
   /** A live view. */
   public AdminCallOutcomes calls() {
     return calls;
+  }
+
+  public OutcomeTrail madeCommits() {
+    return madeCommits;
+  }
+
+  public OutcomeTrail refusedCommits() {
+    return refusedCommits;
   }
 
   public Archive archive() {

@@ -11,9 +11,11 @@ import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Progress;
+import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
+import dev.hitless.wire.ledger.TrailEntry;
 import dev.hitless.wire.ledger.Verdict;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -69,8 +71,11 @@ final class TenantTransition {
         decide(
             tenant,
             requestId,
-            Outcome.newBuilder()
-                .setRefusal(verdict.getRefusal())
+            entered(
+                    tenant,
+                    requestId,
+                    verdict.getProvenance(),
+                    Outcome.newBuilder().setRefusal(verdict.getRefusal()))
                 .setFingerprint(verdict.getFingerprint())
                 .build(),
             verdict.getAccount());
@@ -140,8 +145,11 @@ final class TenantTransition {
       decide(
           tenant,
           step.getRequestId(),
-          Outcome.newBuilder()
-              .setVersion(version.value())
+          entered(
+                  tenant,
+                  step.getRequestId(),
+                  step.getProvenance(),
+                  Outcome.newBuilder().setVersion(version.value()))
               .setFingerprint(step.getFingerprint())
               .build(),
           tenant.id().value());
@@ -195,6 +203,25 @@ final class TenantTransition {
         .recorded(tenant.id(), requestId)
         .map(first -> !Archive.isDecided(first) && first.getFingerprint().equals(fingerprint))
         .orElse(true);
+  }
+
+  /** Enters it in the audit trail, if the record names the caller. */
+  private Outcome.Builder entered(
+      Tenant tenant, String requestId, Provenance by, Outcome.Builder outcome) {
+    if (by.hasCaller()) {
+      OutcomeTrail trail = outcome.hasVersion() ? ledger.madeCommits() : ledger.refusedCommits();
+      trail.add(
+          TrailEntry.newBuilder()
+              .setTimeMs(envelope.getTimeMs())
+              .setTenant(tenant.id().value())
+              .setRequestId(requestId)
+              .setAuthor(by.getAuthor())
+              .setCaller(by.getCaller())
+              .setOutcome(outcome)
+              .build());
+      outcome.setCallId(by.getCaller().getCallId());
+    }
+    return outcome;
   }
 
   private void decide(Tenant tenant, String requestId, Outcome outcome, String account) {

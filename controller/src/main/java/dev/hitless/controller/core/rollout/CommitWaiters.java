@@ -279,7 +279,9 @@ final class CommitWaiters {
         outcome.hasRefusal()
             ? Optional.of(CallAnswers.refused(outcome.getRefusal()))
             : answerIfDue(tenant, waiter, new Version(outcome.getVersion()));
-    answer.ifPresent(due -> post.answer(caller, timed(due, waiter)));
+    answer
+        .map(due -> due.toBuilder().setAuditedCallId(outcome.getCallId()).build())
+        .ifPresent(due -> post.answer(caller, timed(due, waiter)));
     return answer.isPresent() || timer.reached(waiter.deadlineMs + CallAnswers.PATIENCE_MS);
   }
 

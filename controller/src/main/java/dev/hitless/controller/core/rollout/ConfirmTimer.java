@@ -7,6 +7,7 @@ import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Provenance;
@@ -57,7 +58,11 @@ final class ConfirmTimer {
     }
     nextRollbackMs = out.nowMs() + ROLLBACK_TIMEOUT_MS;
     out.count(CoreCounters.Name.AUTOMATIC_ROLLBACKS);
-    return Optional.of(callFor(rollback, tenant));
+    Call.Builder call = callFor(rollback, tenant);
+    if (replica.ledger().has(Feature.AUDIT_IN_RECORDS)) {
+      call.getProvenanceBuilder().getCallerBuilder().setController(replica.self().value());
+    }
+    return Optional.of(call.build());
   }
 
   /** Whether it has a window that is over, or will be in that time. */
@@ -101,7 +106,7 @@ final class ConfirmTimer {
         || replica.ledger().ageMs() + ms >= window.getEndAgeMs();
   }
 
-  private static Call callFor(Rollback rollback, Tenant tenant) {
+  private static Call.Builder callFor(Rollback rollback, Tenant tenant) {
     String comment =
         "version %s was not confirmed in time; back to version %s"
             .formatted(tenant.version(), rollback.to());
@@ -115,8 +120,7 @@ final class ConfirmTimer {
             Provenance.newBuilder()
                 .setAuthor("hitless")
                 .setComment(comment)
-                .setRollbackTo(rollback.to().value()))
-        .build();
+                .setRollbackTo(rollback.to().value()));
   }
 
   void onOutcome(Tenant tenant, String requestId, Outcome outcome) {
@@ -128,7 +132,7 @@ final class ConfirmTimer {
       out.emit(
           new Effect.Alarm(
               tenant.id() + " could not be rolled back: " + why, Optional.of(tenant.id())));
-    } else if (outcome.hasVersion() && rollback.isAttemptedBy(requestId)) {
+    } else if (outcome.hasVersion() && !outcome.hasCallId() && rollback.isAttemptedBy(requestId)) {
       out.emit(new Effect.RolledBack(tenant.id(), requestId, outcome.getVersion()));
     }
   }

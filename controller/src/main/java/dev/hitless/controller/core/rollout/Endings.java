@@ -67,8 +67,15 @@ final class Endings {
       dismiss(requestId, instead.get());
       return;
     }
+    var verdict = Verdict.newBuilder();
+    if (provenance.hasCaller()) {
+      verdict
+          .getProvenanceBuilder()
+          .setAuthor(provenance.getAuthor())
+          .setCaller(provenance.getCaller());
+    }
     refusals.add(
-        Verdict.newBuilder()
+        verdict
             .setRequestId(requestId)
             .setFingerprint(fingerprint)
             .setAccount(account)

@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.util.Timestamps;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.OutcomeTrail;
+import dev.hitless.policy.TenantId;
 import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.api.AuditEntry;
+import dev.hitless.wire.ledger.TrailEntry;
 import dev.hitless.wire.peer.AuditCopy;
 import dev.hitless.wire.peer.AuditCopy.Trail;
 import java.io.IOException;
@@ -21,15 +25,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The calls that this controller has begun and answered. Each kind has files of its own, so that a
- * flood of one can't push another out.
+ * The calls that this controller has begun and answered, and the outcomes that the ledger has of
+ * all commits. Each kind has files of its own, so that a flood of one can't push another out.
  */
 public final class AuditLog implements AutoCloseable {
   /** The outcome in the entry that precedes a change. */
@@ -53,8 +60,15 @@ public final class AuditLog implements AutoCloseable {
   private static final Duration MAX_DENIAL_REST = Duration.ofMillis(200);
   private static final Duration MAX_COPY_WAIT = Duration.ofSeconds(2);
 
+  /** For entries that no call waits for. */
+  private static final long WRITE_EVERY_MS = 500;
+
+  private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
+
   private final String controller;
-  private final ExecutorService writer = thread("audit");
+  private final Map<Trail, OutcomeCopier> copiers = new EnumMap<>(Trail.class);
+  private volatile Map<Trail, OutcomeTrail> outcomes = Map.of();
+  private final ScheduledExecutorService writer = thread("audit");
   private final ExecutorService denialWriter = thread("audit-denials");
   private final Map<Trail, AuditQueue> trails = new EnumMap<>(Trail.class);
   private final AuditQueue denials;
@@ -70,10 +84,44 @@ public final class AuditLog implements AutoCloseable {
       trails.put(trail, new AuditQueue(file, writer, this));
     }
     denials = new AuditQueue(directory.resolve("denials.jsonl"), this::writeAndRest, denialWriter);
+    for (Trail trail : List.of(Trail.CHANGES, Trail.ATTEMPTS)) {
+      Path note = directory.resolveSibling("audit-copied-" + trail.name().toLowerCase(Locale.ROOT));
+      copiers.put(trail, new OutcomeCopier(requireNonNull(trails.get(trail)), note));
+    }
+    var _ =
+        writer.scheduleWithFixedDelay(
+            this::writeUnawaited, WRITE_EVERY_MS, WRITE_EVERY_MS, TimeUnit.MILLISECONDS);
   }
 
-  private static ExecutorService thread(String name) {
-    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+  public String controller() {
+    return controller;
+  }
+
+  /** Once the replica has caught up, and again whenever its ledger is replaced. */
+  public void follow(Ledger ledger) {
+    outcomes = Map.of(Trail.CHANGES, ledger.madeCommits(), Trail.ATTEMPTS, ledger.refusedCommits());
+  }
+
+  private synchronized void writeUnawaited() {
+    trails.values().forEach(AuditQueue::flush);
+    try {
+      for (var each : outcomes.entrySet()) {
+        requireNonNull(copiers.get(each.getKey())).copyFrom(each.getValue());
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("the ledger's audit entries will be copied later: {}", e.toString());
+    }
+  }
+
+  /** Before the ledger's store closes. */
+  public void stopFollowing() {
+    writeUnawaited();
+    outcomes = Map.of();
+  }
+
+  private static ScheduledExecutorService thread(String name) {
+    return Executors.newSingleThreadScheduledExecutor(
+        Thread.ofPlatform().name(name).daemon().factory());
   }
 
   private void writeAndRest(Runnable write) {
@@ -112,6 +160,22 @@ public final class AuditLog implements AutoCloseable {
   /** Never blocks. The entry is written as soon as the disk can. */
   public void add(Trail trail, AuditEntry.Builder entry) {
     write(AuditCopy.newBuilder().setTrail(trail).setEntry(stamped(entry)).build());
+  }
+
+  /** Never blocks. For an automatic rollback that the ledger's trail lacks. */
+  public void rolledBack(TenantId tenant, String requestId, int version) {
+    var entry =
+        TrailEntry.newBuilder()
+            .setAuthor("hitless")
+            .setTenant(tenant.value())
+            .setRequestId(requestId);
+    entry.getOutcomeBuilder().setVersion(version);
+    add(Trail.CHANGES, OutcomeCopier.shown(entry.build()).toBuilder());
+  }
+
+  /** Never blocks. The entry shares a sync with all of the next half second. */
+  public void addSoon(Trail trail, AuditEntry.Builder entry) {
+    requireNonNull(trails.get(trail)).addToNext(stamped(entry));
   }
 
   /** Never blocks. The result says when the denial may be answered, and if its entry is durable. */
@@ -165,11 +229,15 @@ public final class AuditLog implements AutoCloseable {
     // An administrator's call has both its entries in one file, and so has a dry run.
     List<AuditQueue> twice =
         Stream.of(Trail.ADMINISTRATION, Trail.ATTEMPTS).map(trails::get).toList();
-    return merge(
-        queues()
-            .flatMap(each -> each.latest(twice.contains(each) ? 2 * limit : limit).stream())
-            .toList(),
-        limit);
+    writeUnawaited();
+    Stream<AuditEntry> inLedger =
+        outcomes.values().stream()
+            .flatMap(
+                trail -> trail.between(trail.count() - limit, trail.count()).reversed().stream())
+            .map(OutcomeCopier::shown);
+    Stream<AuditEntry> inFiles =
+        queues().flatMap(each -> each.latest(twice.contains(each) ? 2 * limit : limit).stream());
+    return merge(Stream.concat(inLedger, inFiles).toList(), limit);
   }
 
   /** Newest first, and one for each call: its beginning only if its end is not among them. */

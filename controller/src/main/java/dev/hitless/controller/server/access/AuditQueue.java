@@ -45,12 +45,19 @@ final class AuditQueue {
       written.complete(false);
     } else if (!isDue.getAndSet(true)) {
       try {
-        writer.execute(this::write);
+        writer.execute(this::flush);
       } catch (RejectedExecutionException _) {
         written.complete(false);
       }
     }
     return written;
+  }
+
+  /** Never blocks. The entry goes with the next write. */
+  void addToNext(AuditEntry entry) {
+    if (!waiting.offer(new Waiting(entry, new CompletableFuture<>()))) {
+      lost.increment();
+    }
   }
 
   long lostCount() {
@@ -69,7 +76,7 @@ final class AuditQueue {
     }
   }
 
-  private void write() {
+  void flush() {
     synchronized (fileLock) {
       isDue.set(false);
       writeWaiting();
@@ -78,15 +85,23 @@ final class AuditQueue {
 
   private void writeWaiting() {
     var entries = new ArrayList<Waiting>();
-    try {
-      if (waiting.drainTo(entries) > 0) {
-        file.append(entries.stream().map(Waiting::entry).toList());
-        entries.forEach(each -> each.written.complete(true));
+    if (waiting.drainTo(entries) > 0) {
+      boolean written = write(entries.stream().map(Waiting::entry).toList());
+      entries.forEach(each -> each.written.complete(written));
+    }
+  }
+
+  /** Blocks, and says whether they are durable. */
+  boolean write(List<AuditEntry> entries) {
+    synchronized (fileLock) {
+      try {
+        file.append(entries);
+        return true;
+      } catch (IOException e) {
+        lost.add(entries.size());
+        LOG.error("could not write {} audit entries: {}", entries.size(), e.toString());
+        return false;
       }
-    } catch (IOException e) {
-      entries.forEach(each -> each.written.complete(false));
-      lost.add(entries.size());
-      LOG.error("lost {} audit entries: {}", entries.size(), e.toString());
     }
   }
 }

@@ -33,7 +33,6 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -124,7 +123,9 @@ public final class CallExecutor {
     var unread = new AtomicReference<>(body);
     Supplier<Message> parser =
         () -> parse(endpoint, call, requireNonNull(unread.getAndSet(null)), front);
-    Supplier<Message> answer = () -> run(endpoint, caller, call, parser);
+    var audited = new AuditedCall(audit.controller(), caller.address());
+    Supplier<Message> answer =
+        () -> audited.serve(() -> run(endpoint, caller, call, audited, parser));
     Runnable reply = () -> reply(endpoint, call, front, RequestId.within(call.headers(), answer));
     Runnable serve =
         CallArrivalTime.at(
@@ -153,7 +154,11 @@ public final class CallExecutor {
   }
 
   private Message run(
-      ApiMethod<?, ?> endpoint, Caller caller, OpenCall call, Supplier<Message> parser) {
+      ApiMethod<?, ?> endpoint,
+      Caller caller,
+      OpenCall call,
+      AuditedCall audited,
+      Supplier<Message> parser) {
     Message request = endpoint.emptyRequest();
     boolean change = endpoint.permission().changes();
     Optional<String> callId = Optional.empty();
@@ -164,12 +169,12 @@ public final class CallExecutor {
       authorise(endpoint, caller.principal(), request);
       if (change) {
         CallDeadline.requireInTime(timeoutOf(request));
-        callId = Optional.of(HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()));
+        callId = Optional.of(HexFormat.of().toHexDigits(audited.id()));
       }
       Supplier<? extends Message> rest = endpoint.start(caller.principal(), request);
       request = withoutChange(request);
       if (change) {
-        begin(endpoint, caller, request, callId.orElseThrow());
+        begin(endpoint, caller, request, callId.orElseThrow(), audited);
       }
       answer = finish(endpoint, caller, request, rest);
       if (!change) {
@@ -185,7 +190,9 @@ public final class CallExecutor {
     }
     if (callId.isPresent()) {
       var entry = entry(endpoint, caller, request, answer).setCallId(callId.get());
-      return recorded(endpoint, request, answer, entry);
+      return audited.isOutcomeEntered()
+          ? answer
+          : recorded(endpoint, request, answer, entry, audited);
     } else if (answer instanceof Problem problem
         && !call.ending().isDone()
         && (isDenial(problem) || (change && problem.getReason() == Reason.INVALID))) {
@@ -205,7 +212,12 @@ public final class CallExecutor {
   /**
    * Nothing is changed until a disk says who asked, so a crash leaves no change without a trace.
    */
-  private void begin(ApiMethod<?, ?> endpoint, Caller caller, Message request, String callId) {
+  private void begin(
+      ApiMethod<?, ?> endpoint,
+      Caller caller,
+      Message request,
+      String callId,
+      AuditedCall audited) {
     Trail trail = endpoint.permission().isForAdmins() ? Trail.ADMINISTRATION : Trail.BEGUN;
     if (request instanceof CommitRequest commit && commit.getValidateOnly()) {
       trail = Trail.ATTEMPTS;
@@ -218,7 +230,11 @@ public final class CallExecutor {
                 request instanceof CommitRequest commit
                     ? (commit.getValidateOnly() ? "dry run" : "")
                     : shortened(summary(request)));
-    if (!audit.sync(trail, entry, auditPatience(request))) {
+    if (audited.isInRecords()) {
+      audit.addSoon(trail, entry);
+      CallDeadline.requireInTime(timeoutOf(request));
+      return;
+    } else if (!audit.sync(trail, entry, auditPatience(request))) {
       throw ProblemException.askElsewhere(NO_AUDIT_ENTRY + ", so this attempt was not begun");
     }
     checkToken(endpoint, caller, request);
@@ -227,7 +243,11 @@ public final class CallExecutor {
 
   /** The answer to give. A repeat is answered from the ledger, and entered again. */
   private Message recorded(
-      ApiMethod<?, ?> endpoint, Message request, Message answer, AuditEntry.Builder entry) {
+      ApiMethod<?, ?> endpoint,
+      Message request,
+      Message answer,
+      AuditEntry.Builder entry,
+      AuditedCall audited) {
     Trail trail = changedNothing(answer) ? Trail.ATTEMPTS : Trail.CHANGES;
     if (endpoint.permission().isForAdmins()) {
       trail = Trail.ADMINISTRATION;
@@ -236,8 +256,12 @@ public final class CallExecutor {
       entry.setDetail(answer instanceof Problem ? "dry run: " + entry.getDetail() : "dry run");
     }
     if (answer instanceof Problem problem && problem.getReason() == Reason.UNKNOWN) {
-      // It says no more than the entry that began the call.
-      audit.add(trail, entry);
+      // It says no more than the entry that began the call, if that was waited for.
+      if (audited.isInRecords()) {
+        audit.sync(trail, entry, auditPatience(request));
+      } else {
+        audit.add(trail, entry);
+      }
     } else if (!audit.sync(trail, entry, auditPatience(request))) {
       Problem.Builder unknown = ProblemException.askElsewhere(NO_AUDIT_ENTRY).problem().toBuilder();
       if (request instanceof CommitRequest) {

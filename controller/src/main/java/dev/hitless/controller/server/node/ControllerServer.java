@@ -123,7 +123,8 @@ public final class ControllerServer implements AutoCloseable {
     var tokens = new Tokens(firstAdmin);
     var agents = new ConnectedAgents(decider, credentials.revocations(), scrapes.meters());
     follower =
-        new LedgerListener(decider, tokens, credentials.revocations(), agents, health, logger);
+        new LedgerListener(
+            decider, tokens, credentials.revocations(), agents, health, audit, logger);
     newcomerPorts =
         new JoiningMemberPorts(
             credentials, settings.listening().peers(), settings.listening().agents());
@@ -361,6 +362,7 @@ public final class ControllerServer implements AutoCloseable {
     newcomerPorts.release();
     parts.agents().close();
     parts.peers().close();
+    audit.stopFollowing();
     parts.log().close();
     decider.close();
     audit.close();

@@ -10,10 +10,9 @@ import dev.hitless.controller.server.metrics.CommitTimes;
 import dev.hitless.controller.server.service.ServiceContext;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
+import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.TurnAway;
-import dev.hitless.wire.api.AuditEntry;
 import dev.hitless.wire.ledger.LedgerRecord;
-import dev.hitless.wire.peer.AuditCopy.Trail;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -79,7 +78,8 @@ final class EffectExecutor implements CoreLoop.Outside {
       case Effect.Compute job -> workers.run(job);
       case Effect.Timed step -> parts.times().record(step);
       case Effect.Moving(String why) -> logger.info("moving shards, because {}", why);
-      case Effect.RolledBack rollback -> audit.add(Trail.CHANGES, entryFor(rollback));
+      case Effect.RolledBack(TenantId tenant, String requestId, int version) ->
+          audit.rolledBack(tenant, requestId, version);
       case Effect.Alarm alarm -> {
         logger.error("{}", alarm.message());
         parts.health().raise(alarm);
@@ -96,15 +96,6 @@ final class EffectExecutor implements CoreLoop.Outside {
     } else {
       append.run();
     }
-  }
-
-  private static AuditEntry.Builder entryFor(Effect.RolledBack rollback) {
-    return AuditEntry.newBuilder()
-        .setActor("hitless")
-        .setCall("Commit")
-        .setSubject(rollback.tenant() + " " + rollback.requestId())
-        .setOutcome("OK")
-        .setDetail("version " + rollback.newVersion() + " undoes one that was not confirmed");
   }
 
   private void observe(Controller core) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.switches.QuarantineMessages;
+import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.access.RevokedCertificates;
 import dev.hitless.controller.server.access.Tokens;
 import dev.hitless.controller.server.loop.CoreLoop;
@@ -33,6 +34,7 @@ final class LedgerListener implements ReplicatedState {
   private final Revocations revocations;
   private final ConnectedAgents agents;
   private final Readiness health;
+  private final AuditLog audit;
   private final Logger logger;
   private final CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
   private volatile ClusterId cluster = ClusterId.NONE;
@@ -46,7 +48,9 @@ final class LedgerListener implements ReplicatedState {
       Revocations revocations,
       ConnectedAgents agents,
       Readiness health,
+      AuditLog audit,
       Logger logger) {
+    this.audit = audit;
     this.agents = agents;
     this.revocations = revocations;
     this.decider = decider;
@@ -129,6 +133,7 @@ final class LedgerListener implements ReplicatedState {
                         Reinstatement::getRevision)));
       }
       tokens.follow(ledger.settings());
+      audit.follow(ledger);
       announce(QuarantineMessages.alarms(ledger.quarantines()));
     }
   }

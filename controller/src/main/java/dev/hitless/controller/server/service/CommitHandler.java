@@ -3,6 +3,7 @@ package dev.hitless.controller.server.service;
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.server.access.Principal;
+import dev.hitless.controller.server.api.AuditedCall;
 import dev.hitless.controller.server.api.CallArrivalTime;
 import dev.hitless.controller.server.api.CallExecutor;
 import dev.hitless.controller.server.api.LargeResponseLimit;
@@ -10,6 +11,7 @@ import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.api.SingleFlight;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.metrics.CommitTimes;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.protocol.Phases;
@@ -55,7 +57,12 @@ final class CommitHandler {
   /** What it returns waits for the outcome, and holds the change only in its packed form. */
   Supplier<CommitStatus> start(Principal caller, CommitRequest request) {
     long began = System.nanoTime();
-    Call call = CommitRequests.of(caller, request, levelFor(request));
+    int level = levelFor(request);
+    Call unnamed = CommitRequests.of(caller, request, level);
+    Call call =
+        Feature.AUDIT_IN_RECORDS.isOnAt(level) && !request.getValidateOnly()
+            ? AuditedCall.withCaller(unnamed)
+            : unnamed;
     return () -> commit(caller, call, began);
   }
 
@@ -74,6 +81,7 @@ final class CommitHandler {
       throw ProblemException.unfinished(FormatLevel.TOO_OLD_TO_COMMIT);
     }
     Answer answer = ask(desk, caller, call);
+    AuditedCall.onAnswer(answer);
     if (answer.hasPreview()) {
       return status(call, answer.getPreview().getBaseTag())
           .setState(CommitState.VALIDATED)

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.warmup.InProcessCluster;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.wire.api.AuditEntry;
 import dev.hitless.wire.peer.AuditCopy.Trail;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,14 +85,90 @@ class AuditTrailTest {
   }
 
   @Test
-  void aCommitsEntryIsWrittenBeforeItsAnswer() throws Exception {
+  void everyControllerCopiesACommitsEntryToItsFileOnce(@TempDir Path folder) throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1", "c2"));
+    try (var two = new TestCluster(settings, _ -> {})) {
+      two.api(0).commit("shop", "{'requestId': 'copied'}").ok();
+      for (ControllerSettings each : settings) {
+        await().atMost(TestCluster.PATIENCE).until(() -> !linesOf(each, "changes", "OK").isEmpty());
+      }
+    }
+    try (var again = new TestCluster(settings, _ -> {})) {
+      assertThat(again.api(1).get("/v1/audit").text()).contains("shop copied");
+    }
+
+    assertThat(linesOf(settings.getLast(), "changes", "OK"))
+        .doesNotHaveDuplicates()
+        .allSatisfy(
+            line ->
+                assertThat(line)
+                    .contains("shop copied", "\"c1\"", "127.0.0.1", "admin", "version 1"));
+  }
+
+  private static List<String> linesOf(ControllerSettings controller, String trail, String outcome)
+      throws IOException {
+    Path file = controller.dataDirectory().resolve("audit/" + trail + ".jsonl");
+    return Files.isRegularFile(file)
+        ? Files.readAllLines(file).stream()
+            .filter(line -> line.contains('"' + outcome + '"'))
+            .toList()
+        : List.of();
+  }
+
+  /** Files that take nothing stand for a crash before their sync. */
+  @Test
+  void noOutcomeIsLostWithTheFilesAndNoneWaitsForThem(@TempDir Path folder) throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1"));
+    List<Path> blocked =
+        Stream.of("begun", "changes", "attempts")
+            .map(name -> settings.getFirst().dataDirectory().resolve("audit/" + name + ".jsonl"))
+            .toList();
+    String risky =
+        """
+        {'requestId': 'risky', 'confirmWithinMs': 1000, 'timeoutMs': 60000,
+         'put': {'rules': [{'switch': 'leaf-1', 'priority': 1, 'action': {'drop': true}}]}}""";
+    try (var lone = new TestCluster(settings, _ -> {})) {
+      for (Path file : blocked) {
+        Files.createDirectory(file);
+      }
+      lone.api(0).commit("shop", risky).ok();
+      lone.api(0)
+          .commit("shop", "{'requestId': 'declined', 'baseVersion': 99, 'timeoutMs': 60000}")
+          .problem(409, "CONFLICT");
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> lone.api(0).get("/v1/tenants/shop").json().path("version").asInt() == 2);
+    }
+    for (Path file : blocked) {
+      Files.delete(file);
+    }
+
+    try (var _ = new TestCluster(settings, _ -> {})) {
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .untilAsserted(
+              () -> {
+                assertThat(linesOf(settings.getFirst(), "changes", "OK"))
+                    .anyMatch(line -> line.contains("shop risky"))
+                    .anyMatch(line -> line.contains("shop unconfirmed-1-"));
+                assertThat(linesOf(settings.getFirst(), "attempts", "CONFLICT"))
+                    .anyMatch(line -> line.contains("shop declined"));
+              });
+    }
+  }
+
+  @Test
+  void aRepeatsEntryIsWrittenBeforeItsAnswer() throws Exception {
     for (int i = 0; i < 20; i++) {
       String id = "answered-%02d".formatted(i);
+      admin.commit("prompt", "{'requestId': '%s'}".formatted(id)).ok();
       admin.commit("prompt", "{'requestId': '%s'}".formatted(id)).ok();
       assertThat(Files.readString(files.resolve("changes.jsonl"))).contains(id);
     }
 
-    assertThat(admin.get("/v1/audit").text()).contains("answered-19");
+    assertThat(outcomesOfCommit("prompt answered-19"))
+        .filteredOn("OK"::equals)
+        .hasSizeGreaterThan(1);
   }
 
   /** The log writes under its own lock, so holding that is a disk that hangs. */
@@ -103,6 +179,7 @@ class AuditTrailTest {
     Path theirs = settings.getLast().dataDirectory().resolve("audit");
     try (var two = new TestCluster(settings, _ -> {})) {
       synchronized (two.node(0).audit) {
+        two.api(0).commit("shop", "{'requestId': 'hung'}").ok();
         two.api(0).commit("shop", "{'requestId': 'hung'}").ok();
         assertThat(Files.readString(theirs.resolve("changes.jsonl"))).contains("hung");
       }
@@ -120,12 +197,13 @@ class AuditTrailTest {
   }
 
   @Test
-  void aCommitThatNoDiskHasAnEntryOfIsNotAnswered(@TempDir Path folder) throws Exception {
+  void aRepeatThatNoDiskHasAnEntryOfIsNotAnswered(@TempDir Path folder) throws Exception {
     List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1"));
     Path file = settings.getFirst().dataDirectory().resolve("audit/changes.jsonl");
     try (var lone = new TestCluster(settings, _ -> {})) {
       Files.createDirectory(file);
       String commit = "{'requestId': 'unwritten'}";
+      lone.api(0).commit("shop", "{'requestId': 'unwritten', 'timeoutMs': 60000}").ok();
       await()
           .atMost(TestCluster.PATIENCE)
           .until(
@@ -153,12 +231,13 @@ class AuditTrailTest {
   }
 
   @Test
-  void aRefusalsEntryIsSafeBeforeItsAnswer(@TempDir Path folder) throws Exception {
+  void aRepeatedRefusalsEntryIsSafeBeforeItsAnswer(@TempDir Path folder) throws Exception {
     List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1"));
     Path file = settings.getFirst().dataDirectory().resolve("audit/attempts.jsonl");
     try (var lone = new TestCluster(settings, _ -> {})) {
       Files.createDirectory(file);
       String commit = "{'requestId': 'declined', 'baseVersion': 99}";
+      lone.api(0).commit("shop", commit).problem(409, "CONFLICT");
       Rest.Reply withheld =
           await()
               .atMost(TestCluster.PATIENCE)
@@ -219,10 +298,10 @@ class AuditTrailTest {
       }
 
       api.sendOnce("POST", "/v1/tokens", token("unseen")).problem(503, "UNKNOWN");
-      api.sendOnce("POST", "/v1/tenants/unseen/commits", "{}").problem(503, "UNKNOWN");
+      api.sendOnce("POST", "/v1/tenants/shop/commits/unseen/cancel", "{}").problem(503, "UNKNOWN");
 
       assertThat(api.get("/v1/tokens").ok().toString()).doesNotContain("unseen");
-      assertThat(api.get("/v1/tenants").ok().toString()).doesNotContain("unseen");
+      api.get("/v1/tenants/shop/commits/unseen").problem(404, "NOT_FOUND");
     }
   }
 
@@ -260,8 +339,7 @@ class AuditTrailTest {
       log.close();
     }
     assertThat(synced).isTrue();
-    KnownBug.shows(
-        "K28", "on the disk", () -> assertThat(deniedSafely).as("it was on the disk").isTrue());
+    assertThat(deniedSafely).as("the denial is answered without its entry").isFalse();
   }
 
   @Test
@@ -275,41 +353,11 @@ class AuditTrailTest {
   void aDryRunSharesNoFileWithTheCommitsThatAreBegun() throws IOException {
     admin.commit("only-asking", "{'validateOnly': true}").ok();
     admin.commit("in-earnest", "{}").ok();
+    assertThat(admin.get("/v1/audit").text()).contains("only-asking", "in-earnest");
 
     assertThat(Files.readString(files.resolve("begun.jsonl")))
         .contains("in-earnest")
         .doesNotContain("only-asking");
-  }
-
-  /** A file that takes nothing stands for a crash before the sync. */
-  @Test
-  void anAutomaticRollbackIsOnADiskOnceItIsMade(@TempDir Path folder) throws Exception {
-    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1"));
-    Path audit = settings.getFirst().dataDirectory().resolve("audit");
-    String commit =
-        """
-        {'requestId': 'risky', 'confirmWithinMs': 1000, 'timeoutMs': 60000,
-         'put': {'rules': [{'switch': 'leaf-1', 'priority': 1, 'action': {'drop': true}}]}}""";
-    var written = new StringBuilder();
-    try (var lone = new TestCluster(settings, _ -> {})) {
-      Files.createDirectory(audit.resolve("changes.jsonl"));
-      await()
-          .atMost(TestCluster.PATIENCE)
-          .until(
-              () -> {
-                lone.api(0).sendOnce("POST", "/v1/tenants/shop/commits", commit);
-                return lone.api(0).get("/v1/tenants/shop").json().path("version").asInt() == 2;
-              });
-    }
-    try (var all = Files.list(audit)) {
-      for (Path file : all.filter(Files::isRegularFile).toList()) {
-        written.append(Files.readString(file));
-      }
-    }
-
-    assertThat(written).contains("risky");
-    KnownBug.shows(
-        "K28", "the trail", () -> assertThat(written).as("the trail").contains("unconfirmed-1-"));
   }
 
   @Test
