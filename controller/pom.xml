@@ -15,6 +15,10 @@
       <artifactId>hitless-ledger</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-network</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.linecorp.armeria</groupId>
       <artifactId>armeria-grpc</artifactId>
     </dependency>

@@ -47,13 +47,12 @@ class ApplyLevelTest {
   @TempDir private Path scratch;
 
   @Test
-  void repliesOpenNoConnectionThoughAControllerDoesNotKnowTheLevelYet() throws IOException {
+  void theFileItselfIsSentThoughAControllerDoesNotKnowTheLevelYet() throws IOException {
     var cluster = new Controllers(FormatLevel.THIRD_RELEASE);
 
     Finished apply = applyAt(cluster);
 
-    assertThat(cluster.seesOpenings).as("a rule matches what opens a connection").isTrue();
-    assertThat(cluster.seesIcmpTypes).as("a rule names an ICMP type").isTrue();
+    assertThat(cluster.network).isEqualTo(NETWORK);
     assertThat(apply.err()).doesNotContain("format level");
   }
 
@@ -103,6 +102,7 @@ class ApplyLevelTest {
 
   private static final class Controllers extends OperatorGrpc.OperatorImplBase {
     private final int level;
+    volatile String network = "";
     volatile boolean seesOpenings;
     volatile boolean seesIcmpTypes;
     volatile boolean checksSwitches;
@@ -135,6 +135,7 @@ class ApplyLevelTest {
 
     @Override
     public void commit(CommitRequest request, StreamObserver<CommitStatus> answer) {
+      network = request.getNetwork();
       seesIcmpTypes =
           request.getPut().getRulesList().stream()
               .anyMatch(rule -> rule.getMatch().getIpProto() == 1);

@@ -27,7 +27,7 @@ class ModuleRulesTest {
           Map.entry("protocol", List.of("policy")),
           Map.entry("openflow", List.of()),
           Map.entry("ledger", List.of("policy", "trust", "protocol")),
-          Map.entry("controller", List.of("policy", "trust", "protocol", "ledger")),
+          Map.entry("controller", List.of("policy", "network", "trust", "protocol", "ledger")),
           Map.entry("agent", List.of("policy", "trust", "protocol", "openflow")),
           Map.entry("softswitch", List.of("openflow")),
           Map.entry("client", List.of("protocol")),

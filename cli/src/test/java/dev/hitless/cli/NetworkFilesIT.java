@@ -140,7 +140,8 @@ class NetworkFilesIT {
       lab.signalAgent("CONT", "fw-2");
     }
 
-    assertThat(waiting.join().exitedWith(REFUSED)).contains("CONFLICT");
+    assertThat(waiting.join().succeeded()).contains("version 3");
+    assertThat(waiting.join().err()).contains("keeps what blocks");
     lab.run("probe raced --from office --to web-1 --port 443").exitedWith(DROPPED);
   }
 

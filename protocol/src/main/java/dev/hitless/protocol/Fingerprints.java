@@ -14,6 +14,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,9 @@ public final class Fingerprints {
 
   private static final byte WELL_FORMED = 0;
   private static final byte MALFORMED = 1;
+
+  /** Each copy of a stored network file ends in a comment of its own. */
+  private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^#.*\\R?");
 
   private Fingerprints() {}
 
@@ -94,6 +98,10 @@ public final class Fingerprints {
     if (request.hasBaseVersion()) {
       terms.setBaseVersion(request.getBaseVersion());
     }
+    if (request.hasNetwork()) {
+      terms.setNetwork(COMMENT_LINE.matcher(request.getNetwork()).replaceAll("").stripTrailing());
+    }
+    terms.setOverwrite(request.getOverwrite()).setRecompile(request.getRecompile());
     if (request.hasRollbackTo()) {
       terms.setRollbackTo(request.getRollbackTo());
     }

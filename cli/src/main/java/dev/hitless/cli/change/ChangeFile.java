@@ -8,6 +8,7 @@ import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.cli.session.TextFiles;
 import dev.hitless.network.apply.FileCommit;
 import dev.hitless.network.apply.OverwriteException;
+import dev.hitless.network.apply.StoredFile;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
@@ -21,6 +22,7 @@ import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.TenantPolicy;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
@@ -86,13 +88,20 @@ public final class ChangeFile {
               + " has an odd line break that was printed as an escape, which can hide a rule in a comment. Put a line break in the place of each \\u000d and \\u0085");
     }
     Network network = NetworkReader.read(file.toString(), text);
+    if (command.session().has(Feature.COMPILED_NETWORKS)) {
+      return CommitRequest.newBuilder()
+          .setTenant(network.tenant().value())
+          .setNetwork(text)
+          .setNetworkName(file.toString())
+          .setOverwrite(overwrite);
+    }
     return repeat
         .of(network.tenant().value(), text)
-        .orElseGet(() -> compile(command, text, network));
+        .orElseGet(() -> compile(command, text, network.belowLevel6()));
   }
 
-  private CommitRequest.Builder compile(OperatorCommand command, String text, Network written) {
-    Network network = command.session().has(Feature.WIDE_RULES) ? written : written.belowLevel6();
+  /** Until the level is raised, a controller may be of the release that can't. */
+  private CommitRequest.Builder compile(OperatorCommand command, String text, Network network) {
     Fabric fabric = command.session().fabric();
     TenantState tenant = stateOf(command.session(), network.tenant().value());
     FileCommit commit;
@@ -106,7 +115,7 @@ public final class ChangeFile {
           Exit.REFUSED,
           "refused: " + e.getMessage() + "\nTo apply the file all the same, add --overwrite");
     }
-    commit.warnings().forEach(each -> command.err().println(Phrases.escaped("warning: " + each)));
+    warn(command, commit.warnings());
     return CommitRequest.newBuilder()
         .setTenant(network.tenant().value())
         .setPut(PolicyWriter.difference(commit.policy()).getPut())
@@ -119,7 +128,7 @@ public final class ChangeFile {
     return ClusterSession.ifFound(() -> session.policy(tenant, null, true))
         .map(
             latest -> {
-              StoredFile file = StoredFile.of(session, latest);
+              StoredFile file = VersionHistory.fileOf(session, latest);
               Policy policy = policyOf(latest);
               Policy compiled =
                   file.version() == latest.getVersion()
@@ -133,5 +142,9 @@ public final class ChangeFile {
   static Policy policyOf(TenantPolicy stored) {
     return PolicyReader.whole(ClusterSession.itemsOf(stored))
         .renewedAs(new Version(stored.getVersion()));
+  }
+
+  static void warn(OperatorCommand command, List<String> warnings) {
+    warnings.forEach(each -> command.err().println(Phrases.escaped("warning: " + each)));
   }
 }

@@ -8,9 +8,11 @@ import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.cli.session.TextFiles;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.Difference;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.TableUse;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -42,12 +44,29 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
     CommitRequest.Builder request = file.read(this, (_, _) -> Optional.empty());
     CommitStatus checked =
         session().call(OperatorGrpc.getCommitMethod(), request.setValidateOnly(true).build());
+    ChangeFile.warn(this, checked.getWarningsList());
     print(checked, () -> describe(checked));
     if (saved != null) {
-      request.clearValidateOnly().setBaseVersion(checked.getVersion());
-      TextFiles.write(saved, Json.pretty(request));
+      TextFiles.write(
+          saved, Json.pretty(exactly(request, checked).setBaseVersion(checked.getVersion())));
       err().println("To make exactly this change: hitless apply -f " + saved);
     }
+  }
+
+  /** A network would be compiled again, over a fabric that may have changed. */
+  private static CommitRequest.Builder exactly(
+      CommitRequest.Builder request, CommitStatus checked) {
+    Difference edits = checked.getPlan().getDifference();
+    return request.hasNetwork()
+        ? request
+            .clearValidateOnly()
+            .setSource(request.getNetwork())
+            .clearNetwork()
+            .clearNetworkName()
+            .clearOverwrite()
+            .setPut(edits.getPut())
+            .setDelete(edits.getDelete())
+        : request.clearValidateOnly();
   }
 
   private static String describe(CommitStatus checked) {
@@ -70,7 +89,8 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
             .sorted(Comparator.comparingDouble(use -> -1.0 * use.getPeak() / use.getCapacity()))
             .limit(FULLEST_SHOWN)
             .toList();
-    return "\nThe fullest tables, while both versions are live:\n"
+    return entries(touched)
+        + "\nThe fullest tables, while both versions are live:\n"
         + Table.of(
             "SWITCH PEAK CAPACITY USE",
             fullest,
@@ -80,5 +100,16 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
                     use.getPeak(),
                     use.getCapacity(),
                     Phrases.percent(use.getPeak(), use.getCapacity())));
+  }
+
+  /** The release before doesn't count them. */
+  private static String entries(List<TableUse> touched) {
+    long added = touched.stream().mapToLong(TableUse::getAdded).sum();
+    long removed = touched.stream().mapToLong(TableUse::getRemoved).sum();
+    TableUse most = Collections.max(touched, Comparator.comparingInt(TableUse::getEntries));
+    return added + removed == 0
+        ? ""
+        : "%nFlow entries: %,d added and %,d removed. Of the switches that change, %s then has most of this tenant's: %,d.%n"
+            .formatted(added, removed, most.getSwitch(), most.getEntries());
   }
 }

@@ -148,6 +148,7 @@ final class Submission {
   private void report(Outcome outcome) {
     switch (outcome) {
       case Outcome.Committed(CommitStatus status) -> {
+        ChangeFile.warn(command, status.getWarningsList());
         command.print(status, () -> Phrases.standing(status));
         showTime(status.getTimeSpent());
         if (request.getConfirmWithinMs() > 0) {

@@ -1,17 +1,19 @@
 package dev.hitless.cli.change;
 
 import dev.hitless.cli.session.ClusterSession;
+import dev.hitless.network.apply.StoredFile;
+import dev.hitless.network.source.NetworkReader;
 import dev.hitless.wire.api.GetDiffRequest;
 import dev.hitless.wire.api.GetHistoryRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.TenantHistory;
+import dev.hitless.wire.api.TenantPolicy;
 import dev.hitless.wire.api.VersionInfo;
 import java.util.OptionalInt;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /** Finds a tenant's earlier versions, whose numbers need not be consecutive. */
-record VersionHistory(ClusterSession session, String tenant) {
+public record VersionHistory(ClusterSession session, String tenant) {
   /** 0 before the first. */
   int versionBefore(int version) {
     var request = GetDiffRequest.newBuilder().setTenant(tenant).setToVersion(version);
@@ -27,12 +29,26 @@ record VersionHistory(ClusterSession session, String tenant) {
         .findFirst();
   }
 
-  /** That version and those that it descends from, which are not those that a rollback undid. */
-  Stream<VersionInfo> ancestryOf(int version) {
-    var newest = new AtomicInteger(version);
-    return newestFirst()
-        .filter(each -> each.getVersion() <= newest.get())
-        .peek(each -> newest.set(each.hasRollbackTo() ? each.getRollbackTo() : each.getVersion()));
+  /** The last network file as of that version, of which it needs no rules. */
+  public static StoredFile fileOf(ClusterSession session, TenantPolicy policy) {
+    String tenant = policy.getTenant();
+    if (NetworkReader.isNetworkOf(tenant, policy.getSource())) {
+      return new StoredFile(policy.getVersion(), policy.getSource());
+    }
+    var history = new VersionHistory(session, tenant);
+    return StoredFile.lastIn(
+        tenant,
+        history
+            .newestFirst()
+            .filter(each -> each.getVersion() <= policy.getVersion())
+            .map(history::past));
+  }
+
+  private StoredFile.Past past(VersionInfo info) {
+    return new StoredFile.Past(
+        info.getVersion(),
+        info.hasRollbackTo() ? OptionalInt.of(info.getRollbackTo()) : OptionalInt.empty(),
+        () -> info.getHasSource() ? session.summary(tenant, info.getVersion()).getSource() : "");
   }
 
   /** It reads a page only when it is reached. */

@@ -1,13 +1,14 @@
 package dev.hitless.cli.inspect;
 
 import dev.hitless.cli.change.ChangeFile;
-import dev.hitless.cli.change.StoredFile;
+import dev.hitless.cli.change.VersionHistory;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.apply.CopyMark;
+import dev.hitless.network.apply.StoredFile;
 import dev.hitless.policy.Rule;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.ListTenantsRequest;
@@ -79,7 +80,7 @@ public final class GetCommand extends OperatorCommand implements Runnable {
   }
 
   private void printSource(TenantPolicy policy) {
-    StoredFile network = StoredFile.of(session(), policy);
+    StoredFile network = VersionHistory.fileOf(session(), policy);
     StoredFile file =
         network.text().isEmpty()
             ? new StoredFile(policy.getVersion(), policy.getSource())
@@ -106,7 +107,7 @@ public final class GetCommand extends OperatorCommand implements Runnable {
     StoredFile latest =
         version == null
             ? network
-            : StoredFile.of(session(), session().summary(policy.getTenant(), null));
+            : VersionHistory.fileOf(session(), session().summary(policy.getTenant(), null));
     print(
         policy.toBuilder().setSource(file.text()),
         () ->

@@ -1,6 +1,6 @@
 package dev.hitless.cli.packet;
 
-import dev.hitless.cli.change.StoredFile;
+import dev.hitless.cli.change.VersionHistory;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.network.source.Network.Endpoint;
@@ -96,7 +96,7 @@ final class PacketOptions {
 
   Sending resolve(ClusterSession session, TenantPolicy policy) {
     boolean usesNames = !to.matches(ADDRESS) || !ATTACHMENT.matcher(from).matches();
-    return resolve(usesNames ? StoredFile.of(session, policy).text() : "");
+    return resolve(usesNames ? VersionHistory.fileOf(session, policy).text() : "");
   }
 
   /** Takes the tenant's network file; empty if it has none. */

@@ -49,8 +49,9 @@ public final class NetworkReader {
   /** A version's source may be any text. */
   public static boolean isNetworkOf(String tenant, String text) {
     try {
-      endpointsOf(tenant, text);
-      return tenantOf(tenant, text).value().equals(tenant);
+      YamlValue file = YamlValue.parse(tenant, text);
+      EndpointReader.read(file);
+      return file.require("tenant", "acme").text().equals(tenant);
     } catch (NetworkException _) {
       return false;
     }

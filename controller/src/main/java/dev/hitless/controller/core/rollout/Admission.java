@@ -147,6 +147,7 @@ final class Admission {
         && call.getChange().getEditsCount() == 0
         && !call.getChange().getReplace()
         && !call.hasRollbackTo()
+        && !call.hasCompile()
         && call.getConfirmWithinMs() == 0;
   }
 

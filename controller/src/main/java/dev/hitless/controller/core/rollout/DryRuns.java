@@ -13,6 +13,7 @@ import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.WorkBudget;
 import dev.hitless.wire.peer.Answer;
@@ -169,17 +170,21 @@ final class DryRuns {
         Preview.newBuilder()
             .setBaseVersion(edits.basis().policy().version().value())
             .setVersion(edits.result().version().value())
-            .setDifference(edits.packed());
-    edits
-        .difference()
-        .edits()
-        .forEach(
-            (id, _) ->
-                preview.addPeaks(
-                    PeakUse.newBuilder()
-                        .setSwitch(id.value())
-                        .setPeak(ledger.use(id).committedRules() + edits.flowsAddedOn(id))
-                        .setCapacity(ledger.fabric().require(id).capacity())));
+            .setDifference(edits.packed())
+            .addAllWarnings(edits.provenance().getWarningsList());
+    for (SwitchId id : edits.difference().edits().keySet()) {
+      int added = edits.flowsAddedOn(id);
+      int entries = edits.result().sliceOn(id).asFlows().ruleCount();
+      preview.addPeaks(
+          PeakUse.newBuilder()
+              .setSwitch(id.value())
+              .setPeak(ledger.use(id).committedRules() + added)
+              .setCapacity(ledger.fabric().require(id).capacity())
+              .setAdded(added)
+              .setRemoved(
+                  edits.basis().policy().sliceOn(id).asFlows().ruleCount() + added - entries)
+              .setEntries(entries));
+    }
     return Answer.newBuilder().setPreview(preview).build();
   }
 }

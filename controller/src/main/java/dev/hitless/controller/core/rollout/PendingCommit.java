@@ -151,10 +151,11 @@ final class PendingCommit {
   }
 
   /**
-   * Neither its call nor the room in the tables bounds a rollback's draft, so it counts at once.
+   * Neither its call nor the room in the tables bounds the draft of a rollback or a network, so it
+   * counts at once.
    */
   void onDrafted() {
-    if (call.hasRollbackTo()) {
+    if (call.hasRollbackTo() || call.hasCompile()) {
       memory.ifPresent(claim -> claim.holdDraft(drafter.bytesHeld()));
     }
   }

@@ -1,9 +1,11 @@
 package dev.hitless.controller.core.rollout;
 
+import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.network.apply.FileCommit;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
@@ -49,22 +51,22 @@ sealed interface ResolvedChange {
                 && Validation.isAlike(basis().fabric(), now.fabric(), edits.difference())));
   }
 
-  record Invalid(Basis basis, String reason) implements ResolvedChange {
-    Blocker obstacle() {
-      return Blocker.lasting(Refusal.Reason.INVALID, reason);
+  record Invalid(Basis basis, Blocker obstacle) implements ResolvedChange {
+    Invalid(Basis basis, String reason) {
+      this(basis, Blocker.lasting(Refusal.Reason.INVALID, reason));
     }
   }
 
   /**
    * @param asked the request's change, unpacked
-   * @param source what it was compiled from; for a rollback, what that version was
+   * @param provenance with what it was compiled from; for a rollback, what that version was
    * @param difference the exact edits that it makes, which {@code packed} holds too
    * @param examined whether its rules have been found valid, or have yet to be looked at
    */
   record Edits(
       Basis basis,
       Change asked,
-      String source,
+      Provenance provenance,
       Change difference,
       PackedChange packed,
       Policy result,
@@ -89,7 +91,7 @@ sealed interface ResolvedChange {
     private ResolvedChange examineBy(Runnable examination) {
       try {
         examination.run();
-        return new Edits(basis, asked, source, difference, packed, result, true);
+        return new Edits(basis, asked, provenance, difference, packed, result, true);
       } catch (InvalidPolicyException invalid) {
         return new Invalid(basis, invalid.reason());
       }
@@ -106,7 +108,7 @@ sealed interface ResolvedChange {
       }
       return entries * Slice.ENTRY_BYTES
           + (long) result.switches().size() * BYTES_PER_SWITCH
-          + (long) source.length() * Character.BYTES;
+          + (long) provenance.getSource().length() * Character.BYTES;
     }
 
     int flowsAddedOn(SwitchId id) {
@@ -114,16 +116,18 @@ sealed interface ResolvedChange {
     }
 
     Edits on(Basis alike) {
-      return new Edits(alike, asked, source, difference, packed, result, examined);
+      return new Edits(alike, asked, provenance, difference, packed, result, examined);
     }
   }
 
   /**
-   * Pays for {@link #of}, if the budget is enough. For a rollback, which reads the disk, none is.
+   * Pays for {@link #of}, if the budget is enough. For a rollback or a network, which read the
+   * disk, none is.
    */
   static boolean isAffordable(Call call, Policy base, WorkBudget budget) {
     PackedChange change = call.getChange();
     if (call.hasRollbackTo()
+        || call.hasCompile()
         || !budget.trySpend(
             (long) STEPS_PER_SWITCH * change.getEditsCount() + base.switches().size())) {
       return false;
@@ -148,24 +152,29 @@ sealed interface ResolvedChange {
   }
 
   /**
-   * The edits, examined only if an automatic rollback makes them. Only a rollback reads the
-   * archive.
+   * The edits, examined only if an automatic rollback makes them. Only rollbacks and networks read
+   * the archive.
    */
   static ResolvedChange of(Call call, Basis basis, Tenant tenant, Archive archive) {
     try {
-      Change asked =
-          call.hasRollbackTo()
-              ? rewind(call.getRollbackTo(), tenant, archive)
-              : PackedChanges.unpack(call.getChange(), basis.fabric());
+      Provenance provenance = call.getProvenance();
+      Change asked;
+      if (call.hasCompile()) {
+        FileCommit file = NetworkCompiler.compile(call, basis.fabric(), tenant, archive);
+        asked = file.policy();
+        provenance =
+            provenance.toBuilder().setSource(file.source()).addAllWarnings(file.warnings()).build();
+      } else if (call.hasRollbackTo()) {
+        asked = rewind(call.getRollbackTo(), tenant, archive);
+        Provenance then =
+            archive.provenance(tenant, new Version(call.getRollbackTo())).orElse(provenance);
+        provenance = provenance.toBuilder().setSource(then.getSource()).build();
+      } else {
+        asked = PackedChanges.unpack(call.getChange(), basis.fabric());
+      }
       Change difference = Validation.difference(basis.fabric(), basis.policy(), asked);
       Policy result = basis.policy().after(difference, basis.next());
-      String source =
-          call.hasRollbackTo()
-              ? archive
-                  .provenance(tenant, new Version(call.getRollbackTo()))
-                  .map(Provenance::getSource)
-                  .orElse(call.getProvenance().getSource())
-              : call.getProvenance().getSource();
+
       // An automatic rollback brings back only what draining would have let stay.
       boolean examined = Rollback.isReserved(call.getRequestId());
       if (examined) {
@@ -174,7 +183,9 @@ sealed interface ResolvedChange {
         Validation.examineWayBack(basis.fabric(), difference);
       }
       return new Edits(
-          basis, asked, source, difference, PackedChanges.pack(difference), result, examined);
+          basis, asked, provenance, difference, PackedChanges.pack(difference), result, examined);
+    } catch (NetworkCompiler.Refused refused) {
+      return new Invalid(basis, refused.obstacle());
     } catch (InvalidPolicyException invalid) {
       return new Invalid(basis, invalid.reason());
     }

@@ -315,7 +315,7 @@ final class WavePlanner {
         .setChargedTo(admission.chargedTo(call, tenant))
         .setDeadlineMs(replica.clocks().toAgreedMs(request.deadlineMs()))
         .setDifference(edits.packed())
-        .setProvenance(call.getProvenance().toBuilder().setSource(edits.source()))
+        .setProvenance(edits.provenance())
         .setConfirmWithinMs(call.getConfirmWithinMs());
   }
 }

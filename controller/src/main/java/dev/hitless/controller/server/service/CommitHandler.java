@@ -77,6 +77,7 @@ final class CommitHandler {
     if (answer.hasPreview()) {
       return status(call)
           .setState(CommitState.VALIDATED)
+          .addAllWarnings(answer.getPreview().getWarningsList())
           .setVersion(answer.getPreview().getBaseVersion())
           .setPlan(plan(answer.getPreview(), Duration.ofMillis(call.getTimeoutMs())))
           .build();
@@ -88,7 +89,11 @@ final class CommitHandler {
     }
     CommitStatus status = committed(call, answer);
     times.record(call.getWait(), Duration.ofNanos(System.nanoTime() - began));
-    return status;
+    return call.hasCompile()
+        ? status.toBuilder()
+            .addAllWarnings(NetworkRequests.warnings(desk, call, status.getVersion()))
+            .build()
+        : status;
   }
 
   CommitStatus get(Principal caller, GetCommitRequest request) {
@@ -180,6 +185,9 @@ final class CommitHandler {
           TableUse.newBuilder()
               .setSwitch(use.getSwitch())
               .setPeak(use.getPeak())
+              .setAdded(use.getAdded())
+              .setRemoved(use.getRemoved())
+              .setEntries(use.getEntries())
               .setCapacity(use.getCapacity()));
     }
     return plan.build();

@@ -9,6 +9,7 @@ import dev.hitless.ledger.state.Rollback;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.Fingerprints;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.protocol.PolicyReader;
@@ -30,7 +31,7 @@ final class CommitRequests {
   private static final int LONGEST_TIMEOUT_MS = 3_600_000;
   private static final int LONGEST_REQUEST_ID = 256;
   private static final int LONGEST_COMMENT = 4096;
-  private static final int LONGEST_SOURCE = 1 << 20;
+  static final int LONGEST_SOURCE = 1 << 20;
 
   /** What the HTTP server takes for one. */
   private static final Pattern PARENT_SEGMENT = Pattern.compile("(^|[/\\\\])\\.\\.($|[/\\\\;])");
@@ -81,6 +82,9 @@ final class CommitRequests {
 
   /** Says which of its fields that level lacks. */
   static Optional<String> needsHigherLevel(CommitRequest request, int level) {
+    if (NetworkRequests.isOne(request) && !Feature.COMPILED_NETWORKS.isOnAt(level)) {
+      return Optional.of("a network needs format level " + Feature.COMPILED_NETWORKS.since());
+    }
     return PolicyReader.fieldAbove(level, request.getPut())
         .or(() -> PolicyReader.fieldAbove(level, request.getDelete()));
   }
@@ -148,6 +152,7 @@ final class CommitRequests {
         .getProvenanceBuilder()
         .setComment(request.getComment())
         .setSource(request.getSource());
+    NetworkRequests.describe(call, request);
   }
 
   static Stage stage(CommitState wait) {
@@ -160,7 +165,7 @@ final class CommitRequests {
     };
   }
 
-  private static void require(boolean condition, String complaint) {
+  static void require(boolean condition, String complaint) {
     if (!condition) {
       throw new InvalidPolicyException(complaint);
     }

@@ -1,0 +1,2 @@
+/** Compiles network files against the ledger, on worker threads. */
+package dev.hitless.controller.core.compile;

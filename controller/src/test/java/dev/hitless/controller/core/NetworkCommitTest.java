@@ -1,0 +1,152 @@
+package dev.hitless.controller.core;
+import dev.hitless.wire.peer.Compile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.core.event.CallId;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.PeakUse;
+import dev.hitless.wire.peer.Preview;
+import dev.hitless.wire.peer.Stage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The owner compiles a network file on a worker, against the version that it replaces. */
+class NetworkCommitTest {
+  private static final TenantId SHOP = new TenantId("shop");
+  private static final Rule BLOCK = new Rule(60_000, Match.ALL, Action.DROP);
+  private static final String FILE =
+      """
+      tenant: shop
+      endpoints:
+        web: {switch: leaf, port: 1, vlan: 10, address: 10.0.1.5}
+        db: {switch: leaf, port: 2, vlan: 10, address: 10.0.2.7}
+      rules:
+        - allow: {from: web, to: db, protocol: tcp, ports: 443}
+      """;
+
+  private final Bench bench = new Bench(Bench.oneSwitch());
+  private int requests;
+
+  private Call.Builder file(String text) {
+    return Bench.commitOf(SHOP, "r" + ++requests, Change.NOTHING, Stage.IN_FORCE)
+        .setCompile(Compile.newBuilder().setFileName("shop.yaml"))
+        .setProvenance(Provenance.newBuilder().setSource(text));
+  }
+
+  private Call.Builder put(TenantId tenant, Rule rule) {
+    return Bench.commitOf(
+        tenant,
+        "r" + ++requests,
+        new Change.Builder().put(Bench.LEAF, rule).build(false),
+        Stage.IN_FORCE);
+  }
+
+  private CallId submit(Call.Builder call) {
+    return bench.call(bench.controllers.firstKey(), call);
+  }
+
+  private Answer send(Call.Builder call) {
+    return bench.await(submit(call));
+  }
+
+  private Slice slice() {
+    return bench.ledger().tenantOrUnborn(SHOP).committed().sliceOn(Bench.LEAF);
+  }
+
+  @Test
+  void aDryRunCountsTheEntriesThatTheCommitThenTakes() {
+    Preview plan = send(file(FILE).setKind(Call.Kind.VALIDATE)).getPreview();
+    assertThat(slice().isEmpty()).isTrue();
+
+    assertThat(send(file(FILE)).getCommitted().getVersion()).isEqualTo(1);
+    assertThat(slice().ruleCount()).isPositive().isEqualTo(plan.getPeaks(0).getEntries());
+
+    PeakUse next =
+        send(file(FILE.replace("443", "[80, 8080]")).setKind(Call.Kind.VALIDATE))
+            .getPreview()
+            .getPeaks(0);
+    assertThat(List.of(next.getAdded(), next.getRemoved())).containsExactly(2, 1);
+  }
+
+  @Test
+  void aMistakeIsRefusedWithItsLine() {
+    assertThat(send(file(FILE.replace("to: db", "to: dbb"))).getRefused().getMessage())
+        .startsWith("shop.yaml:6: ");
+    assertThat(send(file(FILE.replace("leaf, port: 2", "laef, port: 2"))).getRefused().getMessage())
+        .startsWith("shop.yaml:4: the fabric has no switch laef");
+    assertThat(send(file(FILE.replace("shop", "bank"))).getRefused().getMessage())
+        .contains("is for tenant bank");
+    assertThat(
+            send(file(FILE + "x".repeat(900) + ": " + "y".repeat(9_000))).getRefused().getMessage())
+        .hasSizeBetween(1, 1_100);
+    assertThat(slice().isEmpty()).isTrue();
+  }
+
+  @Test
+  void itKeepsABlockAndUndoesNoOtherChangeUnlessToldTo() {
+    send(file(FILE));
+    send(put(SHOP, BLOCK));
+    assertThat(send(file(FILE).setKind(Call.Kind.VALIDATE)).getPreview().getWarningsList())
+        .anyMatch(each -> each.contains("keeps what blocks"));
+    assertThat(send(file(FILE.replace("443", "80"))).hasCommitted()).isTrue();
+    assertThat(slice().contains(BLOCK)).isTrue();
+
+    send(put(SHOP, new Rule(7, Match.ALL, Action.DROP)));
+    assertThat(send(file(FILE)).getRefused().getReason()).isEqualTo(Refusal.Reason.CONFLICT);
+    assertThat(send(file(FILE).setCompile(Compile.newBuilder().setOverwrite(true))).hasCommitted())
+        .isTrue();
+    assertThat(slice().contains(BLOCK)).isFalse();
+  }
+
+  @Test
+  void aFileThatQueuesBehindABlockKeepsIt() {
+    send(file(FILE));
+    submit(put(SHOP, BLOCK));
+    assertThat(send(file(FILE.replace("443", "80"))).getCommitted().getVersion()).isEqualTo(3);
+    assertThat(slice().contains(BLOCK)).isTrue();
+  }
+
+  @Test
+  void compilingAgainTakesTheLastFileThatWasNotRolledBack() {
+    var again = Compile.newBuilder().setAgain(true);
+    assertThat(send(file("").setCompile(again)).getRefused().getMessage())
+        .contains("no network file");
+    send(file(FILE));
+    send(put(SHOP, BLOCK));
+    Slice second = slice();
+    send(file(FILE.replace("443", "80")));
+    send(
+        file("")
+            .clearCompile()
+            .setRollbackTo(2)
+            .setProvenance(Provenance.newBuilder().setRollbackTo(2)));
+
+    assertThat(send(file("").setCompile(again)).getCommitted().getVersion()).isEqualTo(5);
+    assertThat(slice()).isEqualTo(second);
+  }
+
+  @Test
+  void aFileThatIsBeingCompiledDelaysNoOtherTenant() {
+    bench.holdsJobs = true;
+    CallId slow = submit(file(FILE));
+    bench.runUntil(() -> !bench.heldJobs.isEmpty());
+    for (int other = 0; other < 10; other++) {
+      assertThat(send(put(new TenantId("other-" + other), BLOCK)).hasCommitted()).isTrue();
+    }
+    assertThat(bench.isAnswered(slow)).isFalse();
+
+    bench.holdsJobs = false;
+    bench.heldJobs.forEach(Runnable::run);
+    assertThat(bench.await(slow).hasCommitted()).isTrue();
+  }
+}
