@@ -1,5 +1,4 @@
 package dev.hitless.controller.core;
-import dev.hitless.wire.peer.Compile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Compile;
 import dev.hitless.wire.peer.PeakUse;
 import dev.hitless.wire.peer.Preview;
 import dev.hitless.wire.peer.Stage;

@@ -1,5 +1,4 @@
 package dev.hitless.controller.core.compile;
-import dev.hitless.wire.peer.Compile;
 
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
@@ -18,6 +17,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Compile;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
