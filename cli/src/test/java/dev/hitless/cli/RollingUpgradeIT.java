@@ -21,11 +21,11 @@ class RollingUpgradeIT {
       """
       {"atMs": 1000, "do": "upgradeControllers"}
       {"atMs": 1000, "do": "upgradeAgents", "batch": 5}
-      {"atMs": 25000, "do": "upgradeControllers"}
+      {"atMs": 25000, "do": "upgradeControllers", "afterEarlier": true}
       {"atMs": 25000, "do": "upgradeAgents", "batch": 5}
       {"atMs": 50000, "do": "upgradeControllers", "afterEarlier": true}
       {"atMs": 50000, "do": "upgradeAgents", "batch": 5, "afterEarlier": true}
-      {"atMs": 75000, "do": "raiseLevel", "afterEarlier": true}
+      {"atMs": 75000, "do": "raiseLevel", "afterEarlier": true, "holdsCommitsFromMs": 130000}
       """;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -40,7 +40,7 @@ class RollingUpgradeIT {
         .doesNotExist();
 
     try (var lab = new TestLab(scratch, "lab")) {
-      lab.lab("generate steady --scale 0.001 --seed 1 --seconds 130 --rate 20 --out w").succeeded();
+      lab.lab("generate steady --scale 0.001 --seed 1 --seconds 135 --rate 20 --out w").succeeded();
       Files.writeString(scratch.resolve("w/faults.jsonl"), THERE_BACK_AND_FOR_GOOD);
 
       Finished run =
@@ -51,13 +51,17 @@ class RollingUpgradeIT {
                       + " --upgrade-to current/*"
                       + (" --controller-option=" + SteppedLab.NO_WARM_UP)
                       + " --warm-up-s 0 --probe-rate 1000"
-                      + " --min-commits 2600 --min-probes 10000 --min-faults 7"),
+                      + " --min-commits 2700 --min-probes 10000 --min-faults 7"),
               scratch,
               RUN_MINUTES);
       System.out.println(run.succeeded());
 
       assertThat(lab.report().at("/repair/rulesRewritten").asLong(-1)).isZero();
       assertThat(lab.report().at("/repair/flowsMendedByAgents").asLong(-1)).isZero();
+      assertThat(lab.report().at("/faults/6/name").asText()).isEqualTo("raiseLevel");
+      assertThat(lab.report().at("/faults/6/slowestCommitMs").asDouble())
+          .as("no commit met the raise")
+          .isPositive();
       assertThat(classPathOf("agents-3")).isNotEqualTo(classPathOf("agents-1"));
       assertThat(classPathOf("agents-5")).isEqualTo(classPathOf("agents-1"));
       assertThat(classPathOf("agents-7")).isEqualTo(classPathOf("agents-3"));

@@ -5,10 +5,15 @@ import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.observe.BusyTenants;
 import dev.hitless.lab.workload.CommitLine;
+import dev.hitless.lab.workload.Workload.Scheduled;
 import dev.hitless.wire.api.CommitRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -21,12 +26,21 @@ final class CommitDriver {
   private static final int ONE_DEMAND_IN = 100;
 
   private final List<Submission> submissions = new ArrayList<>();
+
+  /** When each fault began, in nanoseconds after the start. */
+  private final Map<Scheduled, CompletableFuture<Long>> beginnings = new HashMap<>();
+
   private final long startNanos;
   private final BusyTenants landing;
   private final int mostUnanswered;
   private volatile boolean gaveUp;
 
-  CommitDriver(List<CommitLine> lines, Submission.Context context, int mostUnanswered) {
+  CommitDriver(
+      List<CommitLine> lines,
+      Submission.Context context,
+      List<Scheduled> faults,
+      int mostUnanswered) {
+    faults.forEach(fault -> beginnings.put(fault, new CompletableFuture<>()));
     this.mostUnanswered = mostUnanswered;
     landing = context.activity().landing();
     startNanos = context.startNanos();
@@ -39,6 +53,10 @@ final class CommitDriver {
   /** In the order of the workload's lines. */
   List<Submission> submissions() {
     return submissions;
+  }
+
+  void onBeginning(Scheduled fault) {
+    Objects.requireNonNull(beginnings.get(fault)).complete(System.nanoTime() - startNanos);
   }
 
   /** Returns once the last one is sent, or too many are unanswered. */
@@ -79,7 +97,15 @@ final class CommitDriver {
     progress.advance(1);
   }
 
+  /** Waits for any fault that holds it. The commits that were held keep their distances. */
   private long dueNanos(Submission submission) {
-    return startNanos + (long) (submission.line.atMs() * 1e6);
+    long delayNanos = 0;
+    for (var fault : beginnings.entrySet()) {
+      long fromMs = fault.getKey().holdsCommitsFromMs();
+      if (fromMs <= submission.line.atMs()) {
+        delayNanos = Math.max(delayNanos, fault.getValue().join() - fromMs * 1_000_000);
+      }
+    }
+    return startNanos + delayNanos + (long) (submission.line.atMs() * 1e6);
   }
 }

@@ -125,6 +125,7 @@ public final class Run {
               setup.traffic().commits(),
               new Submission.Context(
                   clients, new JsonCommits(setup.lab()), recorder, activity, polls, startNanos),
+              setup.faults().schedule(),
               setup.mostUnanswered());
       Tap tap = setup.faults().inFrontOf(observer.tap());
       var requests = new RequestDriver(clients, startNanos);
@@ -205,7 +206,12 @@ public final class Run {
       Parallel.run(
           commits::submitAll,
           () -> requestTimings.addAll(requests.sendAll(setup.traffic().requests())),
-          () -> noting(() -> setup.faults().run(startNanos, observer, cluster::leader)));
+          () ->
+              noting(
+                  () ->
+                      setup
+                          .faults()
+                          .run(startNanos, observer, cluster::leader, commits::onBeginning)));
     }
     Progress.say("Waiting for the fabric to settle");
     commits.finish(ANSWER_LIMIT);

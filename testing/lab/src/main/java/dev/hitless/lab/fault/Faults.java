@@ -7,6 +7,7 @@ import dev.hitless.lab.workload.Workload.Scheduled;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Where a run's faults come from. */
@@ -22,7 +23,8 @@ public sealed interface Faults permits Injector, Faults.Declared {
   }
 
   /** Returns once the last scheduled fault is over. */
-  void run(long startNanos, Observer observer, Supplier<String> leader);
+  void run(
+      long startNanos, Observer observer, Supplier<String> leader, Consumer<Scheduled> onBeginning);
 
   /** What has happened so far. */
   FaultLog log();
@@ -38,7 +40,11 @@ public sealed interface Faults permits Injector, Faults.Declared {
     public void beforeClockStarts() {}
 
     @Override
-    public void run(long startNanos, Observer observer, Supplier<String> leader) {}
+    public void run(
+        long startNanos,
+        Observer observer,
+        Supplier<String> leader,
+        Consumer<Scheduled> onBeginning) {}
 
     @Override
     public FaultLog log() {

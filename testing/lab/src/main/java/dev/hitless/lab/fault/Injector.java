@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -42,7 +43,11 @@ public record Injector(
   }
 
   @Override
-  public void run(long startNanos, Observer observer, Supplier<String> leader) {
+  public void run(
+      long startNanos,
+      Observer observer,
+      Supplier<String> leader,
+      Consumer<Scheduled> onBeginning) {
     var runner = new FaultRunner(lab, network, Optional.of(observer), log, leader);
     Map<Scheduled, CompletableFuture<Void>> ends = new IdentityHashMap<>();
     schedule.forEach(one -> ends.put(one, new CompletableFuture<>()));
@@ -60,6 +65,7 @@ public record Injector(
                 });
             double seconds = (System.nanoTime() - startNanos) / 1e9;
             Progress.say("%7.1f s  %s".formatted(seconds, one.fault().name()));
+            onBeginning.accept(one);
             log.add(runner.inflict(one.fault(), nextBuild(one), one.atMs(), new Cancellation()));
           } finally {
             Objects.requireNonNull(ends.get(one)).complete(null);

@@ -62,12 +62,15 @@ final class Pressure {
     for (TenantSite site : tight) {
       String id = site.leaf().id();
       int spare = (int) (room.load(id) * (1 / TIGHT_FILL - 1)) - room.reserve(id);
-      blockSizes.add(Math.max(SMALLEST_BLOCK, spare));
-      if (blockSizes.size() % 2 == 1) {
-        addSwaps(site.leaf(), blockSizes.getLast());
+      int blockSize = Math.max(SMALLEST_BLOCK, spare);
+      if (blockSizes.size() % 2 == 0) {
+        addSwaps(site.leaf(), blockSize);
       } else {
-        addRaces(site.leaf(), blockSizes.getLast());
+        // With a smaller block both racers could win, and the second would take the reserve.
+        blockSize = Math.max(blockSize, room.mostFree(id) + 1);
+        addRaces(site.leaf(), blockSize);
       }
+      blockSizes.add(blockSize);
     }
     for (int index = 0; index < tight.size(); index++) {
       String id = tight.get(index).leaf().id();

@@ -16,6 +16,7 @@ final class Room {
 
   private final Map<String, Integer> load = new HashMap<>();
   private final Map<String, Integer> growth = new HashMap<>();
+  private final Map<String, Integer> shrinkage = new HashMap<>();
   private final Map<String, Integer> largestChange = new HashMap<>();
   private final Map<String, Integer> fixedCapacities = new HashMap<>();
 
@@ -39,13 +40,18 @@ final class Room {
   /** Leaves room for either shape of a feature, and for the change between them. */
   synchronized void allowFor(Feature feature) {
     Map<String, Integer> even = rulesBySwitch(feature.atStep().apply(0));
-    even.forEach((id, count) -> largestChange.merge(id, count, Math::max));
-    rulesBySwitch(feature.atStep().apply(1))
-        .forEach(
-            (id, count) -> {
-              largestChange.merge(id, count, Math::max);
-              growth.merge(id, Math.max(0, count - even.getOrDefault(id, 0)), Integer::sum);
-            });
+    Map<String, Integer> odd = rulesBySwitch(feature.atStep().apply(1));
+    addExcess(odd, even, growth);
+    addExcess(even, odd, shrinkage);
+  }
+
+  private void addExcess(
+      Map<String, Integer> shape, Map<String, Integer> other, Map<String, Integer> sums) {
+    shape.forEach(
+        (id, count) -> {
+          largestChange.merge(id, count, Math::max);
+          sums.merge(id, Math.max(0, count - other.getOrDefault(id, 0)), Integer::sum);
+        });
   }
 
   /** Leaves room on that switch for so many rules more. */
@@ -64,6 +70,11 @@ final class Room {
   /** The least free room in which every allowed change is sure to fit, given time to collect. */
   synchronized int reserve(String id) {
     return growth.getOrDefault(id, 0) + largestChange.getOrDefault(id, 0);
+  }
+
+  /** The reserve, and all that the allowed changes could free. */
+  synchronized int mostFree(String id) {
+    return reserve(id) + shrinkage.getOrDefault(id, 0);
   }
 
   synchronized void fix(String id, int capacity) {

@@ -25,8 +25,9 @@ public record Workload(Path dir, String fabricText, Fabric fabric) {
    * A fault, and when it begins.
    *
    * @param afterEarlier it also waits until all faults with an earlier time are over
+   * @param holdsCommitsFromMs the commits from this time on wait until it begins
    */
-  public record Scheduled(long atMs, Fault fault, boolean afterEarlier) {}
+  public record Scheduled(long atMs, Fault fault, boolean afterEarlier, long holdsCommitsFromMs) {}
 
   public static Workload in(Path dir) {
     Path file = dir.resolve("fabric.json");
@@ -88,7 +89,8 @@ public record Workload(Path dir, String fabricText, Fabric fabric) {
               return new Scheduled(
                   line.required("atMs").asLong(),
                   possible(Fault.parse(line)),
-                  line.path("afterEarlier").asBoolean());
+                  line.path("afterEarlier").asBoolean(),
+                  line.path("holdsCommitsFromMs").asLong(Long.MAX_VALUE));
             });
   }
 

@@ -158,6 +158,36 @@ class GeneratorTest {
   }
 
   @Test
+  void twoRacersNeverFitEvenWhereEverydayCommitsNeedMuchOfTheSpareRoom() {
+    Generated workload = generate(Recipe.of(Scenario.PRESSURE, 0.004, 6602).lasting(60));
+    var used = new HashMap<String, Integer>();
+    Map<String, Policy> policies = workload.load(used);
+    for (JsonNode commit : workload.commits()) {
+      if (commit.path("class").asText().equals("invalid")) {
+        continue;
+      }
+      Change change = Generated.change(commit);
+      String expected = commit.path("expect").asText();
+      boolean fits =
+          Room.rulesBySwitch(change.put()).entrySet().stream()
+              .allMatch(
+                  put ->
+                      used.getOrDefault(put.getKey(), 0) + put.getValue()
+                          <= workload.capacity(put.getKey()));
+      boolean firstRacer = expected.equals("either") && change.tenant().endsWith("-a");
+      assertThat(fits)
+          .as("%s at %s ms", change.tenant(), commit.path("atMs"))
+          .isEqualTo(expected.equals("commit") || firstRacer);
+      if (fits) {
+        policies
+            .computeIfAbsent(change.tenant(), _ -> new Policy())
+            .apply(change)
+            .forEach((id, gained) -> used.merge(id, gained, Integer::sum));
+      }
+    }
+  }
+
+  @Test
   void evenAShortChaosHasEveryFaultAndCommitsThatMustGetThrough() {
     Generated workload = generate(Recipe.of(Scenario.CHAOS, 0.005, 9).lasting(20));
     assertThat(workload.faults().stream().map(fault -> fault.path("do").asText()).distinct())

@@ -37,7 +37,8 @@ class WorkloadTest {
             new Workload.Scheduled(
                 5,
                 new Fault.KillController(Fault.Target.ALL, Duration.ofMillis(9), Fault.Disk.KEPT),
-                false));
+                false,
+                Long.MAX_VALUE));
   }
 
   @ParameterizedTest
