@@ -110,6 +110,7 @@ final class AgentStream {
   void order(Order order) {
     engine.note(controllerHost, () -> "tells " + agentHost + " " + Transcript.of(order));
     unanswered.put(order.getId(), order);
+    cluster.costs().onSent(order);
     down.send(() -> agent.receive(this, order));
     if (order.hasWrite() || order.hasSurvey()) {
       pass(order.hasWrite() ? Moment.WRITE_SENT : Moment.SURVEY_SENT);
@@ -119,6 +120,7 @@ final class AgentStream {
   /** The switch had its say in the report at the given time. */
   void report(Report report, long decidedMicros) {
     engine.note(agent, () -> "tells " + controllerHost + " " + Transcript.of(report));
+    cluster.costs().onSent(report);
     if (report.getId() != 0) {
       Order order = unanswered.remove(report.getId());
       if (order == null) {

@@ -17,6 +17,7 @@ public final class Cluster {
   private final List<ControllerNode> members = new ArrayList<>();
   private final List<SwitchNode> sites = new ArrayList<>();
   private final Tripwire tripwire = new Tripwire();
+  private final Costs costs = new Costs();
   private final Set<Port> unplugged = new HashSet<>();
   private final Engine engine;
   private final Scenario scenario;
@@ -70,6 +71,10 @@ public final class Cluster {
 
   public StandInLog log() {
     return log;
+  }
+
+  public Costs costs() {
+    return costs;
   }
 
   public Tripwire tripwire() {

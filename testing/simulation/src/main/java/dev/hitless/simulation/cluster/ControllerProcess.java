@@ -264,6 +264,7 @@ public final class ControllerProcess {
   }
 
   private void tell(Effect.TellPeer tell) {
+    cluster.costs().onSent(tell.message());
     ControllerNode peer = cluster.controller(tell.to());
     var said = new Event.PeerSaid(node.id(), tell.message());
     Network network = cluster.network();

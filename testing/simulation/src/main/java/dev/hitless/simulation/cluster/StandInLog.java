@@ -140,6 +140,7 @@ public final class StandInLog {
   }
 
   void propose(ControllerNode author, Pipe inOrder, LedgerRecord record) {
+    cluster.costs().onProposed(record, cluster.members().size());
     int copies = network.copies();
     if (copies != 1) {
       engine.reach(copies == 0 ? RarePath.PROPOSAL_LOST : RarePath.PROPOSAL_REPEATED);

@@ -294,6 +294,7 @@ public final class SwitchNode {
       change.removed().forEach(strangersFlows::remove);
       cluster.observer().bundleApplied(id(), bundle, change.removed(), change.added());
       cache.onBundle();
+      cluster.costs().onBundle(bundle.size());
       tellMonitors(author, change);
     } catch (OpenFlowException refusal) {
       boolean full = refusal.error().equals(OpenFlowError.TABLE_FULL);
