@@ -9,7 +9,7 @@ We replayed its commits through a count of rules that has no controller in it. T
 A tight leaf's free room is a reserve for everyday commits, and one block for which two tenants race. On ten switches the reserve was 251 rules and the block 173.
 Everyday commits use their reserve only gradually, so both racers fitted, and the second took 173 rules of the reserve. The race then tested nothing, either.
 
-The racers' block is now larger than the reserve together with all that everyday commits can free. Workloads in which that was so already are unchanged. In the others that leaf starts less than 98% full, and is
+The racers' block is now larger than the reserve together with all that everyday commits can free. That changes a workload only where those two come to more than half of a leaf's spare 2%, about 170 rules: where a few leaves get all the commits, as with 300 to a leaf here. At full size a leaf gets one or two. In the changed ones that leaf starts less than 98% full, and is
 fuller than that while a racer holds the block. `GeneratorTest` replays this seed, and demands that every expected commit and the first racer fit, and that nothing else does.
 
 ## The longer `RollingUpgradeIT` met a bug of 0.2.0

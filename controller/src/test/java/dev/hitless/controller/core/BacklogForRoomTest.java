@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Core has room for 100. Acme replaces 30 rules there, much faster than collection frees them. Its
- * commits have confirm windows, so they share no wave.
+ * commits have confirm windows and undo each other, so they share no wave.
  */
 class BacklogForRoomTest extends ThreeSwitches {
   private final List<CallId> backlog = new ArrayList<>();

@@ -67,6 +67,14 @@ final class Bench {
   final Map<ControllerId, Long> clockErrorsMs = new HashMap<>();
   final Deque<Runnable> heldJobs = new ArrayDeque<>();
   boolean holdsJobs;
+
+  /** Runs each piece of a controller's work, which is an event, a job or else a flush. */
+  interface Meter {
+    void run(ControllerId at, Object piece, Runnable work);
+  }
+
+  Meter meter = (_, _, work) -> work.run();
+
   private boolean demandsCollection;
   long recordsHeldUntilMs;
   long readsHeldUntilMs;
@@ -326,7 +334,13 @@ final class Bench {
                   new Event.WallClockRead(nowMs + clockErrorsMs.getOrDefault(id, 0L)), nowMs));
       controllers.forEach(
           (id, controller) ->
-              controller.flush(nowMs).forEach(effect -> inFlight.add(delivery(id, effect))));
+              meter.run(
+                  id,
+                  controller,
+                  () ->
+                      controller
+                          .flush(nowMs)
+                          .forEach(effect -> inFlight.add(delivery(id, effect)))));
     }
   }
 
@@ -475,7 +489,7 @@ final class Bench {
     Runnable finish =
         () -> {
           if (controllers.get(at) == asker) {
-            tell(at, job.run());
+            meter.run(at, job, () -> tell(at, job.run()));
           }
         };
     if (holdsJobs) {
@@ -493,7 +507,8 @@ final class Bench {
     if (lagging.containsKey(id)) {
       lagging.get(id).events().add(new Waiting(event, nowMs));
     } else if (controllers.containsKey(id)) {
-      controllers.get(id).on(event, nowMs);
+      Controller controller = controllers.get(id);
+      meter.run(id, event, () -> controller.on(event, nowMs));
     }
   }
 }

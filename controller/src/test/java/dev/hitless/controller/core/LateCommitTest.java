@@ -21,7 +21,9 @@ class LateCommitTest extends ThreeSwitches {
     bench.slowDownWrites(CORE, 100);
     var sent = new ArrayList<CallId>();
     for (int number = 2; number < 90; number++) {
-      sent.add(submit(put(CORE, number).setConfirmWithinMs(600_000).setTimeoutMs(2_000)));
+      // Each takes away what the one before has put, so no two share a wave.
+      var swap = new Change.Builder().delete(CORE, rule(number - 1)).put(CORE, rule(number));
+      sent.add(submit(call(swap, Stage.COMMITTED).setConfirmWithinMs(600_000).setTimeoutMs(2_000)));
       bench.run(30);
     }
     bench.run(1_700);
@@ -31,6 +33,21 @@ class LateCommitTest extends ThreeSwitches {
         .noneMatch(Answer::hasRefused)
         .anyMatch(Answer::hasUndecided);
     assertThat(bench.total(CoreCounters.Name.WAVES_ABORTED)).isZero();
+  }
+
+  @Test
+  void aBacklogOfCommitsWithWindowsSharesWavesAndOnlyTheLastIsRolledBack() {
+    bench.slowDownWrites(CORE, 100);
+    var sent = new ArrayList<CallId>();
+    for (int number = 2; number < 90; number++) {
+      sent.add(submit(put(CORE, number).setConfirmWithinMs(2_000).setTimeoutMs(2_000)));
+      bench.run(30);
+    }
+    bench.run(300);
+
+    assertThat(sent).allMatch(call -> bench.isAnswered(call) && bench.await(call).hasCommitted());
+    assertSettles();
+    assertThat(acme().committed().sliceOn(CORE)).hasSize(88).doesNotContain(rule(89));
   }
 
   @Test

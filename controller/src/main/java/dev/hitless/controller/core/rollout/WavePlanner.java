@@ -105,6 +105,8 @@ final class WavePlanner {
       if (judgement instanceof Admission.Pending) {
         // Whatever passed it would change the policy that it is being checked against.
         break;
+      } else if (begin.getStepsCount() > 0 && lacksWayBack(judgement, request, tenant)) {
+        break;
       }
       Optional<Wait> declined = whyDeclined(judgement, request, tenant);
       if (declined.isPresent()) {
@@ -203,13 +205,28 @@ final class WavePlanner {
   }
 
   /**
-   * The way back of a commit with a window must be a version that has had room and attachments. And
-   * the ledger judges a whole wave by one token's bounds, which a window's one confirmation may
+   * A window keeps the room and the attachments of what its commit deletes. An entry that an
+   * earlier step of the same wave puts would never have had any.
+   */
+  private static boolean lacksWayBack(
+      Admission.Judgement judgement, PendingCommit request, Tenant tenant) {
+    return request.call().getConfirmWithinMs() != 0
+        && judgement instanceof Admission.Go(ResolvedChange.Edits edits)
+        && edits.difference().edits().entrySet().stream()
+            .anyMatch(
+                each ->
+                    !each.getValue()
+                        .delete()
+                        .minus(tenant.committed().sliceOn(each.getKey()))
+                        .isEmpty());
+  }
+
+  /**
+   * The ledger judges a whole wave by one token's bounds, which a window's one confirmation may
    * pass.
    */
   private boolean mayJoin(Call call, Begin.Builder begin, Tenant tenant) {
-    return call.getConfirmWithinMs() == 0
-        && !Admission.isConfirmation(call, tenant)
+    return !Admission.isConfirmation(call, tenant)
         && admission.chargedTo(call, tenant).equals(begin.getSteps(0).getChargedTo());
   }
 

@@ -68,6 +68,10 @@ final class LedgerWatch {
   }
 
   Applied apply(LedgerRecord record) {
+    Policy before =
+        record.hasTenant()
+            ? ledger.tenantOrUnborn(new TenantId(record.getTenant().getTenant())).committed()
+            : Policy.NONE;
     Applied applied = ledger.apply(record);
     disk.countRecord();
     checksums.add(disk.checksum());
@@ -76,6 +80,7 @@ final class LedgerWatch {
         outcomes.forEach((requestId, outcome) -> decide(histories.apply(id), requestId, outcome));
         histories.apply(id).endWave();
         requireAsSubmitted(ledger.tenantOrUnborn(id), histories.apply(id));
+        requireWayBack(before, ledger.tenantOrUnborn(id));
         countPaths(record, ledger.tenantOrUnborn(id), outcomes.size());
       }
       case Applied.Stale _ -> {
@@ -96,6 +101,20 @@ final class LedgerWatch {
       audit();
     }
     return applied;
+  }
+
+  /** Only what a tenant had can be kept for it. Anything else may be another's already. */
+  private static void requireWayBack(Policy before, Tenant tenant) {
+    tenant
+        .reserved()
+        .forEach(
+            (on, kept) ->
+                Check.WAY_BACK_HAD_ROOM.require(
+                    before.version().equals(tenant.version())
+                        || kept.minus(before.sliceOn(on)).isEmpty(),
+                    () ->
+                        "%s keeps %s on %s for a rollback, and never had it"
+                            .formatted(tenant.id(), kept, on)));
   }
 
   private void renewed(Tenant tenant) {

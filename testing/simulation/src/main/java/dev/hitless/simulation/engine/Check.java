@@ -42,6 +42,7 @@ public enum Check {
   RIGHT_SWITCH,
   /** No bundle overflows a table, and no switch is promised more than its capacity. */
   TABLE_BOUNDS,
+  WAY_BACK_HAD_ROOM,
   /** From an answer IN_FORCE on, every edge stamps that version or a later one. */
   IN_FORCE_IS_TRUE,
   /** No flow that a switch still caches contradicts what its agent confirms. */

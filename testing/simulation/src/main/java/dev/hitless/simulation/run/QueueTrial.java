@@ -15,6 +15,7 @@ import dev.hitless.simulation.cluster.ControllerNode;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.reference.Amendment;
+import dev.hitless.simulation.reference.Item;
 import dev.hitless.simulation.reference.Request;
 import dev.hitless.simulation.scenario.Scenario;
 import dev.hitless.simulation.workload.Administrator;
@@ -74,6 +75,8 @@ final class QueueTrial {
     untilMicros = engine.nowMicros() + PHASE_MICROS;
     engine.dice().oneOf(phases).run();
     settling.await("after the queue's trial");
+    windowsThatUndoEachOther();
+    settling.await("after commits with windows");
     Check.QUEUED_COMMIT_IS_ANSWERED.require(
         cluster.runningControllers().stream()
             .allMatch(each -> each.core().counters().get(CoreCounters.Name.COMMITS_EXPIRED) == 0),
@@ -131,7 +134,9 @@ final class QueueTrial {
     engine.runFor(PHASE_MICROS + SECOND);
   }
 
-  /** One tenant sends more than its own waves can take, since none of them can be shared. */
+  /**
+   * One tenant sends more than its own waves can take, since each takes all of a wave's checking.
+   */
   private void hotTenant() {
     TenantHistory hot = tenants.getFirst();
     engine.repeat(
@@ -140,11 +145,28 @@ final class QueueTrial {
         () ->
             commit(
                 call("greedy", hot, 60).setConfirmWithinMs(WINDOW_MS),
+                Amendment.deleting(ruleNumber(0)),
                 hot,
                 QueueTrial::requireNoRefusal));
     engine.runFor(PHASE_MICROS + SECOND);
     // It ends the last window.
     commit(call("greedy", hot, AnswerCheck.AMPLE_TIMEOUT_MS), hot, QueueTrial::requireNoRefusal);
+  }
+
+  private void windowsThatUndoEachOther() {
+    TenantHistory tenant = tenants.getLast();
+    for (int number = 0; number < 4; number++) {
+      commit(
+          call("modest", tenant, AnswerCheck.AMPLE_TIMEOUT_MS).setConfirmWithinMs(500),
+          Amendment.replacingWith(number % 2 == 0 ? ruleNumber(number) : List.of()),
+          tenant,
+          QueueTrial::requireNoRefusal);
+    }
+    engine.runFor(SECOND);
+  }
+
+  private List<Item> ruleNumber(int number) {
+    return Operators.addingRule(cluster.sites().getFirst().id(), number).put();
   }
 
   private static void requireNoRefusal(Answer answer) {
@@ -191,14 +213,18 @@ final class QueueTrial {
         .setTenant(tenant.id().value())
         .setRequestId("q" + ++requests)
         .setFingerprint(ByteString.copyFromUtf8("change " + requests))
-        .setChange(PackedChanges.pack(Amendment.NOTHING.toChange()))
         .setProvenance(Provenance.newBuilder().setAuthor(token))
         .setTimeoutMs(timeoutMs);
   }
 
   private void commit(Call.Builder built, TenantHistory tenant, Consumer<Answer> then) {
-    Call call = built.build();
-    tenant.submit(new Request(call, Amendment.NOTHING));
+    commit(built, Amendment.NOTHING, tenant, then);
+  }
+
+  private void commit(
+      Call.Builder built, Amendment change, TenantHistory tenant, Consumer<Answer> then) {
+    Call call = built.setChange(PackedChanges.pack(change.toChange())).build();
+    tenant.submit(new Request(call, change));
     AnswerCheck check = referee.expectAnswerTo(call);
     var answered = new AtomicBoolean();
     engine

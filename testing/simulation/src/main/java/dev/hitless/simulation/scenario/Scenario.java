@@ -77,7 +77,8 @@ public record Scenario(
             4,
             usual.retention(),
             400,
-            usual.inlineSteps());
+            // Enough for one change of a rule, and for any number of empty ones.
+            199);
     return new Scenario(
         Blueprint.draw(dice), dice.oneOf(1, 3), tuning, 30, 1, 0, 0, 0, Weather.FAIR);
   }
