@@ -65,6 +65,9 @@ public enum Feature {
   /** Rules can have ranges of ports and ICMP types, which a slice keeps in a second section. */
   WIDE_RULES(FormatLevel.THIRD_RELEASE),
 
+  /** Controllers compile network files. */
+  COMPILED_NETWORKS(FormatLevel.THIRD_RELEASE),
+
   /** A large write travels to its agent in pieces. */
   ORDER_PIECES(FormatLevel.SECOND_RELEASE),
 
@@ -85,6 +88,12 @@ public enum Feature {
 
   /** An edge that may still stamp an old version leaves the fabric only once it is powered off. */
   REMOVAL_NEEDS_POWER_OFF(FormatLevel.THIRD_RELEASE),
+
+  /** Answers give a version's tag, which a commit can name beside its base version. */
+  VERSION_TAGS(FormatLevel.THIRD_RELEASE),
+
+  /** A commit's records name its caller, and its outcome is its entry in the audit trail. */
+  AUDIT_IN_RECORDS(FormatLevel.THIRD_RELEASE),
 
   /** The record that accepts a ledger also revokes its tokens. */
   RESTORE_IN_ONE_RECORD(FormatLevel.THIRD_RELEASE);
