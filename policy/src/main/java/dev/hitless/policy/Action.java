@@ -19,8 +19,7 @@ public sealed interface Action {
 
     public Output {
       InvalidPolicyException.requireRange("output", port, 1, Port.HIGHEST);
-      if (vlan != NO_VLAN) {
-        InvalidPolicyException.requireRange("vlan", vlan, 1, Attachment.HIGHEST_VLAN);
+      if (vlan != NO_VLAN && vlan != Attachment.UNTAGGED) { Attachment.requireVlanId(vlan);
       }
       if (setDscp != KEEP_DSCP) {
         InvalidPolicyException.requireRange("setDscp", setDscp, 0, 63);
@@ -36,7 +35,7 @@ public sealed interface Action {
       return (setDscp == KEEP_DSCP ? "" : "setDscp=" + setDscp + " ")
           + "output="
           + port
-          + (delivers() ? " vlan=" + vlan : "");
+          + (delivers() ? " " + Attachment.describeVlan("vlan=", vlan) : "");
     }
   }
 }

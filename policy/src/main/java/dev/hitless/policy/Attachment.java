@@ -5,17 +5,36 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
-/** A VLAN on an edge port, which are its identity, and the host's address if it is known. */
-public record Attachment(int port, int vlan, long mac) implements Entry {
+/** A VLAN on an edge port, which are its identity, and the host's addresses if they are known. */
+public record Attachment(int port, int vlan, long mac, Addressing addressing) implements Entry {
   public static final long NO_MAC = -1;
   public static final int HIGHEST_VLAN = 4094;
+
+  /** In the place of a VLAN, for the frames that have no tag. No frame may carry this id. */
+  public static final int UNTAGGED = 4095;
+
 
   private static final Pattern MAC = Pattern.compile("\\p{XDigit}{2}(:\\p{XDigit}{2}){5}");
 
   public Attachment {
     InvalidPolicyException.requireRange("port", port, 1, Port.HIGHEST);
-    InvalidPolicyException.requireRange("vlan", vlan, 1, HIGHEST_VLAN);
+    if (vlan != UNTAGGED) { requireVlanId(vlan); }
     InvalidPolicyException.requireRange("mac", mac, NO_MAC, (1L << 48) - 1);
+  }
+
+  public Attachment(int port, int vlan, long mac) {
+    this(port, vlan, mac, Addressing.NONE);
+  }
+
+  /** Refuses all but the ids that a frame may carry. */
+  public static int requireVlanId(int vlan) {
+    InvalidPolicyException.requireRange("vlan", vlan, 1, HIGHEST_VLAN);
+    return vlan;
+  }
+
+  /** "untagged", or the label and then the id. */
+  public static String describeVlan(String label, int vlan) {
+    return vlan == UNTAGGED ? "untagged" : label + vlan;
   }
 
   /** Reads an address such as 02:00:00:00:01:0a. Empty if the text is none. */
@@ -45,6 +64,6 @@ public record Attachment(int port, int vlan, long mac) implements Entry {
 
   @Override
   public String toString() {
-    return "attachment [port " + port + ", vlan " + vlan + "]";
+    return "attachment [port " + port + ", " + describeVlan("vlan ", vlan) + "]";
   }
 }

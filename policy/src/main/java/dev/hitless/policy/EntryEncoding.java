@@ -35,7 +35,7 @@ final class EntryEncoding {
 
   static void pack(Entry entry, long[] words, int at) {
     switch (entry) {
-      case Attachment(int port, int vlan, long mac) -> {
+      case Attachment(int port, int vlan, long mac, _) -> {
         words[at] = (long) port << 32 | vlan;
         words[at + 1] = mac;
         words[at + 2] = 0;

@@ -27,6 +27,9 @@ final class Extension {
   }
 
   static Extension of(Entry entry) {
+    if (entry instanceof Attachment attachment && !attachment.addressing().isNone()) {
+      return new Extension(attachment.addressing().toWords(), 0);
+    }
     if (!(entry instanceof Rule rule) || rule.match().wide().isEmpty()) {
       return NONE;
     }
@@ -42,6 +45,9 @@ final class Extension {
 
   /** The entry of which that is the first three words, and this the rest. */
   Entry extend(Entry head) {
+    if (!isNone() && head instanceof Attachment(int port, int vlan, long mac, _)) {
+      return new Attachment(port, vlan, mac, Addressing.fromWords(words));
+    }
     return !isNone() && head instanceof Rule(int priority, Match match, Action action)
         ? new Rule(priority, match.and(conditions()), action)
         : head;

@@ -23,7 +23,7 @@ public final class Generations {
       }
       counted.add(fresh);
       rules += fresh.ruleCount();
-      attachments += fresh.attachmentCount();
+      attachments += fresh.attachmentFlowCount();
       previous = generation;
     }
     return new LiveSlice.Size(rules, attachments);

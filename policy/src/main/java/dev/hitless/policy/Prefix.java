@@ -27,6 +27,15 @@ public record Prefix(int address, int length) {
     return new Prefix(address, slash < 0 ? 32 : number(text, from, text.length(), 32));
   }
 
+  /** Reads one address. The name is that of its field, for the refusal. */
+  public static int parseAddress(String name, String text) {
+    Prefix prefix = parse(text);
+    if (!prefix.isSingle()) {
+      throw new InvalidPolicyException("%s is %s, and must be one address".formatted(name, prefix));
+    }
+    return prefix.address;
+  }
+
   private static int number(String text, int from, int until, int most) {
     boolean valid = until > from && until - from <= 3;
     int value = 0;
@@ -40,6 +49,10 @@ public record Prefix(int address, int length) {
           "\"%.40s\" is not an IPv4 address or prefix, such as 10.0.1.0/24".formatted(text));
     }
     return value;
+  }
+
+  public boolean isSingle() {
+    return length == Integer.SIZE;
   }
 
   public int mask() {

@@ -1,5 +1,6 @@
 package dev.hitless.policy;
 
+import java.util.Optional;
 import static dev.hitless.policy.EntryEncoding.WORDS;
 
 import java.lang.ref.WeakReference;
@@ -208,6 +209,13 @@ public final class Slice implements Iterable<Entry> {
     return attachmentCount;
   }
 
+  /** The entries that its attachments take in a switch's table of attachments. */
+  public int attachmentFlowCount() {
+    return wide == null
+        ? attachmentCount
+        : attachments().stream().mapToInt(each -> each.addressing().flowCount()).sum();
+  }
+
   public int ruleCount() {
     return size() - attachmentCount;
   }
@@ -278,6 +286,11 @@ public final class Slice implements Iterable<Entry> {
       }
     }
     return -1 - low;
+  }
+
+  public Optional<Attachment> attachmentAt(int port, int vlan) {
+    int index = indexOf(new Attachment(port, vlan, Attachment.NO_MAC));
+    return index < 0 ? Optional.empty() : Optional.of((Attachment) get(index));
   }
 
   public boolean hasAttachment(int port, int vlan) {

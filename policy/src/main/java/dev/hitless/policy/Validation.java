@@ -198,7 +198,7 @@ public final class Validation {
           rule,
           "outputs to port "
               + to.port()
-              + ", which is in no link. To deliver at an edge port, give an attachment's vlan too");
+              + ", which is in no link. To deliver at an edge port, give an attachment's vlan too, or untagged");
     }
   }
 

@@ -65,6 +65,9 @@ public enum Feature {
   /** Rules can have ranges of ports and ICMP types, which a slice keeps in a second section. */
   WIDE_RULES(FormatLevel.THIRD_RELEASE),
 
+  /** Attachments can be untagged, and have addresses for which ARP and DHCP are answered. */
+  HOST_SERVICES(FormatLevel.THIRD_RELEASE),
+
   /** A large write travels to its agent in pieces. */
   ORDER_PIECES(FormatLevel.SECOND_RELEASE),
 

@@ -61,7 +61,7 @@ public final class PolicyReader {
     return Policy.NONE.after(read(items, Items.getDefaultInstance(), true), new Version(1));
   }
 
-  /** Names a field of some rule that that format level lacks, and the level that has it. */
+  /** Names a field of some item that that format level lacks, and the level that has it. */
   public static Optional<String> fieldAbove(int level, Items items) {
     return level >= FormatLevel.SUPPORTED
         ? Optional.empty()
@@ -69,7 +69,7 @@ public final class PolicyReader {
             .map(rule -> MatchSpecs.fieldAbove(level, rule.getMatch()))
             .filter(Optional::isPresent)
             .findFirst()
-            .orElse(Optional.empty());
+            .orElseGet(() -> AttachmentSpecs.fieldAbove(level, items));
   }
 
   private static int size(Items items) {
@@ -90,10 +90,7 @@ public final class PolicyReader {
   }
 
   public static Attachment attachment(AttachmentSpec spec) {
-    return new Attachment(
-        number("port", spec.getPort()),
-        number("vlan", spec.getVlan()),
-        spec.hasMac() ? mac(spec.getMac()) : Attachment.NO_MAC);
+    return AttachmentSpecs.read(spec);
   }
 
   public static Rule rule(RuleSpec spec) {
@@ -110,27 +107,18 @@ public final class PolicyReader {
       throw new InvalidPolicyException("the action needs either \"drop\": true or an output");
     }
     if (spec.getDrop()) {
-      if (spec.hasVlan() || spec.hasSetDscp()) {
+      if (spec.hasVlan() || spec.getUntagged() || spec.hasSetDscp()) {
         throw new InvalidPolicyException("vlan and setDscp go with output, not with drop");
       }
       return Action.DROP;
     }
-    if (spec.hasVlan() && spec.getVlan() == Action.Output.NO_VLAN) {
-      throw new InvalidPolicyException("vlan is 0, and must be from 1 to 4094");
-    }
+    
     return new Action.Output(
         number("output", spec.getOutput()),
-        number("vlan", spec.getVlan()),
+        spec.hasVlan() || spec.getUntagged() ? AttachmentSpecs.vlan(spec.getVlan(), spec.getUntagged()) : Action.Output.NO_VLAN,
         spec.hasSetDscp() ? number("setDscp", spec.getSetDscp()) : Action.Output.KEEP_DSCP);
   }
 
-  private static long mac(String text) {
-    return Attachment.parseMac(text)
-        .orElseThrow(
-            () ->
-                new InvalidPolicyException(
-                    "mac \"%.40s\" is not an address such as 02:00:00:00:00:07".formatted(text)));
-  }
 
   /** Java reads 4,294,967,295 as -1, which the policy types take to mean "absent". */
   static int number(String field, int unsigned) {

@@ -38,13 +38,7 @@ public final class PolicyWriter {
   }
 
   public static AttachmentSpec attachment(SwitchId switchId, Attachment attachment) {
-    var spec =
-        AttachmentSpec.newBuilder()
-            .setSwitch(switchId.value())
-            .setPort(attachment.port())
-            .setVlan(attachment.vlan());
-    attachment.macText().ifPresent(spec::setMac);
-    return spec.build();
+    return AttachmentSpecs.write(attachment).setSwitch(switchId.value()).build();
   }
 
   public static RuleSpec rule(SwitchId switchId, Rule rule) {
@@ -62,7 +56,7 @@ public final class PolicyWriter {
       case Action.Drop _ -> spec.setDrop(true);
       case Action.Output(int port, int vlan, int setDscp) -> {
         spec.setOutput(port);
-        setUnless(Action.Output.NO_VLAN, vlan, spec::setVlan);
+        if (vlan == Attachment.UNTAGGED) { spec.setUntagged(true); } else { setUnless(Action.Output.NO_VLAN, vlan, spec::setVlan); }
         setUnless(Action.Output.KEEP_DSCP, setDscp, spec::setSetDscp);
       }
     }

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.hosts.DhcpServer;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
@@ -117,7 +118,9 @@ public final class Agent {
       case Event.NeedsGuards _ -> upkeep.guard();
       case Event.CachesFlows _ -> cache.enable();
       case Event.FlowCacheRevised revised -> cache.onRevised(revised);
-      case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);
+      case Event.FrameArrived(PortFrame frame) when tables.edgePorts().contains(frame.port()) ->
+ DhcpServer.answer(tables, frame).ifPresent(answer -> upkeep.ports().send(frame.port(), answer));
+ case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);
       case Event.CarrierChanged(int port, boolean hasCarrier) -> {
         proofs.onCarrier(port, hasCarrier);
         upkeep.ports().onCarrierChanged();

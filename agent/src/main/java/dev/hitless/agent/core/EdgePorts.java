@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.agent.core.pipeline.PortEntries;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.PortBindings;
@@ -136,6 +137,15 @@ final class EdgePorts {
     var entries = new ArrayList<>(PortEntries.of(routes));
     barred.forEach(place -> entries.add(PortEntries.barring(place)));
     return entries;
+  }
+
+  /** Out of an interface that serves the port, if it has any. */
+  void send(int port, byte[] frame) {
+    Stream<Integer> numbers =
+        bridge == null || !isOn(bridge)
+            ? Stream.of(port)
+            : resolve(bridge, tables.edgePorts()).serving(port).stream().filter(BridgeInterface::hasCarrier).map(BridgeInterface::number);
+    numbers.findFirst().ifPresent(number -> outbox.emit(new Effect.SendFrames(List.of(new PortFrame(number, frame)))));
   }
 
   /** The switch has taken a write for a commit, or else for a repair. */

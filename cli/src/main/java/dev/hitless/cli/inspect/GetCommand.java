@@ -1,5 +1,6 @@
 package dev.hitless.cli.inspect;
 
+import dev.hitless.policy.Attachment;
 import dev.hitless.cli.change.ChangeFile;
 import dev.hitless.cli.change.StoredFile;
 import dev.hitless.cli.output.Phrases;
@@ -130,13 +131,18 @@ public final class GetCommand extends OperatorCommand implements Runnable {
             Phrases.count(policy.getAttachmentsCount(), "attachment"),
             Phrases.count(rules.size(), "rule"),
             Table.of(
-                "SWITCH PORT VLAN MAC",
+                "SWITCH PORT VLAN MAC ADDRESSES",
                 policy.getAttachmentsList(),
-                at -> List.of(at.getSwitch(), at.getPort(), at.getVlan(), at.getMac())),
+                GetCommand::attachmentCells),
             Table.of("SWITCH PRIORITY ACTION MATCH", rules, GetCommand::cells));
   }
 
-  private static List<?> cells(RuleSpec spec) {
+  private static List<?> attachmentCells(AttachmentSpec spec) {
+ Attachment at = PolicyReader.attachment(spec);
+ return List.of(spec.getSwitch(), at.port(), Attachment.describeVlan("", at.vlan()), spec.getMac(), at.addressing());
+ }
+
+ private static List<?> cells(RuleSpec spec) {
     Rule rule = PolicyReader.rule(spec);
     return List.of(spec.getSwitch(), rule.priority(), rule.action(), rule.match());
   }

@@ -74,14 +74,14 @@ public final class DifferenceText {
   private static String identity(Entry entry) {
     return switch (entry) {
       case Rule rule -> "rule %-5d %s".formatted(rule.priority(), rule.match());
-      case Attachment at -> "attachment port=" + at.port() + " vlan=" + at.vlan();
+      case Attachment at -> "attachment port=" + at.port() + " " + Attachment.describeVlan("vlan=", at.vlan());
     };
   }
 
   private static String value(Entry entry) {
     return switch (entry) {
       case Rule rule -> rule.action().toString();
-      case Attachment at -> at.macText().orElse("any host");
+      case Attachment at -> (at.macText().orElse("any host") + " " + at.addressing()).strip();
     };
   }
 }

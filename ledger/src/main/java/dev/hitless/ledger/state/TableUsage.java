@@ -26,7 +26,7 @@ public final class TableUsage {
     int in(Slice slice) {
       return switch (this) {
         case RULES -> slice.asFlows().ruleCount();
-        case ATTACHMENTS -> slice.attachmentCount();
+        case ATTACHMENTS -> slice.attachmentFlowCount();
         case VERSIONS -> slice.isEmpty() ? 0 : 1;
       };
     }
@@ -133,8 +133,9 @@ public final class TableUsage {
   Optional<Blocker> admit(Fabric.Switch on, Tenant tenant, Policy result, TableCounts kept) {
     SwitchId id = on.id();
     Slice next = result.sliceOn(id).asFlows();
-    // At worst every entry is new, and every live version gets a row.
-    if (fullest() + kept.mostHeld() + next.size() + LiveSlice.MAX_ROWS < on.capacity()) {
+    int entries = next.ruleCount() + next.attachmentFlowCount();
+// At worst every entry is new, and every live version gets a row.
+    if (fullest() + kept.mostHeld() + entries + LiveSlice.MAX_ROWS < on.capacity()) {
       return Optional.empty();
     }
     int[] now = Table.in(LiveSlice.of(id, tenant.live(), tenant.committed()));

@@ -1,5 +1,6 @@
 package dev.hitless.openflow.connection;
 
+import dev.hitless.openflow.wire.MeterCodec;
 import static dev.hitless.openflow.wire.Messages.FACTORY;
 
 import dev.hitless.openflow.flow.FlowFilter;
@@ -153,6 +154,22 @@ public final class SwitchClient implements AutoCloseable {
   /** As {@link #onFrame}, for each port that is added, changed or deleted. */
   public void onPortStatus(Consumer<PortState> listener) {
     exchanges.ports = listener;
+  }
+
+  /** Fails with {@link dev.hitless.openflow.flow.OpenFlowError#METER_EXISTS} if it does. */
+  public CompletableFuture<Void> addMeter(int id, int packetsPerSecond, int burst) {
+    return confirm((out, xid) -> MeterCodec.writeAdd(out, xid, id, packetsPerSecond, burst));
+  }
+
+  /** Also deletes the entries that use it. */
+  public CompletableFuture<Void> deleteMeter(int id) {
+    return confirm((out, xid) -> MeterCodec.writeDelete(out, xid, id));
+  }
+
+  /** The meters that no entry uses. The built-in switch doesn't offer this. */
+  public CompletableFuture<List<Integer>> unusedMeters() {
+    var ids = new ArrayList<Integer>();
+    return stream(MeterCodec::writeRequest, part -> ids.addAll(MeterCodec.readUnused(part))).thenApply(_ -> ids);
   }
 
   public CompletableFuture<Void> barrier() {

@@ -32,19 +32,23 @@ public enum Field {
    * Open vSwitch's extension: 1 for a packet out of an ERSPAN tunnel whose index is all ones. No
    * entry can ask for 0.
    */
-  LAST_ERSPAN_INDEX(4, 62, 1, 11, Layer.ANY);
+  LAST_ERSPAN_INDEX(4, 62, 1, 11, Layer.ANY),
+  /** No packet has both ARP's fields and IPv4's, so they share their bits. */
+  ARP_OP(4, 32, 8, 21, Layer.ARP),
+  ARP_SPA(3, 32, 32, 22, Layer.ARP),
+  ARP_TPA(3, 0, 32, 23, Layer.ARP);
 
   /** The header that a field is in. */
   enum Layer {
     ANY,
     IPV4,
     PORTS,
-    TCP,
-    ICMP
-  }
+    TCP, ICMP, ARP }
 
   public static final int VLAN_PRESENT = 0x1000;
   public static final int ETH_TYPE_IPV4 = 0x0800;
+  public static final int ETH_TYPE_ARP = 0x0806;
+  public static final int ARP_REQUEST = 1;
   public static final int IP_PROTO_ICMP = 1;
   public static final int IP_PROTO_TCP = 6;
   public static final int IP_PROTO_UDP = 17;
@@ -79,14 +83,18 @@ public enum Field {
 
   /** The size of a value on the wire. */
   public int bytes() {
-    return this == IN_PORT ? Integer.BYTES : Math.ceilDiv(width, Byte.SIZE);
+    return switch (this) {
+ case IN_PORT -> Integer.BYTES;
+ case ARP_OP -> Short.BYTES;
+ default -> Math.ceilDiv(width, Byte.SIZE);
+ };
   }
 
   public boolean maskable() {
     return this != IN_PORT
         && this != ETH_TYPE
         && this != IP_DSCP
-        && this != IP_PROTO
+        && this != IP_PROTO && this != ARP_OP
         && layer != Layer.ICMP;
   }
 

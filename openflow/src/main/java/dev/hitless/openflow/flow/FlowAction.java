@@ -93,6 +93,36 @@ public sealed interface FlowAction {
     }
   }
 
+  /** Drops what exceeds that meter's rate. It comes first. */
+  record Meter(int id) implements FlowAction {
+    @Override
+    public String toString() {
+      return "meter:" + id;
+    }
+  }
+
+  /** Open vSwitch's extension: does nothing, and keeps these words for whoever reads the entry. */
+  record Note(List<Long> words) implements FlowAction {
+    @Override
+    public String toString() {
+      return words.stream().map("%016x"::formatted).collect(Collectors.joining("", "note:000000000000", ""));
+    }
+  }
+
+  /**
+   * Turns an ARP request into the reply that gives this Ethernet address. On the wire it is a fixed
+   * run of Open vSwitch's actions, since plain OpenFlow can't copy a field.
+   */
+  record ReplyToArp(long mac) implements FlowAction {
+    @Override
+    public String toString() {
+      return ("push:eth_src,pop:eth_dst,push:arp_sha,pop:arp_tha,"
+              + "push:arp_spa,push:arp_tpa,pop:arp_spa,pop:arp_tpa,"
+              + "set_field:2->arp_op,set_field:%1$s->arp_sha,set_field:%1$s->eth_src")
+          .formatted(Field.ETH_SRC.format(mac));
+    }
+  }
+
   record WriteMetadata(long value, long mask) implements FlowAction {
     @Override
     public String toString() {

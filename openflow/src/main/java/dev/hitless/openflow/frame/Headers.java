@@ -13,6 +13,7 @@ public final class Headers {
   public static final int TAG_BYTES = 4;
   public static final int ETH_TYPE_VLAN = 0x8100;
   public static final int ABSENT = -1;
+ public static final long BROADCAST = 0xffff_ffff_ffffL;
 
   static final int IPV4_BYTES = 20;
   static final int TCP_BYTES = 20;
@@ -42,7 +43,7 @@ public final class Headers {
     long type = read(frame, payloadAt(frame) - 2, 2);
     headers = headers.with(Field.ETH_TYPE, type < LOWEST_ETH_TYPE ? NO_ETH_TYPE : type);
     int ip = ipv4At(frame);
-    return ip == ABSENT ? headers : withIpv4(headers, frame, ip);
+    return ip == ABSENT ? Arp.addTo(headers, frame) : withIpv4(headers, frame, ip);
   }
 
   public static boolean tagged(byte[] frame) {
@@ -85,7 +86,20 @@ public final class Headers {
     return (frame[ip] & 0xf) * 4;
   }
 
-  private static int payloadAt(byte[] frame) {
+  /** A frame whose payload is all zeros. VLAN 0 leaves it untagged. */
+  static byte[] ethernet(long destination, long source, int vlan, int type, int payloadBytes) {
+    int payloadAt = ETHERNET_BYTES + (vlan == 0 ? 0 : TAG_BYTES);
+    byte[] frame = new byte[payloadAt + payloadBytes];
+    write(frame, 0, 6, destination);
+    write(frame, 6, 6, source);
+    if (vlan != 0) {
+      write(frame, TYPE_AT, TAG_BYTES, (long) ETH_TYPE_VLAN << Short.SIZE | vlan);
+    }
+    write(frame, payloadAt - 2, 2, type);
+    return frame;
+  }
+
+  static int payloadAt(byte[] frame) {
     return ETHERNET_BYTES + (tagged(frame) ? TAG_BYTES : 0);
   }
 

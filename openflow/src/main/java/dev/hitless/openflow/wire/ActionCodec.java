@@ -14,6 +14,7 @@ final class ActionCodec {
   static final int GOTO_TABLE = 1;
   static final int WRITE_METADATA = 2;
   static final int APPLY_ACTIONS = 4;
+ static final int METER = 6;
 
   static final int OUTPUT = 0;
   static final int PUSH_VLAN = 17;
@@ -21,7 +22,7 @@ final class ActionCodec {
   static final int DECREMENT_TTL = 24;
   static final int SET_FIELD = 25;
 
-  private static final int EXTENSION = 0xffff;
+  static final int EXTENSION = 0xffff;
   private static final int NICIRA = 0x2320;
   private static final int NICIRA_BUNDLE = 12;
   private static final int NICIRA_RESUBMIT = 14;
@@ -70,10 +71,12 @@ final class ActionCodec {
         case GOTO_TABLE -> gotoTable = new FlowAction.GotoTable(body.readUnsignedByte());
         case WRITE_METADATA ->
             writeMetadata = new FlowAction.WriteMetadata(body.getLong(8), body.getLong(16));
-        case APPLY_ACTIONS -> {
+        case METER -> actions.addFirst(new FlowAction.Meter(body.readInt()));
+case APPLY_ACTIONS -> {
           body.skipBytes(4);
           while (body.isReadable()) {
-            actions.add(readAction(Structures.next(body, OpenFlowError.BAD_ACTION_LENGTH)));
+            FlowAction run = HostActionCodec.read(body);
+ actions.add(run != null ? run : readAction(Structures.next(body, OpenFlowError.BAD_ACTION_LENGTH)));
           }
         }
         default -> throw OpenFlowError.BAD_INSTRUCTION.exception();
@@ -91,7 +94,7 @@ final class ActionCodec {
   }
 
   private static boolean isInstruction(FlowAction action) {
-    return action instanceof FlowAction.WriteMetadata || action instanceof FlowAction.GotoTable;
+    return action instanceof FlowAction.WriteMetadata || action instanceof FlowAction.GotoTable || action instanceof FlowAction.Meter;
   }
 
   static void write(ByteBuf out, FlowAction action) {
@@ -118,7 +121,10 @@ final class ActionCodec {
         out.writeZero(UNUSED_BUNDLE_BYTES);
         ports.forEach(out::writeShort);
       }
-      case FlowAction.WriteMetadata(long value, long mask) ->
+      case FlowAction.Meter(int id) -> out.writeInt(METER << 16).writeInt(id);
+ case FlowAction.Note note -> HostActionCodec.write(out, note);
+ case FlowAction.ReplyToArp reply -> { HostActionCodec.write(out, reply); return; }
+ case FlowAction.WriteMetadata(long value, long mask) ->
           out.writeInt(WRITE_METADATA << 16).writeInt(0).writeLong(value).writeLong(mask);
       case FlowAction.GotoTable(int table) -> out.writeInt(GOTO_TABLE << 16).writeByte(table);
     }
@@ -152,7 +158,7 @@ final class ActionCodec {
     };
   }
 
-  private static ByteBuf beginExtension(ByteBuf out, int kind) {
+  static ByteBuf beginExtension(ByteBuf out, int kind) {
     return out.writeInt(EXTENSION << 16).writeInt(NICIRA).writeShort(kind);
   }
 

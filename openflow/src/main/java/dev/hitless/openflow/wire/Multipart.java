@@ -16,7 +16,7 @@ public final class Multipart {
   private static final int FLAGS_AT = 10;
   private static final int BODY_AT = 16;
   private static final int MORE = 1;
-  private static final int MAX_ITEM_BYTES = 4096;
+  private static final int MAX_ITEM_BYTES = 12 << 10;
 
   private final ByteBuf out;
   private final int xid;
@@ -35,7 +35,7 @@ public final class Multipart {
     this.start = begin(out, Messages.MULTIPART_REPLY, xid, kind);
   }
 
-  /** Where to write one more item, of at most 4 KiB. */
+  /** Where to write one more item, of at most 12 KiB. */
   public ByteBuf item() {
     if (out.writerIndex() - start > Messages.MAX_BYTES - MAX_ITEM_BYTES) {
       out.setShort(start + FLAGS_AT, MORE);

@@ -17,6 +17,15 @@ final class ActionValues {
     return otherwise;
   }
 
+  static long[] note(Flow flow) {
+    for (FlowAction action : flow.actions()) {
+      if (action instanceof FlowAction.Note note) {
+        return note.words().stream().mapToLong(Long::longValue).toArray();
+      }
+    }
+    return new long[0];
+  }
+
   static long metadata(Flow flow) {
     for (FlowAction action : flow.actions()) {
       if (action instanceof FlowAction.WriteMetadata write) {

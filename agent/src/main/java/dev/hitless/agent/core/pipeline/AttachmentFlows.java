@@ -1,5 +1,8 @@
 package dev.hitless.agent.core.pipeline;
 
+import dev.hitless.policy.Addressing;
+import java.util.Arrays;
+import java.util.ArrayList;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
@@ -18,19 +21,34 @@ public final class AttachmentFlows {
 
   /** An entry that doesn't admit drops, and keeps the place for this tenant. */
   static Flow ingress(TenantNumber tenant, Attachment attachment, boolean admits) {
-    FlowMatch match =
-        FlowMatch.ANY
-            .with(Field.IN_PORT, attachment.port())
-            .with(Field.VLAN_VID, PipelineLayout.vlanField(attachment.vlan()))
-            .with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4);
-    List<FlowAction> actions =
-        admits
-            ? List.of(
-                new PopVlan(),
-                new SetField(Field.ETH_DST, PipelineLayout.tag(tenant.value())),
-                new GotoTable(PipelineLayout.STAMPS))
-            : List.of();
+    var actions = new ArrayList<FlowAction>(3);
+    if (admits) {
+      if (attachment.vlan() != Attachment.UNTAGGED) {
+        actions.add(new PopVlan());
+      }
+      actions.add(new SetField(Field.ETH_DST, PipelineLayout.tag(tenant.value())));
+      actions.add(new GotoTable(PipelineLayout.STAMPS));
+    }
+    FlowMatch match = entering(attachment, Field.ETH_TYPE_IPV4);
     return new Flow(PipelineLayout.ATTACHMENTS, 1, PipelineLayout.cookie(tenant), match, actions);
+  }
+
+  /** Whether an entry of the attachment table is one that {@link #ingress} yields. */
+  static boolean isPlainIngress(TenantNumber tenant, Flow flow) {
+    return flow.equals(ingress(tenant, readIngress(flow), !flow.actions().isEmpty()));
+  }
+
+  /** The entries of an attachment that the stamped version has. */
+  static List<Flow> admitting(TenantNumber tenant, Attachment attachment) {
+    return attachment.addressing().isNone() ? List.of(ingress(tenant, attachment, true)) : HostFlows.of(tenant, attachment);
+  }
+
+  static FlowMatch entering(Attachment attachment, int ethType) {
+    int vlan = attachment.vlan();
+    return FlowMatch.ANY
+        .with(Field.IN_PORT, attachment.port())
+        .with(Field.VLAN_VID, vlan == Attachment.UNTAGGED ? 0 : PipelineLayout.vlanField(vlan))
+        .with(Field.ETH_TYPE, ethType);
   }
 
   /**
@@ -46,7 +64,7 @@ public final class AttachmentFlows {
   public static Attachment placeMatchedBy(FlowMatch match) {
     return new Attachment(
         (int) match.value(Field.IN_PORT),
-        PipelineLayout.vlanIn(match.value(Field.VLAN_VID)),
+        match.has(Field.VLAN_VID) && match.value(Field.VLAN_VID) == 0 ? Attachment.UNTAGGED : PipelineLayout.vlanIn(match.value(Field.VLAN_VID)),
         Attachment.NO_MAC);
   }
 
@@ -59,13 +77,18 @@ public final class AttachmentFlows {
                 PipelineLayout.portMetadata(attachment.port()),
                 PipelineLayout.PORT_MASK | PipelineLayout.generationMetadata(lacking));
     boolean addressed = attachment.mac() != Attachment.NO_MAC;
-    List<FlowAction> actions =
-        List.of(
-            new SetField(Field.ETH_SRC, PipelineLayout.GATEWAY_ADDRESS),
-            new SetField(
-                Field.ETH_DST, addressed ? attachment.mac() : PipelineLayout.BROADCAST_ADDRESS),
-            new Output(attachment.port()),
-            new GotoTable(PipelineLayout.EGRESS));
+    var actions = new ArrayList<FlowAction>(6);
+    if (!attachment.addressing().isNone()) {
+      // Only the stamped version's addresses are in any match, and the next agent needs them all.
+      actions.add(new FlowAction.Note(Arrays.stream(attachment.addressing().toWords()).boxed().toList()));
+    }
+    if (attachment.vlan() == Attachment.UNTAGGED) {
+      actions.add(new PopVlan());
+    }
+    actions.add(new SetField(Field.ETH_SRC, PipelineLayout.GATEWAY_ADDRESS));
+    actions.add(new SetField(Field.ETH_DST, addressed ? attachment.mac() : PipelineLayout.BROADCAST_ADDRESS));
+    actions.add(new Output(attachment.port()));
+    actions.add(new GotoTable(PipelineLayout.EGRESS));
     // The priority tells a broadcast address that was asked for from one that stands for none.
     return new Flow(
         PipelineLayout.DELIVERY, addressed ? 2 : 1, PipelineLayout.cookie(tenant), match, actions);
@@ -75,6 +98,6 @@ public final class AttachmentFlows {
     return new Attachment(
         PipelineLayout.portIn(flow.match().value(Field.METADATA)),
         PipelineLayout.vlanIn(flow.match().value(Field.VLAN_VID)),
-        flow.priority() == 1 ? Attachment.NO_MAC : ActionValues.field(flow, Field.ETH_DST, 0));
+        flow.priority() == 1 ? Attachment.NO_MAC : ActionValues.field(flow, Field.ETH_DST, 0), Addressing.fromWords(ActionValues.note(flow)));
   }
 }

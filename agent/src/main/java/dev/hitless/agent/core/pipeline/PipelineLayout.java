@@ -68,7 +68,7 @@ public final class PipelineLayout {
   public static final long TENANT_COOKIE_MASK = 0xffff_ffffL;
 
   /** The source address of every delivered frame. */
-  static final long GATEWAY_ADDRESS = 0x0200_0000_0001L;
+  public static final long GATEWAY_ADDRESS = 0x0200_0000_0001L;
 
   /** The destination of a frame delivered to an attachment that names no address. */
   static final long BROADCAST_ADDRESS = 0xffff_ffff_ffffL;

@@ -73,7 +73,7 @@ public final class RuleFlows {
     return value == ANY ? match : match.with(field, value);
   }
 
-  private static FlowMatch narrow(FlowMatch match, Field field, Prefix prefix) {
+  static FlowMatch narrow(FlowMatch match, Field field, Prefix prefix) {
     return match.with(
         field, Integer.toUnsignedLong(prefix.address()), Integer.toUnsignedLong(prefix.mask()));
   }
@@ -163,7 +163,7 @@ public final class RuleFlows {
     return (match.value(Field.IP_FRAG) & Field.LATER) == 0 ? NOT_LATER : LATER;
   }
 
-  private static Prefix prefix(FlowMatch match, Field field) {
+  static Prefix prefix(FlowMatch match, Field field) {
     return new Prefix((int) match.value(field), Long.bitCount(match.mask(field)));
   }
 }

@@ -176,11 +176,15 @@ public final class SliceFlows {
       flows.accept(stamp(tenant, stamp));
     }
     var places = new HashSet<Integer>();
+    for (Attachment attachment : stamped.attachments()) {
+      places.add(attachment.place());
+      AttachmentFlows.admitting(tenant, attachment).forEach(flows);
+    }
     for (Generation generation : placement.generations()) {
       for (Attachment attachment : generation.slice().attachments()) {
         if (places.add(attachment.place())) {
-          boolean admits = stamped.hasAttachment(attachment.port(), attachment.vlan());
-          flows.accept(AttachmentFlows.ingress(tenant, attachment, admits));
+          
+          flows.accept(AttachmentFlows.ingress(tenant, attachment, false));
         }
       }
     }

@@ -40,8 +40,7 @@ public final class SliceReader {
       return PipelineLayout.packetsOf(tenant).includes(flow.match());
     }
     try {
-      Attachment place = AttachmentFlows.readIngress(flow);
-      return flow.equals(AttachmentFlows.ingress(tenant, place, !flow.actions().isEmpty()))
+      return AttachmentFlows.isPlainIngress(tenant, flow) || HostFlows.isOneOf(tenant, AttachmentFlows.readIngress(flow), flow)
           || IngressMark.isMarked(tenant, flow);
     } catch (InvalidPolicyException noSuchPlace) {
       return false;

@@ -132,7 +132,7 @@ public sealed interface InstalledSlice {
   record Tidy(Slice slice, int bit, int label, int floor, int stamp, int series) implements Intact {
     @Override
     public Usage usage() {
-      return new Usage(slice.ruleCount(), slice.attachmentCount(), 1);
+      return new Usage(slice.ruleCount(), slice.attachmentFlowCount(), 1);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core.tables;
 
+import dev.hitless.policy.LiveSlice;
 import dev.hitless.agent.core.pipeline.AttachmentFlows;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.openflow.flow.FlowMatch;
@@ -115,10 +116,16 @@ public final class InstalledTables {
 
   /** Without their addresses. */
   public Stream<Attachment> attachmentsAt(int port) {
-    return IntStream.rangeClosed(1, Attachment.HIGHEST_VLAN)
+    return IntStream.rangeClosed(1, Attachment.UNTAGGED)
         .mapToObj(vlan -> new Attachment(port, vlan, Attachment.NO_MAC))
         .filter(each -> tenantByPlace.containsKey(each.place()))
         .limit(placesByPort.getOrDefault(port, 0));
+  }
+
+  /** The attachment at that place, as the version that is stamped there has it. */
+  public Optional<Attachment> admittingAt(Attachment place) {
+    LiveSlice live = holdings.getOrDefault(tenantByPlace.get(place.place()), InstalledSlice.NOTHING).live();
+    return live.seenBy(live.stamp()).attachmentAt(place.port(), place.vlan());
   }
 
   /** As {@link InstalledSlice#isCurrent}. What is damaged may be. */

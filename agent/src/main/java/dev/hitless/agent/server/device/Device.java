@@ -45,6 +45,7 @@ public final class Device implements AutoCloseable {
   private final DatapathId datapath;
   private final Mastership mastership;
   private final CookieIndex census;
+ private final Meters meters;
   private final Consumer<String> giveUp;
   private final IdleTimeout silence;
   private final boolean isRemote;
@@ -70,6 +71,7 @@ public final class Device implements AutoCloseable {
     this.giveUp = giveUp;
     mastership = new Mastership(client);
     census = new CookieIndex(client);
+ meters = new Meters(client);
     this.vendor = vendor;
     this.limits = new ConcurrentHashMap<>(limits);
   }
@@ -332,7 +334,8 @@ public final class Device implements AutoCloseable {
     silence.setEntriesUnderWay(apply.bundle().size() + apply.foreign().size());
     return orRefused(
         all(apply.foreign(), client::deleteForeign)
-            .thenCompose(_ -> commit(apply))
+            .thenCompose(_ -> meters.addThoseOf(apply.bundle()))
+.thenCompose(_ -> commit(apply))
             .whenComplete((_, _) -> silence.setEntriesUnderWay(0))
             .thenApply(_ -> new Event.Applied()));
   }
@@ -382,7 +385,7 @@ public final class Device implements AutoCloseable {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static boolean isRefusal(Throwable failure, OpenFlowError error) {
+  static boolean isRefusal(Throwable failure, OpenFlowError error) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return cause instanceof OpenFlowException refusal && refusal.error().equals(error);
   }
@@ -423,7 +426,7 @@ public final class Device implements AutoCloseable {
         .thenAccept(limit -> limits.put(table, limit));
   }
 
-  private static <T> CompletableFuture<Void> all(
+  static <T> CompletableFuture<Void> all(
       List<T> items, Function<T, CompletableFuture<Void>> action) {
     return CompletableFuture.allOf(items.stream().map(action).toArray(CompletableFuture[]::new));
   }

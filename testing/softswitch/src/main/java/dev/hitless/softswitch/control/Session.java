@@ -81,7 +81,9 @@ public final class Session implements AutoCloseable {
         datapath.roles().checkMayWrite(this);
         Messages.read(message, PacketCodec::readOut).forEach(datapath.sender());
       }
-      case Messages.BUNDLE_CONTROL -> controlBundle(message);
+      // Its meters limit nothing, since forwarding has no clock.
+ case Messages.METER_MOD -> datapath.roles().checkMayWrite(this);
+case Messages.BUNDLE_CONTROL -> controlBundle(message);
       case Messages.ROLE_REQUEST -> requestRole(message);
       case Messages.BARRIER_REQUEST -> reply(message, FACTORY.buildBarrierReply());
       case Messages.MULTIPART_REQUEST ->

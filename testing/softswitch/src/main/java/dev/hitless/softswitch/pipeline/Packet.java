@@ -1,5 +1,7 @@
 package dev.hitless.softswitch.pipeline;
 
+import dev.hitless.openflow.frame.Arp;
+import java.util.List;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Checksum;
@@ -79,6 +81,14 @@ final class Packet {
         }
       }
       default -> throw new IllegalStateException(field + " can't be set");
+    }
+  }
+
+  void replyToArp(long mac) {
+    Arp.reply(frame, mac);
+    Bits reply = Headers.of(frame);
+    for (Field field : List.of(Field.ETH_DST, Field.ETH_SRC, Field.ARP_OP, Field.ARP_SPA, Field.ARP_TPA)) {
+      headers = headers.with(field, reply.get(field));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.hitless.softswitch.table;
 
+import java.util.stream.Stream;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowAction;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -27,6 +28,14 @@ final class ActionLists {
   private static final int SET_IN_PORT = 7;
   private static final int RESUBMIT = 8;
 
+  private static final int METER = -1;
+  private static final int REPLY_TO_ARP = -2;
+
+  /** Its operand is the number of cells of {@link #NOTED_WORD} that follow. */
+  private static final int NOTE = -3;
+
+  private static final int NOTED_WORD = -4;
+
   /** Plus the field's ordinal. */
   private static final int SET_FIELD = 9;
 
@@ -52,7 +61,10 @@ final class ActionLists {
             case FlowAction.DecrementTtl _ -> prepend(DECREMENT_TTL, 0, list);
             case FlowAction.SetInPort(int port) -> prepend(SET_IN_PORT, port, list);
             case FlowAction.Resubmit(int table) -> prepend(RESUBMIT, table, list);
-            case FlowAction.OutputToLive _ ->
+            case FlowAction.Meter(int id) -> prepend(METER, id, list);
+ case FlowAction.ReplyToArp(long mac) -> prepend(REPLY_TO_ARP, mac, list);
+ case FlowAction.Note(List<Long> words) -> prependNote(words, list);
+ case FlowAction.OutputToLive _ ->
                 throw new IllegalStateException("it is never accepted");
             case FlowAction.GotoTable(int table) -> prepend(GOTO_TABLE, table, list);
             case FlowAction.WriteMetadata(long value, long mask) ->
@@ -77,16 +89,28 @@ final class ActionLists {
   List<FlowAction> get(int list) {
     int count = 0;
     for (int cell = list; cell != EMPTY; cell = rest(cell)) {
-      count += kind(cell) == METADATA_MASK ? 0 : 1;
+      count += beginsAction(cell) ? 1 : 0;
     }
     FlowAction[] actions = new FlowAction[count];
     int next = 0;
     for (int cell = list; cell != EMPTY; cell = rest(cell)) {
-      if (kind(cell) != METADATA_MASK) {
+      if (beginsAction(cell)) {
         actions[next++] = action(cell);
       }
     }
     return List.of(actions);
+  }
+
+  private boolean beginsAction(int cell) {
+    return kind(cell) != METADATA_MASK && kind(cell) != NOTED_WORD;
+  }
+
+  private int prependNote(List<Long> words, int rest) {
+    int list = rest;
+    for (long word : words.reversed()) {
+      list = prepend(NOTED_WORD, word, list);
+    }
+    return prepend(NOTE, words.size(), list);
   }
 
   private FlowAction action(int cell) {
@@ -97,7 +121,10 @@ final class ActionLists {
       case POP_VLAN -> new FlowAction.PopVlan();
       case DECREMENT_TTL -> new FlowAction.DecrementTtl();
       case SET_IN_PORT -> new FlowAction.SetInPort((int) operand);
-      case RESUBMIT -> new FlowAction.Resubmit((int) operand);
+      case METER -> new FlowAction.Meter((int) operand);
+ case REPLY_TO_ARP -> new FlowAction.ReplyToArp(operand);
+ case NOTE -> new FlowAction.Note(Stream.iterate(rest(cell), this::rest).limit(operand).map(this::operand).toList());
+ case RESUBMIT -> new FlowAction.Resubmit((int) operand);
       case GOTO_TABLE -> new FlowAction.GotoTable((int) operand);
       case METADATA_VALUE -> new FlowAction.WriteMetadata(operand, operand(rest(cell)));
       default -> new FlowAction.SetField(FIELDS[kind(cell) - SET_FIELD], operand);
@@ -157,6 +184,6 @@ final class ActionLists {
   }
 
   private static int hash(int kind, long operand, int rest) {
-    return (int) HashCommon.mix(HashCommon.mix(operand) + ((long) rest << Byte.SIZE | kind));
+    return (int) HashCommon.mix(HashCommon.mix(operand) + ((long) rest << Byte.SIZE | kind & 0xff));
   }
 }

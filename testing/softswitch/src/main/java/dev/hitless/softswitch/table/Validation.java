@@ -12,6 +12,10 @@ import java.util.List;
 /** What OpenFlow demands of a flow-mod whatever the tables hold. As strict as Open vSwitch. */
 public final class Validation {
   private static final int MAX_ACTIONS = 64;
+
+/** An entry must fit in one item of a dump. */
+ private static final int MAX_NOTED_WORDS = 1_100;
+
   private static final Field[] FIELDS = Field.values();
 
   private Validation() {}
@@ -45,7 +49,8 @@ public final class Validation {
     checkMatch(match);
     OpenFlowError.TOO_MANY_ACTIONS.unless(actions.size() <= MAX_ACTIONS);
     int tags = (match.value(Field.VLAN_VID) & Field.VLAN_PRESENT) == 0 ? 0 : 1;
-    for (int i = 0; i < actions.size(); i++) {
+    int noted = 0;
+for (int i = 0; i < actions.size(); i++) {
       boolean last = i == actions.size() - 1;
       switch (actions.get(i)) {
         case FlowAction.Output(int port) ->
@@ -70,7 +75,10 @@ public final class Validation {
             OpenFlowError.BAD_SET_VALUE.unless(port <= FlowAction.Output.MAX_PORT);
         case FlowAction.Resubmit(int next) ->
             OpenFlowError.BAD_ACTION.unless(last && FlowTables.exists(next));
-        // This switch has no bonds.
+        case FlowAction.Meter _ -> OpenFlowError.REPEATED_INSTRUCTION.unless(i == 0);
+ case FlowAction.Note(List<Long> words) -> { noted += words.size(); OpenFlowError.TOO_MANY_ACTIONS.unless(noted <= MAX_NOTED_WORDS); }
+ case FlowAction.ReplyToArp _ -> OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ARP_OP));
+ // This switch has no bonds.
         case FlowAction.OutputToLive _ -> throw OpenFlowError.BAD_ACTION.exception();
         case FlowAction.GotoTable(int next) ->
             OpenFlowError.BAD_GOTO.unless(last && next > table && FlowTables.exists(next));

@@ -1,0 +1,106 @@
+package dev.hitless.agent.core.pipeline;
+
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction;
+import dev.hitless.openflow.flow.FlowMatch;
+import dev.hitless.openflow.frame.DhcpMessage;
+import dev.hitless.policy.Addressing;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.TenantNumber;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The entries by which an attachment with addresses lets in only those, and serves its hosts. They
+ * take the place of its one plain entry, and change with the stamp.
+ *
+ * <p>The fabric routes, so every ARP request gets the gateway's address. That answer is the same in
+ * all versions, and tells a host nothing about who exists.
+ */
+public final class HostFlows {
+  private static final int SOURCE = 2;
+  private static final int EXCEPTION = 3;
+  private static final int GATEWAY = 4;
+
+  /** Plus the attachment's place, which has 28 bits. */
+  private static final int FIRST_METER = 0x4000_0000;
+
+  private HostFlows() {}
+
+  public static boolean isOwnMeter(int id) {
+    return id >>> 28 == FIRST_METER >>> 28;
+  }
+
+  /** As many as {@link Addressing#flowCount} says. */
+  static List<Flow> of(TenantNumber tenant, Attachment at) {
+    Addressing addressing = at.addressing();
+    var flows = new ArrayList<Flow>();
+    for (Prefix source : addressing.addresses()) {
+      flows.add(admitting(tenant, at, source));
+      flows.add(answering(tenant, at, SOURCE, RuleFlows.narrow(arpRequests(at), Field.ARP_SPA, source)));
+    }
+    addressing.local().forEach(target -> flows.add(ignoring(tenant, at, target)));
+    addressing.localGateway().ifPresent(gateway -> flows.add(answeringFor(tenant, at, gateway)));
+    if (addressing.lease().isPresent()) {
+      flows.add(dhcp(tenant, at));
+    }
+    return flows;
+  }
+
+  /** Whether {@link #of} yields that entry for some addresses at that place. */
+  static boolean isOneOf(TenantNumber tenant, Attachment at, Flow flow) {
+    Prefix source = RuleFlows.prefix(flow.match(), Field.IPV4_SRC);
+    Prefix target = RuleFlows.prefix(flow.match(), Field.ARP_TPA);
+    var addressed = new Attachment(at.port(), at.vlan(), at.mac(), Addressing.of(source, target));
+    return of(tenant, addressed).contains(flow)
+        || flow.equals(answeringFor(tenant, at, target.address()))
+        || flow.equals(dhcp(tenant, at));
+  }
+
+  private static Flow admitting(TenantNumber tenant, Attachment at, Prefix source) {
+    Flow plain = AttachmentFlows.ingress(tenant, at, true);
+    return entry(tenant, SOURCE, RuleFlows.narrow(plain.match(), Field.IPV4_SRC, source), plain.actions());
+  }
+
+  private static Flow ignoring(TenantNumber tenant, Attachment at, Prefix target) {
+    return entry(tenant, EXCEPTION, RuleFlows.narrow(arpRequests(at), Field.ARP_TPA, target), List.of());
+  }
+
+  private static Flow answeringFor(TenantNumber tenant, Attachment at, int gateway) {
+    return answering(tenant, at, GATEWAY, arpRequests(at).with(Field.ARP_TPA, Integer.toUnsignedLong(gateway)));
+  }
+
+  /** The last table knows which interface serves the port. */
+  private static Flow answering(TenantNumber tenant, Attachment at, int priority, FlowMatch match) {
+    return entry(tenant, priority, match,
+        List.of(
+            meter(at),
+            new FlowAction.ReplyToArp(PipelineLayout.GATEWAY_ADDRESS),
+            new FlowAction.WriteMetadata(PipelineLayout.portMetadata(at.port()), PipelineLayout.PORT_MASK),
+            new FlowAction.GotoTable(PipelineLayout.EGRESS)));
+  }
+
+  private static Flow dhcp(TenantNumber tenant, Attachment at) {
+    FlowMatch match =
+        AttachmentFlows.entering(at, Field.ETH_TYPE_IPV4)
+            .with(Field.IP_PROTO, Field.IP_PROTO_UDP)
+            .with(Field.SRC_PORT, DhcpMessage.CLIENT_PORT)
+            .with(Field.DST_PORT, DhcpMessage.SERVER_PORT);
+    return entry(tenant, EXCEPTION, match, List.of(meter(at), new FlowAction.Output(FlowAction.Output.CONTROLLER)));
+  }
+
+  /** Each attachment has its own, so that no host can use up another's answers. */
+  private static FlowAction meter(Attachment at) {
+    return new FlowAction.Meter(FIRST_METER | at.place());
+  }
+
+  private static FlowMatch arpRequests(Attachment at) {
+    return AttachmentFlows.entering(at, Field.ETH_TYPE_ARP).with(Field.ARP_OP, Field.ARP_REQUEST);
+  }
+
+  private static Flow entry(TenantNumber tenant, int priority, FlowMatch match, List<FlowAction> actions) {
+    return new Flow(PipelineLayout.ATTACHMENTS, priority, PipelineLayout.cookie(tenant), match, actions);
+  }
+}

@@ -1,0 +1,109 @@
+package dev.hitless.protocol;
+
+import dev.hitless.policy.Addressing;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Subnet;
+import dev.hitless.wire.api.AttachmentSpec;
+import dev.hitless.wire.api.DhcpSpec;
+import dev.hitless.wire.api.Items;
+import dev.hitless.wire.api.SubnetSpec;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/** Reads and writes the API's form of an attachment. */
+final class AttachmentSpecs {
+  private AttachmentSpecs() {}
+
+  /** Names a field, of an attachment or of a rule that delivers to one, which that level lacks. */
+  static Optional<String> fieldAbove(int level, Items items) {
+    if (Feature.HOST_SERVICES.isOnAt(level)) {
+      return Optional.empty();
+    }
+    String needs = " needs format level " + Feature.HOST_SERVICES.since();
+    if (items.getAttachmentsList().stream().anyMatch(spec -> spec.getAddressesCount() > 0)) {
+      return Optional.of("addresses" + needs);
+    }
+    boolean untagged =
+        items.getAttachmentsList().stream().anyMatch(AttachmentSpec::getUntagged)
+            || items.getRulesList().stream().anyMatch(rule -> rule.getAction().getUntagged());
+    return untagged ? Optional.of("untagged" + needs) : Optional.empty();
+  }
+
+  static Attachment read(AttachmentSpec spec) {
+    return new Attachment(
+        PolicyReader.number("port", spec.getPort()),
+        vlan(spec.getVlan(), spec.getUntagged()),
+        spec.hasMac() ? mac(spec.getMac()) : Attachment.NO_MAC,
+        addressing(spec));
+  }
+
+  /** Of the two fields, exactly one must be given. */
+  static int vlan(int id, boolean untagged) {
+    if (untagged && id != 0) {
+      throw new InvalidPolicyException("give either vlan or untagged, not both");
+    }
+    return untagged ? Attachment.UNTAGGED : Attachment.requireVlanId(PolicyReader.number("vlan", id));
+  }
+
+  private static long mac(String text) {
+    return Attachment.parseMac(text)
+        .orElseThrow(
+            () ->
+                new InvalidPolicyException(
+                    "mac \"%.40s\" is not an address such as 02:00:00:00:00:07".formatted(text)));
+  }
+
+  private static Addressing addressing(AttachmentSpec spec) {
+    if (spec.getAddressesCount() == 0 && !spec.hasSubnet()) {
+      return Addressing.NONE;
+    }
+    return new Addressing(
+        spec.getAddressesList().stream().map(Prefix::parse).toList(),
+        spec.hasSubnet() ? Optional.of(subnet(spec.getSubnet())) : Optional.empty());
+  }
+
+  private static Subnet subnet(SubnetSpec spec) {
+    if (spec.getPrefix().isEmpty()) {
+      throw new InvalidPolicyException("the subnet needs a prefix, such as 10.0.0.0/16");
+    }
+    return new Subnet(
+        Prefix.parse(spec.getPrefix()),
+        spec.hasGateway() ? OptionalInt.of(Prefix.parseAddress("gateway", spec.getGateway())) : OptionalInt.empty(),
+        spec.hasDhcp() ? Optional.of(dhcp(spec.getDhcp())) : Optional.empty());
+  }
+
+  private static Subnet.Dhcp dhcp(DhcpSpec spec) {
+    return new Subnet.Dhcp(
+        spec.getDnsList().stream().map(server -> Prefix.parseAddress("dns", server)).toList(),
+        spec.hasMtu() ? OptionalInt.of(PolicyReader.number("mtu", spec.getMtu())) : OptionalInt.empty());
+  }
+
+  static AttachmentSpec.Builder write(Attachment attachment) {
+    var spec = AttachmentSpec.newBuilder().setPort(attachment.port());
+    if (attachment.vlan() == Attachment.UNTAGGED) {
+      spec.setUntagged(true);
+    } else {
+      spec.setVlan(attachment.vlan());
+    }
+    attachment.macText().ifPresent(spec::setMac);
+    for (Prefix prefix : attachment.addressing().addresses()) {
+      spec.addAddresses(prefix.isSingle() ? Prefix.dotted(prefix.address()) : prefix.toString());
+    }
+    attachment.addressing().subnet().ifPresent(subnet -> write(subnet, spec.getSubnetBuilder()));
+    return spec;
+  }
+
+  private static void write(Subnet subnet, SubnetSpec.Builder spec) {
+    spec.setPrefix(subnet.prefix().toString());
+    subnet.gateway().ifPresent(gateway -> spec.setGateway(Prefix.dotted(gateway)));
+    subnet.dhcp().ifPresent(
+        dhcp -> {
+          var options = DhcpSpec.newBuilder();
+          dhcp.dns().forEach(server -> options.addDns(Prefix.dotted(server)));
+          dhcp.mtu().ifPresent(options::setMtu);
+          spec.setDhcp(options);
+        });
+  }
+}
