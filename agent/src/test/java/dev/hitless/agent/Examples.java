@@ -2,6 +2,7 @@ package dev.hitless.agent;
 
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.DigestKey;
@@ -13,6 +14,7 @@ import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
+import dev.hitless.policy.Subnet;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.DigestKeys;
@@ -23,8 +25,11 @@ import dev.hitless.wire.agent.Survey;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Slices and orders for tests. Port 49 is a link, and the low ports are edge ports. */
 public final class Examples {
@@ -32,7 +37,26 @@ public final class Examples {
   public static final int SHARDS = 4;
   public static final DigestKey KEY = new DigestKey(1, 2);
 
+  /** The source of every {@link #frame} is among each one's addresses. */
+  private static final List<Addressing> ADDRESSINGS =
+      List.of(
+          Addressing.NONE,
+          Addressing.NONE,
+          leasing(0xfffe, "10.0.0.0/16"),
+          Addressing.of(Prefix.ANY, Prefix.parse("10.0.0.1")));
+
   private Examples() {}
+
+  /** That host by DHCP, in 10.0.0.0/16, and those further addresses. */
+  public static Addressing leasing(int host, String... more) {
+    var dhcp = new Subnet.Dhcp(List.of(address(53), address(54)), OptionalInt.of(1400));
+    return new Addressing(
+        Stream.concat(Stream.of(new Prefix(address(host), 32)), Stream.of(more).map(Prefix::parse))
+            .toList(),
+        Optional.of(
+            new Subnet(
+                Prefix.parse("10.0.0.0/16"), OptionalInt.of(address(254)), Optional.of(dhcp))));
+  }
 
   /** Sends what is addressed to 10.0.0.0 plus {@code host} onto the link. */
   public static Rule forward(int host) {
@@ -174,7 +198,7 @@ public final class Examples {
     for (int port = 1; port <= 2; port++) {
       if (random.nextInt(3) > 0) {
         long mac = pick(random, List.of(Attachment.NO_MAC, 0L, 0x0200_0000_00aaL, (1L << 48) - 1));
-        entries.add(new Attachment(port, tenant, mac));
+        entries.add(new Attachment(port, tenant, mac, pick(random, ADDRESSINGS)));
       }
     }
     return Slice.of(entries);

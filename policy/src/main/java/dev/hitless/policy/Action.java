@@ -19,7 +19,8 @@ public sealed interface Action {
 
     public Output {
       InvalidPolicyException.requireRange("output", port, 1, Port.HIGHEST);
-      if (vlan != NO_VLAN && vlan != Attachment.UNTAGGED) { Attachment.requireVlanId(vlan);
+      if (vlan != NO_VLAN && vlan != Attachment.UNTAGGED) {
+        Attachment.requireVlanId(vlan);
       }
       if (setDscp != KEEP_DSCP) {
         InvalidPolicyException.requireRange("setDscp", setDscp, 0, 63);

@@ -27,7 +27,8 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
   private static final int KIND_SHIFT = 40;
 
   public Addressing {
-    InvalidPolicyException.requireRange("the number of addresses", addresses.size(), 0, MAX_ADDRESSES);
+    InvalidPolicyException.requireRange(
+        "the number of addresses", addresses.size(), 0, MAX_ADDRESSES);
     addresses = addresses.stream().distinct().toList();
     if (subnet.isPresent() && addresses.isEmpty()) {
       throw new InvalidPolicyException("a subnet goes with addresses. Give the host's");
@@ -53,16 +54,22 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
 
   /** The address that DHCP gives out: the first single one in the subnet. */
   public OptionalInt lease() {
-    return subnet.flatMap(Subnet::dhcp).isPresent() ? firstHost(addresses, subnet.get()) : OptionalInt.empty();
+    return subnet.flatMap(Subnet::dhcp).isPresent()
+        ? firstHost(addresses, subnet.get())
+        : OptionalInt.empty();
   }
 
   public static OptionalInt firstHost(List<Prefix> addresses, Subnet subnet) {
-    return addresses.stream().filter(Prefix::isSingle).mapToInt(Prefix::address).filter(subnet::hasHost).findFirst();
+    return addresses.stream()
+        .filter(Prefix::isSingle)
+        .mapToInt(Prefix::address)
+        .filter(subnet::hasHost)
+        .findFirst();
   }
 
   /**
-   * ARP for these is left to the hosts, who would take an answer for a conflict. A default route
-   * is not on the attachment's own segment.
+   * ARP for these is left to the hosts, who would take an answer for a conflict. A default route is
+   * not on the attachment's own segment.
    */
   public List<Prefix> local() {
     return addresses.stream().filter(prefix -> prefix.length() > 0).toList();
@@ -81,7 +88,10 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
   public int flowCount() {
     return isNone()
         ? 1
-        : 2 * addresses.size() + local().size() + (localGateway().isPresent() ? 1 : 0) + (lease().isPresent() ? 1 : 0);
+        : 2 * addresses.size()
+            + local().size()
+            + (localGateway().isPresent() ? 1 : 0)
+            + (lease().isPresent() ? 1 : 0);
   }
 
   /** Its form in the ledger and on a switch, which must never change. */
@@ -92,12 +102,14 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
       words.add(word(SUBNET, subnet.get().prefix()));
       subnet.get().gateway().ifPresent(gateway -> words.add(word(GATEWAY, gateway)));
     }
-    subnet.flatMap(Subnet::dhcp).ifPresent(
-        dhcp -> {
-          words.add(word(DHCP, 0));
-          dhcp.dns().forEach(server -> words.add(word(DNS, server)));
-          dhcp.mtu().ifPresent(mtu -> words.add(word(MTU, mtu)));
-        });
+    subnet
+        .flatMap(Subnet::dhcp)
+        .ifPresent(
+            dhcp -> {
+              words.add(word(DHCP, 0));
+              dhcp.dns().forEach(server -> words.add(word(DNS, server)));
+              dhcp.mtu().ifPresent(mtu -> words.add(word(MTU, mtu)));
+            });
     return words.build().toArray();
   }
 
@@ -108,11 +120,16 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
     }
     Optional<Subnet.Dhcp> dhcp =
         values(words, DHCP)
-            .mapToObj(_ -> new Subnet.Dhcp(values(words, DNS).boxed().toList(), values(words, MTU).findFirst()))
+            .mapToObj(
+                _ ->
+                    new Subnet.Dhcp(
+                        values(words, DNS).boxed().toList(), values(words, MTU).findFirst()))
             .findFirst();
     return new Addressing(
         prefixes(words, ADDRESS).toList(),
-        prefixes(words, SUBNET).findFirst().map(prefix -> new Subnet(prefix, values(words, GATEWAY).findFirst(), dhcp)));
+        prefixes(words, SUBNET)
+            .findFirst()
+            .map(prefix -> new Subnet(prefix, values(words, GATEWAY).findFirst(), dhcp)));
   }
 
   private static long word(int kind, Prefix prefix) {
@@ -132,7 +149,8 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
   }
 
   private static Stream<Prefix> prefixes(long[] words, int kind) {
-    return ofKind(words, kind).mapToObj(word -> new Prefix((int) word, (int) (word >>> Integer.SIZE) & 0xff));
+    return ofKind(words, kind)
+        .mapToObj(word -> new Prefix((int) word, (int) (word >>> Integer.SIZE) & 0xff));
   }
 
   @Override

@@ -13,12 +13,13 @@ public record Attachment(int port, int vlan, long mac, Addressing addressing) im
   /** In the place of a VLAN, for the frames that have no tag. No frame may carry this id. */
   public static final int UNTAGGED = 4095;
 
-
   private static final Pattern MAC = Pattern.compile("\\p{XDigit}{2}(:\\p{XDigit}{2}){5}");
 
   public Attachment {
     InvalidPolicyException.requireRange("port", port, 1, Port.HIGHEST);
-    if (vlan != UNTAGGED) { requireVlanId(vlan); }
+    if (vlan != UNTAGGED) {
+      requireVlanId(vlan);
+    }
     InvalidPolicyException.requireRange("mac", mac, NO_MAC, (1L << 48) - 1);
   }
 

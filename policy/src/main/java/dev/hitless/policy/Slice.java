@@ -1,6 +1,5 @@
 package dev.hitless.policy;
 
-import java.util.Optional;
 import static dev.hitless.policy.EntryEncoding.WORDS;
 
 import java.lang.ref.WeakReference;
@@ -11,6 +10,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;

@@ -18,8 +18,10 @@ public record Subnet(Prefix prefix, OptionalInt gateway, Optional<Dhcp> dhcp) {
     public static final int HIGHEST_MTU = 65_535;
 
     public Dhcp {
-      InvalidPolicyException.requireRange("the number of dns servers", dns.size(), 0, MAX_DNS_SERVERS);
-      mtu.ifPresent(bytes -> InvalidPolicyException.requireRange("mtu", bytes, LOWEST_MTU, HIGHEST_MTU));
+      InvalidPolicyException.requireRange(
+          "the number of dns servers", dns.size(), 0, MAX_DNS_SERVERS);
+      mtu.ifPresent(
+          bytes -> InvalidPolicyException.requireRange("mtu", bytes, LOWEST_MTU, HIGHEST_MTU));
       dns = List.copyOf(dns);
     }
   }
@@ -28,7 +30,8 @@ public record Subnet(Prefix prefix, OptionalInt gateway, Optional<Dhcp> dhcp) {
     InvalidPolicyException.requireRange("the length of a subnet's prefix", prefix.length(), 1, 30);
     if (gateway.isPresent() && !isHostOf(prefix, gateway.getAsInt())) {
       throw new InvalidPolicyException(
-          "gateway %s is not a host's address in %s".formatted(Prefix.dotted(gateway.getAsInt()), prefix));
+          "gateway %s is not a host's address in %s"
+              .formatted(Prefix.dotted(gateway.getAsInt()), prefix));
     }
   }
 
@@ -38,7 +41,9 @@ public record Subnet(Prefix prefix, OptionalInt gateway, Optional<Dhcp> dhcp) {
   }
 
   private static boolean isHostOf(Prefix prefix, int address) {
-    return prefix.contains(address) && address != prefix.address() && (address | prefix.mask()) != -1;
+    return prefix.contains(address)
+        && address != prefix.address()
+        && (address | prefix.mask()) != -1;
   }
 
   @Override

@@ -44,7 +44,9 @@ final class AttachmentSpecs {
     if (untagged && id != 0) {
       throw new InvalidPolicyException("give either vlan or untagged, not both");
     }
-    return untagged ? Attachment.UNTAGGED : Attachment.requireVlanId(PolicyReader.number("vlan", id));
+    return untagged
+        ? Attachment.UNTAGGED
+        : Attachment.requireVlanId(PolicyReader.number("vlan", id));
   }
 
   private static long mac(String text) {
@@ -70,14 +72,18 @@ final class AttachmentSpecs {
     }
     return new Subnet(
         Prefix.parse(spec.getPrefix()),
-        spec.hasGateway() ? OptionalInt.of(Prefix.parseAddress("gateway", spec.getGateway())) : OptionalInt.empty(),
+        spec.hasGateway()
+            ? OptionalInt.of(Prefix.parseAddress("gateway", spec.getGateway()))
+            : OptionalInt.empty(),
         spec.hasDhcp() ? Optional.of(dhcp(spec.getDhcp())) : Optional.empty());
   }
 
   private static Subnet.Dhcp dhcp(DhcpSpec spec) {
     return new Subnet.Dhcp(
         spec.getDnsList().stream().map(server -> Prefix.parseAddress("dns", server)).toList(),
-        spec.hasMtu() ? OptionalInt.of(PolicyReader.number("mtu", spec.getMtu())) : OptionalInt.empty());
+        spec.hasMtu()
+            ? OptionalInt.of(PolicyReader.number("mtu", spec.getMtu()))
+            : OptionalInt.empty());
   }
 
   static AttachmentSpec.Builder write(Attachment attachment) {
@@ -98,12 +104,14 @@ final class AttachmentSpecs {
   private static void write(Subnet subnet, SubnetSpec.Builder spec) {
     spec.setPrefix(subnet.prefix().toString());
     subnet.gateway().ifPresent(gateway -> spec.setGateway(Prefix.dotted(gateway)));
-    subnet.dhcp().ifPresent(
-        dhcp -> {
-          var options = DhcpSpec.newBuilder();
-          dhcp.dns().forEach(server -> options.addDns(Prefix.dotted(server)));
-          dhcp.mtu().ifPresent(options::setMtu);
-          spec.setDhcp(options);
-        });
+    subnet
+        .dhcp()
+        .ifPresent(
+            dhcp -> {
+              var options = DhcpSpec.newBuilder();
+              dhcp.dns().forEach(server -> options.addDns(Prefix.dotted(server)));
+              dhcp.mtu().ifPresent(options::setMtu);
+              spec.setDhcp(options);
+            });
   }
 }

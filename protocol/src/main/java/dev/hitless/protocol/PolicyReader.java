@@ -112,13 +112,14 @@ public final class PolicyReader {
       }
       return Action.DROP;
     }
-    
+
     return new Action.Output(
         number("output", spec.getOutput()),
-        spec.hasVlan() || spec.getUntagged() ? AttachmentSpecs.vlan(spec.getVlan(), spec.getUntagged()) : Action.Output.NO_VLAN,
+        spec.hasVlan() || spec.getUntagged()
+            ? AttachmentSpecs.vlan(spec.getVlan(), spec.getUntagged())
+            : Action.Output.NO_VLAN,
         spec.hasSetDscp() ? number("setDscp", spec.getSetDscp()) : Action.Output.KEEP_DSCP);
   }
-
 
   /** Java reads 4,294,967,295 as -1, which the policy types take to mean "absent". */
   static int number(String field, int unsigned) {

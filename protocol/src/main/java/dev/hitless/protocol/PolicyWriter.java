@@ -56,7 +56,11 @@ public final class PolicyWriter {
       case Action.Drop _ -> spec.setDrop(true);
       case Action.Output(int port, int vlan, int setDscp) -> {
         spec.setOutput(port);
-        if (vlan == Attachment.UNTAGGED) { spec.setUntagged(true); } else { setUnless(Action.Output.NO_VLAN, vlan, spec::setVlan); }
+        if (vlan == Attachment.UNTAGGED) {
+          spec.setUntagged(true);
+        } else {
+          setUnless(Action.Output.NO_VLAN, vlan, spec::setVlan);
+        }
         setUnless(Action.Output.KEEP_DSCP, setDscp, spec::setSetDscp);
       }
     }

@@ -119,8 +119,9 @@ public final class Agent {
       case Event.CachesFlows _ -> cache.enable();
       case Event.FlowCacheRevised revised -> cache.onRevised(revised);
       case Event.FrameArrived(PortFrame frame) when tables.edgePorts().contains(frame.port()) ->
- DhcpServer.answer(tables, frame).ifPresent(answer -> upkeep.ports().send(frame.port(), answer));
- case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);
+          DhcpServer.answer(tables, frame)
+              .ifPresent(answer -> upkeep.ports().send(frame.port(), answer));
+      case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);
       case Event.CarrierChanged(int port, boolean hasCarrier) -> {
         proofs.onCarrier(port, hasCarrier);
         upkeep.ports().onCarrierChanged();

@@ -1,6 +1,5 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.agent.core.pipeline.PortEntries;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.PortBindings;
@@ -9,6 +8,7 @@ import dev.hitless.agent.core.ports.PortReports;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Attachment;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.EdgePortList;
@@ -144,8 +144,13 @@ final class EdgePorts {
     Stream<Integer> numbers =
         bridge == null || !isOn(bridge)
             ? Stream.of(port)
-            : resolve(bridge, tables.edgePorts()).serving(port).stream().filter(BridgeInterface::hasCarrier).map(BridgeInterface::number);
-    numbers.findFirst().ifPresent(number -> outbox.emit(new Effect.SendFrames(List.of(new PortFrame(number, frame)))));
+            : resolve(bridge, tables.edgePorts()).serving(port).stream()
+                .filter(BridgeInterface::hasCarrier)
+                .map(BridgeInterface::number);
+    numbers
+        .findFirst()
+        .ifPresent(
+            number -> outbox.emit(new Effect.SendFrames(List.of(new PortFrame(number, frame)))));
   }
 
   /** The switch has taken a write for a commit, or else for a repair. */

@@ -1,6 +1,5 @@
 package dev.hitless.cli.inspect;
 
-import dev.hitless.policy.Attachment;
 import dev.hitless.cli.change.ChangeFile;
 import dev.hitless.cli.change.StoredFile;
 import dev.hitless.cli.output.Phrases;
@@ -9,8 +8,10 @@ import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.apply.CopyMark;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Rule;
 import dev.hitless.protocol.PolicyReader;
+import dev.hitless.wire.api.AttachmentSpec;
 import dev.hitless.wire.api.ListTenantsRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.RuleSpec;
@@ -138,11 +139,16 @@ public final class GetCommand extends OperatorCommand implements Runnable {
   }
 
   private static List<?> attachmentCells(AttachmentSpec spec) {
- Attachment at = PolicyReader.attachment(spec);
- return List.of(spec.getSwitch(), at.port(), Attachment.describeVlan("", at.vlan()), spec.getMac(), at.addressing());
- }
+    Attachment at = PolicyReader.attachment(spec);
+    return List.of(
+        spec.getSwitch(),
+        at.port(),
+        Attachment.describeVlan("", at.vlan()),
+        spec.getMac(),
+        at.addressing());
+  }
 
- private static List<?> cells(RuleSpec spec) {
+  private static List<?> cells(RuleSpec spec) {
     Rule rule = PolicyReader.rule(spec);
     return List.of(spec.getSwitch(), rule.priority(), rule.action(), rule.match());
   }

@@ -74,7 +74,8 @@ public final class DifferenceText {
   private static String identity(Entry entry) {
     return switch (entry) {
       case Rule rule -> "rule %-5d %s".formatted(rule.priority(), rule.match());
-      case Attachment at -> "attachment port=" + at.port() + " " + Attachment.describeVlan("vlan=", at.vlan());
+      case Attachment at ->
+          "attachment port=" + at.port() + " " + Attachment.describeVlan("vlan=", at.vlan());
     };
   }
 

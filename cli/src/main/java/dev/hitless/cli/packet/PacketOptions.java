@@ -8,6 +8,7 @@ import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.source.Service;
 import dev.hitless.network.source.Spelling;
 import dev.hitless.network.trace.Packet;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
@@ -27,7 +28,8 @@ final class PacketOptions {
   /** A packet, and the attachment where it enters. */
   record Sending(Port entry, int vlan, Packet packet) {}
 
-  private static final Pattern ATTACHMENT = Pattern.compile("([^:]+):([0-9]{1,5}):([0-9]{1,4})");
+  private static final Pattern ATTACHMENT =
+      Pattern.compile("([^:]+):([0-9]{1,5})(?::([0-9]{1,4}))?");
   private static final String ADDRESS = "[0-9]+(\\.[0-9]+){3}";
   // Set aside for documentation, so no endpoint inside a default route is likely to have it.
   private static final String SOMEWHERE = "203.0.113.1";
@@ -39,7 +41,8 @@ final class PacketOptions {
       names = "--from",
       required = true,
       paramLabel = "WHERE",
-      description = "An endpoint, or an attachment as SWITCH:PORT:VLAN.")
+      description =
+          "An endpoint, or an attachment as SWITCH:PORT:VLAN, or SWITCH:PORT if untagged.")
   private String from;
 
   @Option(
@@ -109,7 +112,9 @@ final class PacketOptions {
     if (attachment.matches()) {
       return new Sending(
           new Port(new SwitchId(attachment.group(1)), Integer.parseInt(attachment.group(2))),
-          Integer.parseInt(attachment.group(3)),
+          attachment.group(3) == null
+              ? Attachment.UNTAGGED
+              : Attachment.requireVlanId(Integer.parseInt(attachment.group(3))),
           packet(Prefix.parse(SOMEWHERE).address(), destination));
     }
     Endpoint sender = endpoint(from, networkFile);

@@ -3,6 +3,7 @@ package dev.hitless.cli.packet;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.RuleFlows;
 import dev.hitless.cli.packet.PacketOptions.Sending;
+import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
@@ -16,8 +17,10 @@ import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Hop;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.frame.Trace;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.TenantPolicy;
 import java.util.List;
 import java.util.Locale;
@@ -63,7 +66,7 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
     return new Probe(
         ThreadLocalRandom.current().nextLong(),
         TRACED_TABLES,
-        sending.vlan(),
+        sending.vlan() == Attachment.UNTAGGED ? 0 : sending.vlan(),
         packet.ipSrc(),
         packet.ipDst(),
         packet.ipProto(),
@@ -103,7 +106,20 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
     List<Route.Step> steps = trace.hops().stream().map(hop -> step(hop, version)).toList();
     boolean delivered = trace.ending() == FrameFate.LEFT;
     return new Route(
-        options.tenant(), Route.describe(sending.packet()), steps, delivered, ending(trace));
+        options.tenant(),
+        Route.describe(sending.packet()),
+        steps,
+        delivered,
+        trace.table() == PipelineLayout.ATTACHMENTS && isAttached(sending)
+            ? Route.foreignSource(trace.switchId())
+            : ending(trace));
+  }
+
+  private boolean isAttached(Sending sending) {
+    TenantPolicy stored = session().policy(options.tenant(), null, false);
+    return PolicyReader.whole(ClusterSession.itemsOf(stored))
+        .sliceOn(sending.entry().switchId())
+        .hasAttachment(sending.entry().number(), sending.vlan());
   }
 
   private static Route.Step step(Hop hop, @Nullable Integer version) {

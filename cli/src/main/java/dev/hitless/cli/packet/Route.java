@@ -7,6 +7,7 @@ import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.trace.Packet;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
@@ -38,7 +39,8 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
   }
 
   static String deliveredAt(String switchId, int port, long vlan) {
-    return "Delivered at %s port %d, VLAN %d.".formatted(switchId, port, vlan);
+    String tag = Attachment.describeVlan("VLAN ", vlan == 0 ? Attachment.UNTAGGED : (int) vlan);
+    return "Delivered at %s port %d, %s.".formatted(switchId, port, tag);
   }
 
   static String droppedByRule(String switchId) {
@@ -55,6 +57,10 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
 
   static String firstFragmentWithoutPorts(String switchId) {
     return "Dropped on " + switchId + ": a first fragment must hold its ports.";
+  }
+
+  static String foreignSource(String switchId) {
+    return "Dropped on " + switchId + ": the source is not among that attachment's addresses.";
   }
 
   static String protocolZero(String switchId) {

@@ -128,6 +128,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
       case NO_RULE -> Route.noRuleMatches(at);
       case NO_ATTACHMENT -> Route.noAttachment(at);
       case FIRST_FRAGMENT_WITHOUT_PORTS -> Route.firstFragmentWithoutPorts(at);
+      case FOREIGN_SOURCE -> Route.foreignSource(at);
       case PROTOCOL_ZERO -> Route.protocolZero(at);
       case NO_LINK -> "Dropped on " + at + ": that link is no longer in the fabric.";
       case LOOP -> "Dropped at the hop limit: the rules make a loop.";

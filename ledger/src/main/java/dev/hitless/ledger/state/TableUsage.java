@@ -134,7 +134,7 @@ public final class TableUsage {
     SwitchId id = on.id();
     Slice next = result.sliceOn(id).asFlows();
     int entries = next.ruleCount() + next.attachmentFlowCount();
-// At worst every entry is new, and every live version gets a row.
+    // At worst every entry is new, and every live version gets a row.
     if (fullest() + kept.mostHeld() + entries + LiveSlice.MAX_ROWS < on.capacity()) {
       return Optional.empty();
     }

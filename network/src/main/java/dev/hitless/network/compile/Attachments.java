@@ -1,12 +1,65 @@
 package dev.hitless.network.compile;
 
 import dev.hitless.network.source.Network;
+import dev.hitless.network.source.Network.Endpoint;
+import dev.hitless.policy.Addressing;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.SwitchId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
 
-/** What a network's endpoints become. */
+/** What a network's endpoints become. Those that share a port and a VLAN share an attachment. */
 final class Attachments {
+  private record Place(SwitchId on, int place) {}
+
   private Attachments() {}
 
   static void addTo(Entries policy, Network network) {
-    network.endpoints().forEach(each -> policy.put(each.switchId(), each.attachment()));
+    var byPlace = new LinkedHashMap<Place, List<Endpoint>>();
+    for (Endpoint each : network.endpoints()) {
+      byPlace
+          .computeIfAbsent(
+              new Place(each.switchId(), each.attachment().place()), _ -> new ArrayList<>())
+          .add(each);
+    }
+    byPlace.forEach(
+        (place, sharing) -> {
+          Attachment first = sharing.getFirst().attachment();
+          Addressing addressing = network.isLevel6() ? addressing(sharing) : belowLevel6(sharing);
+          policy.put(
+              place.on(), new Attachment(first.port(), first.vlan(), first.mac(), addressing));
+        });
+  }
+
+  /** A host has one lease, so the first subnet with DHCP is its own. */
+  private static Addressing addressing(List<Endpoint> sharing) {
+    if (sharing.size() > Addressing.MAX_ADDRESSES) {
+      Endpoint extra = sharing.get(Addressing.MAX_ADDRESSES);
+      throw extra
+          .line()
+          .error(
+              "%s makes more than %,d addresses on one port and VLAN. Join some into a prefix",
+              extra.name(), Addressing.MAX_ADDRESSES);
+    }
+    return new Addressing(
+        sharing.stream().map(Endpoint::address).toList(),
+        sharing.stream()
+            .flatMap(each -> each.attachment().addressing().subnet().stream())
+            .min(Comparator.comparing(subnet -> subnet.dhcp().isEmpty())));
+  }
+
+  private static Addressing belowLevel6(List<Endpoint> sharing) {
+    for (Endpoint each : sharing) {
+      boolean isUntagged = each.attachment().vlan() == Attachment.UNTAGGED;
+      if (isUntagged || each.attachment().addressing().subnet().isPresent()) {
+        throw each.line()
+            .error(
+                "%s %s, which needs format level 6. Raise the level first",
+                each.name(), isUntagged ? "has no vlan" : "is in a subnet");
+      }
+    }
+    return Addressing.NONE;
   }
 }

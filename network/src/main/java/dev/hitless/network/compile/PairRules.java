@@ -34,7 +34,9 @@ record PairRules(Network network, Forwarding forwarding, Entries policy, Effort 
         source.switchId(),
         new Rule(DENY_THE_REST, Forwarding.from(source.attachment().port()), Action.DROP));
     Map<Endpoint, Filter> filters = filtersFrom(source);
-    requireSameRightsOnItsPort(source, filters);
+    if (!network.isLevel6()) {
+      requireSameRightsOnItsPort(source, filters);
+    }
     List<Prefix> open =
         filters.entrySet().stream()
             .filter(each -> each.getValue().allowsAnything())
@@ -76,7 +78,10 @@ record PairRules(Network network, Forwarding forwarding, Entries policy, Effort 
     return filters;
   }
 
-  /** Rules can't see VLANs, so a host can send under any address of its tenant on its port. */
+  /**
+   * Where attachments have no addresses, a host can send under any address of its tenant on its
+   * port.
+   */
   private void requireSameRightsOnItsPort(Endpoint source, Map<Endpoint, Filter> filters) {
     for (Endpoint other : network.endpoints().subList(0, network.endpoints().indexOf(source))) {
       if (other.switchId().equals(source.switchId())
@@ -102,7 +107,10 @@ record PairRules(Network network, Forwarding forwarding, Entries policy, Effort 
   /** A gateway's wide prefix doesn't include the endpoints inside it, which are on other ports. */
   private void dropForgedSources(Endpoint source) {
     for (Endpoint inner : network.endpoints()) {
-      if (liesInside(inner.address(), List.of(source.address()))) {
+      boolean isBeside =
+          inner.switchId().equals(source.switchId())
+              && inner.attachment().port() == source.attachment().port();
+      if (!isBeside && liesInside(inner.address(), List.of(source.address()))) {
         var match =
             new Match(source.attachment().port(), inner.address(), Prefix.ANY, ANY, ANY, ANY, ANY);
         policy.put(source.switchId(), new Rule(FORGED_SOURCE, match, Action.DROP));

@@ -1,11 +1,13 @@
 package dev.hitless.network.source;
 
 import dev.hitless.network.source.Network.Endpoint;
+import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 
 /** Reads the endpoints of a network file. */
@@ -13,16 +15,17 @@ final class EndpointReader {
   private EndpointReader() {}
 
   static List<Endpoint> read(YamlValue file) {
+    var subnets = new SubnetReader(file);
     var endpoints = new ArrayList<Endpoint>();
     for (YamlValue value : file.require("endpoints", "{}").entries().values()) {
-      Endpoint endpoint = endpoint(value);
-      endpoints.forEach(earlier -> requireDistinct(earlier, endpoint));
-      endpoints.add(endpoint);
+      endpoints.addAll(endpoints(value, subnets));
     }
+    requireDistinct(endpoints);
     return List.copyOf(endpoints);
   }
 
-  private static Endpoint endpoint(YamlValue value) {
+  /** One for each of its addresses. */
+  private static List<Endpoint> endpoints(YamlValue value, SubnetReader subnets) {
     if (value.name().equals(ClauseReader.EVERY_ENDPOINT)
         || !value.name().matches("[A-Za-z0-9][A-Za-z0-9_.-]*")) {
       throw value
@@ -30,15 +33,47 @@ final class EndpointReader {
           .error("an endpoint can't be called \"%s\". Use a name like web-1", value.name());
     }
     value.withKeys("switch", "port", "vlan", "address", "mac");
-    return new Endpoint(
-        value.name(),
-        value.require("switch", "leaf-1").as(SwitchId::new),
-        new Attachment(
-            value.require("port", "3").number(1, Port.HIGHEST),
-            value.require("vlan", "120").number(1, Attachment.HIGHEST_VLAN),
-            value.find("mac").map(EndpointReader::mac).orElse(Attachment.NO_MAC)),
-        value.require("address", "10.0.1.0/24").as(Prefix::parse),
-        value.line());
+    SwitchId on = value.require("switch", "leaf-1").as(SwitchId::new);
+    int port = value.require("port", "3").number(1, Port.HIGHEST);
+    int vlan =
+        value
+            .find("vlan")
+            .map(id -> id.number(1, Attachment.HIGHEST_VLAN))
+            .orElse(Attachment.UNTAGGED);
+    List<Prefix> addresses = addresses(value);
+    long mac = macOf(value);
+    var endpoints = new ArrayList<Endpoint>();
+    for (Prefix address : addresses) {
+      var addressing = new Addressing(List.of(address), subnets.around(address));
+      endpoints.add(
+          new Endpoint(
+              value.name(),
+              on,
+              new Attachment(port, vlan, mac, addressing),
+              address,
+              value.line()));
+    }
+    return endpoints;
+  }
+
+  private static List<Prefix> addresses(YamlValue value) {
+    if (value.find("address").isPresent() && value.find("addresses").isPresent()) {
+      throw value.line().error("%s has both address and addresses. Keep one", value.name());
+    }
+    YamlValue listed =
+        value.find("addresses").orElseGet(() -> value.require("address", "10.0.1.0/24"));
+    if (listed.items().isEmpty()) {
+      throw listed.line().error("%s needs at least one address", value.name());
+    }
+    return listed.items().stream().map(item -> item.as(Prefix::parse)).distinct().toList();
+  }
+
+  /** No host takes TCP in a broadcast frame. Only the form of earlier releases may do without. */
+  private static long macOf(YamlValue value) {
+    boolean isOptional = value.find("vlan").isPresent() && value.find("address").isPresent();
+    return isOptional && value.find("mac").isEmpty()
+        ? Attachment.NO_MAC
+        : mac(value.require("mac", "52:54:00:00:01:0a"));
   }
 
   private static long mac(YamlValue value) {
@@ -47,24 +82,39 @@ final class EndpointReader {
             () -> value.line().error("mac is %s. Write it like 02:00:00:00:01:0a", value.text()));
   }
 
-  private static void requireDistinct(Endpoint earlier, Endpoint later) {
-    String clash = null;
-    boolean samePort =
-        earlier.switchId().equals(later.switchId())
-            && earlier.attachment().port() == later.attachment().port();
-    if (earlier.address().equals(later.address())) {
-      clash = "has the address of %s (line %d). Give it its own";
-    } else if (samePort && earlier.address().overlaps(later.address())) {
-      clash = "shares its port and some addresses with %s (line %d). Move or renumber one";
-    } else if (samePort
-        && earlier.attachment().vlan() == later.attachment().vlan()
-        && earlier.attachment().mac() != later.attachment().mac()) {
-      clash = "shares its port and VLAN with %s (line %d). Give both the same mac, or neither";
+  private static void requireDistinct(List<Endpoint> endpoints) {
+    var byAddress = new HashMap<Prefix, Endpoint>();
+    var byPort = new HashMap<Port, List<Endpoint>>();
+    for (Endpoint later : endpoints) {
+      Endpoint twin = byAddress.putIfAbsent(later.address(), later);
+      if (twin != null) {
+        throw clash(twin, later, "has the address of %s (line %d). Give it its own");
+      }
+      List<Endpoint> neighbours =
+          byPort.computeIfAbsent(
+              new Port(later.switchId(), later.attachment().port()), _ -> new ArrayList<>());
+      neighbours.forEach(earlier -> requireDistinctOnOnePort(earlier, later));
+      neighbours.add(later);
     }
-    if (clash != null) {
-      throw later
-          .line()
-          .error("%s " + clash, later.name(), earlier.name(), earlier.line().number());
+  }
+
+  /** Rules can't see VLANs, so a wide prefix on one could send as an address on another. */
+  private static void requireDistinctOnOnePort(Endpoint earlier, Endpoint later) {
+    boolean sameVlan = earlier.attachment().vlan() == later.attachment().vlan();
+    if (!sameVlan && earlier.address().overlaps(later.address())) {
+      throw clash(
+          earlier,
+          later,
+          "shares its port and some addresses with %s (line %d). Move or renumber one");
+    } else if (sameVlan && earlier.attachment().mac() != later.attachment().mac()) {
+      throw clash(
+          earlier,
+          later,
+          "shares its port and VLAN with %s (line %d). Give both the same mac, or neither");
     }
+  }
+
+  private static NetworkException clash(Endpoint earlier, Endpoint later, String how) {
+    return later.line().error("%s " + how, later.name(), earlier.name(), earlier.line().number());
   }
 }

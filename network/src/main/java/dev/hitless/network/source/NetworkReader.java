@@ -18,7 +18,8 @@ public final class NetworkReader {
    * @throws NetworkException at the first mistake
    */
   public static Network read(String file, String text) {
-    YamlValue root = YamlValue.parse(file, text).withKeys("tenant", "endpoints", "rules", "paths");
+    YamlValue root =
+        YamlValue.parse(file, text).withKeys("tenant", "subnets", "endpoints", "rules", "paths");
     TenantId tenant = root.require("tenant", "acme").as(TenantId::new);
     List<Endpoint> endpoints = EndpointReader.read(root);
     var reader = new ClauseReader(endpoints.stream().map(Endpoint::name).toList());

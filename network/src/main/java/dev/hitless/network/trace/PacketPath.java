@@ -1,6 +1,7 @@
 package dev.hitless.network.trace;
 
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
@@ -23,6 +24,7 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     DROPPED_BY_RULE,
     NO_RULE,
     NO_ATTACHMENT,
+    FOREIGN_SOURCE,
     FIRST_FRAGMENT_WITHOUT_PORTS,
     PROTOCOL_ZERO,
     NO_LINK,
@@ -37,8 +39,13 @@ public record PacketPath(List<Stop> stops, Ending ending) {
       return new PacketPath(
           List.of(new Stop(entry, Optional.empty())), Ending.FIRST_FRAGMENT_WITHOUT_PORTS);
     }
-    if (!policy.sliceOn(entry.switchId()).hasAttachment(entry.number(), vlan)) {
+    Optional<Attachment> attachment =
+        policy.sliceOn(entry.switchId()).attachmentAt(entry.number(), vlan);
+    if (attachment.isEmpty()) {
       return new PacketPath(List.of(new Stop(entry, Optional.empty())), Ending.NO_ATTACHMENT);
+    }
+    if (!attachment.get().addressing().admits(sent.ipSrc())) {
+      return new PacketPath(List.of(new Stop(entry, Optional.empty())), Ending.FOREIGN_SOURCE);
     }
     var stops = new ArrayList<Stop>();
     Packet packet = sent;

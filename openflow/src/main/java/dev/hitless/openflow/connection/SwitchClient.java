@@ -1,6 +1,5 @@
 package dev.hitless.openflow.connection;
 
-import dev.hitless.openflow.wire.MeterCodec;
 import static dev.hitless.openflow.wire.Messages.FACTORY;
 
 import dev.hitless.openflow.flow.FlowFilter;
@@ -20,6 +19,7 @@ import dev.hitless.openflow.wire.FlowModCodec;
 import dev.hitless.openflow.wire.FlowMonitorCodec;
 import dev.hitless.openflow.wire.FlowStatsCodec;
 import dev.hitless.openflow.wire.Messages;
+import dev.hitless.openflow.wire.MeterCodec;
 import dev.hitless.openflow.wire.Multipart;
 import dev.hitless.openflow.wire.PacketCodec;
 import dev.hitless.openflow.wire.PortCodec;
@@ -169,7 +169,8 @@ public final class SwitchClient implements AutoCloseable {
   /** The meters that no entry uses. The built-in switch doesn't offer this. */
   public CompletableFuture<List<Integer>> unusedMeters() {
     var ids = new ArrayList<Integer>();
-    return stream(MeterCodec::writeRequest, part -> ids.addAll(MeterCodec.readUnused(part))).thenApply(_ -> ids);
+    return stream(MeterCodec::writeRequest, part -> ids.addAll(MeterCodec.readUnused(part)))
+        .thenApply(_ -> ids);
   }
 
   public CompletableFuture<Void> barrier() {

@@ -43,7 +43,10 @@ public enum Field {
     ANY,
     IPV4,
     PORTS,
-    TCP, ICMP, ARP }
+    TCP,
+    ICMP,
+    ARP
+  }
 
   public static final int VLAN_PRESENT = 0x1000;
   public static final int ETH_TYPE_IPV4 = 0x0800;
@@ -84,17 +87,18 @@ public enum Field {
   /** The size of a value on the wire. */
   public int bytes() {
     return switch (this) {
- case IN_PORT -> Integer.BYTES;
- case ARP_OP -> Short.BYTES;
- default -> Math.ceilDiv(width, Byte.SIZE);
- };
+      case IN_PORT -> Integer.BYTES;
+      case ARP_OP -> Short.BYTES;
+      default -> Math.ceilDiv(width, Byte.SIZE);
+    };
   }
 
   public boolean maskable() {
     return this != IN_PORT
         && this != ETH_TYPE
         && this != IP_DSCP
-        && this != IP_PROTO && this != ARP_OP
+        && this != IP_PROTO
+        && this != ARP_OP
         && layer != Layer.ICMP;
   }
 

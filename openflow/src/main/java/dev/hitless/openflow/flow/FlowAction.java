@@ -105,7 +105,9 @@ public sealed interface FlowAction {
   record Note(List<Long> words) implements FlowAction {
     @Override
     public String toString() {
-      return words.stream().map("%016x"::formatted).collect(Collectors.joining("", "note:000000000000", ""));
+      return words.stream()
+          .map("%016x"::formatted)
+          .collect(Collectors.joining("", "note:000000000000", ""));
     }
   }
 

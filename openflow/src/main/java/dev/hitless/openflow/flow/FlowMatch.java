@@ -24,8 +24,8 @@ public record FlowMatch(Bits values, Bits masks) {
           case PORTS -> value(Field.IP_PROTO) != Field.IP_PROTO_ICMP;
           case ICMP -> value(Field.IP_PROTO) == Field.IP_PROTO_ICMP;
           case IPV4 -> value(Field.ETH_TYPE) != Field.ETH_TYPE_ARP;
- case ARP -> value(Field.ETH_TYPE) == Field.ETH_TYPE_ARP;
- case ANY, TCP -> true;
+          case ARP -> value(Field.ETH_TYPE) == Field.ETH_TYPE_ARP;
+          case ANY, TCP -> true;
         };
   }
 
@@ -53,13 +53,15 @@ public record FlowMatch(Bits values, Bits masks) {
       case IPV4 -> value(Field.ETH_TYPE) == Field.ETH_TYPE_IPV4;
       case PORTS -> hasHeaderOf(Field.IP_PROTO_TCP) || hasHeaderOf(Field.IP_PROTO_UDP);
       case TCP -> hasHeaderOf(Field.IP_PROTO_TCP);
- case ARP -> value(Field.ETH_TYPE) == Field.ETH_TYPE_ARP;
+      case ARP -> value(Field.ETH_TYPE) == Field.ETH_TYPE_ARP;
       case ICMP -> hasHeaderOf(Field.IP_PROTO_ICMP);
     };
   }
 
   private boolean hasHeaderOf(int ipProto) {
-    return has(Field.IP_PROTO) && value(Field.IP_PROTO) == ipProto && (value(Field.IP_FRAG) & Field.LATER) == 0;
+    return has(Field.IP_PROTO)
+        && value(Field.IP_PROTO) == ipProto
+        && (value(Field.IP_FRAG) & Field.LATER) == 0;
   }
 
   @Override

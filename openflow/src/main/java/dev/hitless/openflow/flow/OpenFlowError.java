@@ -44,8 +44,10 @@ public record OpenFlowError(int type, int code) {
   public static final OpenFlowError BAD_FLAGS = known(5, 7, "unsupported flow-mod flags");
   public static final OpenFlowError STALE_ROLE = known(11, 0, "a later generation has been seen");
   public static final OpenFlowError METER_EXISTS = known(12, 1, "the meter exists");
-  public static final OpenFlowError NO_METERS = known(12, 2, "it has no meter, which an attachment's addresses need");
-  public static final OpenFlowError OUT_OF_METERS = known(12, 10, "it is out of meters, which attachments' addresses need");
+  public static final OpenFlowError NO_METERS =
+      known(12, 2, "it has no meter, which an attachment's addresses need");
+  public static final OpenFlowError OUT_OF_METERS =
+      known(12, 10, "it is out of meters, which attachments' addresses need");
   public static final OpenFlowError BAD_LIMIT_TABLE = known(13, 0, "no such table to limit");
   public static final OpenFlowError BAD_LIMIT =
       known(13, 5, "the limit is too high, or below what the table holds");

@@ -17,7 +17,13 @@ import java.util.SequencedMap;
  * @param options by their codes, in the order in which they are sent
  */
 public record DhcpMessage(
-    boolean isReply, int transaction, boolean broadcast, int clientAddress, int leased, long clientMac, SequencedMap<Integer, byte[]> options) {
+    boolean isReply,
+    int transaction,
+    boolean broadcast,
+    int clientAddress,
+    int leased,
+    long clientMac,
+    SequencedMap<Integer, byte[]> options) {
   public static final int SERVER_PORT = 67;
   public static final int CLIENT_PORT = 68;
 
@@ -70,7 +76,9 @@ public record DhcpMessage(
   }
 
   private static Optional<DhcpMessage> read(ByteBuffer in) {
-    if (in.getShort(1) != ETHERNET || in.getInt(RELAY_AT) != 0 || in.getInt(OPTIONS_AT - 4) != MAGIC) {
+    if (in.getShort(1) != ETHERNET
+        || in.getInt(RELAY_AT) != 0
+        || in.getInt(OPTIONS_AT - 4) != MAGIC) {
       return Optional.empty();
     }
     var options = new LinkedHashMap<Integer, byte[]>();
@@ -87,7 +95,14 @@ public record DhcpMessage(
       }
     }
     return Optional.of(
-        new DhcpMessage(in.get(0) != 1, in.getInt(4), in.getShort(10) < 0, in.getInt(12), in.getInt(16), in.getLong(MAC_AT) >>> 16, options));
+        new DhcpMessage(
+            in.get(0) != 1,
+            in.getInt(4),
+            in.getShort(10) < 0,
+            in.getInt(12),
+            in.getInt(16),
+            in.getLong(MAC_AT) >>> 16,
+            options));
   }
 
   /** An option that is a number of up to four bytes. */
@@ -105,7 +120,9 @@ public record DhcpMessage(
     boolean toAll = !isReply || unicast == 0;
     int udpBytes = Headers.UDP_BYTES + message.length;
     int ipBytes = Headers.IPV4_BYTES + udpBytes;
-    byte[] frame = Headers.ethernet(toAll ? Headers.BROADCAST : clientMac, sourceMac, vlan, Field.ETH_TYPE_IPV4, ipBytes);
+    byte[] frame =
+        Headers.ethernet(
+            toAll ? Headers.BROADCAST : clientMac, sourceMac, vlan, Field.ETH_TYPE_IPV4, ipBytes);
     int ip = frame.length - ipBytes;
     ByteBuffer out = ByteBuffer.wrap(frame).position(ip);
     out.putInt(0x4500 << 16 | ipBytes).putInt(0).putInt(64 << 24 | Field.IP_PROTO_UDP << 16);

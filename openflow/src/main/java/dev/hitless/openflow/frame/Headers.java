@@ -13,7 +13,7 @@ public final class Headers {
   public static final int TAG_BYTES = 4;
   public static final int ETH_TYPE_VLAN = 0x8100;
   public static final int ABSENT = -1;
- public static final long BROADCAST = 0xffff_ffff_ffffL;
+  public static final long BROADCAST = 0xffff_ffff_ffffL;
 
   static final int IPV4_BYTES = 20;
   static final int TCP_BYTES = 20;

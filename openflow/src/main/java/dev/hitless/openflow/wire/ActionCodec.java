@@ -14,7 +14,7 @@ final class ActionCodec {
   static final int GOTO_TABLE = 1;
   static final int WRITE_METADATA = 2;
   static final int APPLY_ACTIONS = 4;
- static final int METER = 6;
+  static final int METER = 6;
 
   static final int OUTPUT = 0;
   static final int PUSH_VLAN = 17;
@@ -72,11 +72,14 @@ final class ActionCodec {
         case WRITE_METADATA ->
             writeMetadata = new FlowAction.WriteMetadata(body.getLong(8), body.getLong(16));
         case METER -> actions.addFirst(new FlowAction.Meter(body.readInt()));
-case APPLY_ACTIONS -> {
+        case APPLY_ACTIONS -> {
           body.skipBytes(4);
           while (body.isReadable()) {
             FlowAction run = HostActionCodec.read(body);
- actions.add(run != null ? run : readAction(Structures.next(body, OpenFlowError.BAD_ACTION_LENGTH)));
+            actions.add(
+                run != null
+                    ? run
+                    : readAction(Structures.next(body, OpenFlowError.BAD_ACTION_LENGTH)));
           }
         }
         default -> throw OpenFlowError.BAD_INSTRUCTION.exception();
@@ -94,7 +97,9 @@ case APPLY_ACTIONS -> {
   }
 
   private static boolean isInstruction(FlowAction action) {
-    return action instanceof FlowAction.WriteMetadata || action instanceof FlowAction.GotoTable || action instanceof FlowAction.Meter;
+    return action instanceof FlowAction.WriteMetadata
+        || action instanceof FlowAction.GotoTable
+        || action instanceof FlowAction.Meter;
   }
 
   static void write(ByteBuf out, FlowAction action) {
@@ -122,9 +127,12 @@ case APPLY_ACTIONS -> {
         ports.forEach(out::writeShort);
       }
       case FlowAction.Meter(int id) -> out.writeInt(METER << 16).writeInt(id);
- case FlowAction.Note note -> HostActionCodec.write(out, note);
- case FlowAction.ReplyToArp reply -> { HostActionCodec.write(out, reply); return; }
- case FlowAction.WriteMetadata(long value, long mask) ->
+      case FlowAction.Note note -> HostActionCodec.write(out, note);
+      case FlowAction.ReplyToArp reply -> {
+        HostActionCodec.write(out, reply);
+        return;
+      }
+      case FlowAction.WriteMetadata(long value, long mask) ->
           out.writeInt(WRITE_METADATA << 16).writeInt(0).writeLong(value).writeLong(mask);
       case FlowAction.GotoTable(int table) -> out.writeInt(GOTO_TABLE << 16).writeByte(table);
     }

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The extensions of Open vSwitch by which an edge serves its hosts. One {@link FlowAction} may be
- * a run of several, so each is read by guessing it from a few bytes and writing it again.
+ * The extensions of Open vSwitch by which an edge serves its hosts. One {@link FlowAction} may be a
+ * run of several, so each is read by guessing it from a few bytes and writing it again.
  */
 final class HostActionCodec {
   private static final int NOTE = 8;
@@ -34,10 +34,13 @@ final class HostActionCodec {
   private HostActionCodec() {}
 
   static void write(ByteBuf out, FlowAction.Note note) {
-    extension(out, NOTE, () -> {
-      out.writeZero(6);
-      note.words().forEach(out::writeLong);
-    });
+    extension(
+        out,
+        NOTE,
+        () -> {
+          out.writeZero(6);
+          note.words().forEach(out::writeLong);
+        });
   }
 
   static void write(ByteBuf out, FlowAction.ReplyToArp reply) {
@@ -87,7 +90,8 @@ final class HostActionCodec {
   }
 
   private static void stack(ByteBuf out, int kind, int field) {
-    extension(out, kind, () -> out.writeShort(0).writeInt(field).writeShort((field & 0xff) * Byte.SIZE));
+    extension(
+        out, kind, () -> out.writeShort(0).writeInt(field).writeShort((field & 0xff) * Byte.SIZE));
   }
 
   /** The value is in the leading bytes. */

@@ -35,7 +35,7 @@ public final class Messages {
   public static final int BARRIER_REPLY = 21;
   public static final int ROLE_REQUEST = 24;
   public static final int METER_MOD = 29;
-public static final int ROLE_STATUS = 30;
+  public static final int ROLE_STATUS = 30;
   public static final int BUNDLE_CONTROL = 33;
   public static final int BUNDLE_ADD = 34;
 

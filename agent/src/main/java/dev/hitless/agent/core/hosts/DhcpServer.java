@@ -11,7 +11,6 @@ import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
-import dev.hitless.policy.Port;
 import dev.hitless.policy.Subnet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,26 +30,38 @@ public final class DhcpServer {
 
   private DhcpServer() {}
 
-  /** The frame to send back, if that one, from an edge port, asks something of an attachment that has DHCP. */
+  /**
+   * The frame to send back, if that one, from an edge port, asks something of an attachment that
+   * has DHCP.
+   */
   public static Optional<byte[]> answer(InstalledTables tables, PortFrame arrived) {
-    Optional<DhcpMessage> asked = DhcpMessage.in(arrived.bytes()).filter(message -> !message.isReply());
+    Optional<DhcpMessage> asked =
+        DhcpMessage.in(arrived.bytes()).filter(message -> !message.isReply());
     int vlan = (int) Headers.of(arrived.bytes()).get(Field.VLAN_VID) & ~Field.VLAN_PRESENT;
-    if (asked.isEmpty() ) {
+    if (asked.isEmpty()) {
       return Optional.empty();
     }
     return tables
-        .admittingAt(new Attachment(arrived.port(), vlan == 0 ? Attachment.UNTAGGED : vlan, Attachment.NO_MAC))
+        .admittingAt(
+            new Attachment(
+                arrived.port(), vlan == 0 ? Attachment.UNTAGGED : vlan, Attachment.NO_MAC))
         .filter(at -> at.mac() == Attachment.NO_MAC || at.mac() == asked.get().clientMac())
         .map(Attachment::addressing)
         .filter(addressing -> addressing.lease().isPresent())
-        .flatMap(addressing -> reply(asked.get(), addressing)
-            .map(reply -> reply.toFrame(vlan, PipelineLayout.GATEWAY_ADDRESS, serverOf(addressing))));
+        .flatMap(
+            addressing ->
+                reply(asked.get(), addressing)
+                    .map(
+                        reply ->
+                            reply.toFrame(
+                                vlan, PipelineLayout.GATEWAY_ADDRESS, serverOf(addressing))));
   }
 
   private static Optional<DhcpMessage> reply(DhcpMessage asked, Addressing addressing) {
     int lease = addressing.lease().orElseThrow();
     int server = serverOf(addressing);
-    if (asked.clientAddress() == 0 && asked.number(DhcpMessage.SERVER_ID).orElse(server) != server) {
+    if (asked.clientAddress() == 0
+        && asked.number(DhcpMessage.SERVER_ID).orElse(server) != server) {
       return Optional.empty();
     }
     return switch (asked.number(DhcpMessage.TYPE).orElse(0)) {
@@ -79,14 +90,20 @@ public final class DhcpServer {
       describe(addressing.subnet().orElseThrow(), options);
     }
     int inUse = type == DhcpMessage.ACK ? asked.clientAddress() : 0;
-    return new DhcpMessage(true, asked.transaction(), asked.broadcast(), inUse, lease, asked.clientMac(), options);
+    return new DhcpMessage(
+        true, asked.transaction(), asked.broadcast(), inUse, lease, asked.clientMac(), options);
   }
 
   private static void describe(Subnet subnet, Map<Integer, byte[]> options) {
     Subnet.Dhcp dhcp = subnet.dhcp().orElseThrow();
     options.put(DhcpMessage.SUBNET_MASK, Ints.toByteArray(subnet.prefix().mask()));
-    subnet.gateway().ifPresent(gateway -> options.put(DhcpMessage.ROUTER, Ints.toByteArray(gateway)));
-    dhcp.dns().forEach(server -> options.merge(DhcpMessage.DNS_SERVERS, Ints.toByteArray(server), Bytes::concat));
+    subnet
+        .gateway()
+        .ifPresent(gateway -> options.put(DhcpMessage.ROUTER, Ints.toByteArray(gateway)));
+    dhcp.dns()
+        .forEach(
+            server ->
+                options.merge(DhcpMessage.DNS_SERVERS, Ints.toByteArray(server), Bytes::concat));
     dhcp.mtu().ifPresent(mtu -> options.put(DhcpMessage.MTU, Shorts.toByteArray((short) mtu)));
   }
 

@@ -1,8 +1,5 @@
 package dev.hitless.agent.core.pipeline;
 
-import dev.hitless.policy.Addressing;
-import java.util.Arrays;
-import java.util.ArrayList;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
@@ -11,8 +8,11 @@ import dev.hitless.openflow.flow.FlowAction.Output;
 import dev.hitless.openflow.flow.FlowAction.PopVlan;
 import dev.hitless.openflow.flow.FlowAction.SetField;
 import dev.hitless.openflow.flow.FlowMatch;
+import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.TenantNumber;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** An attachment as the entry that lets packets in and the entry that delivers them, and back. */
@@ -40,7 +40,9 @@ public final class AttachmentFlows {
 
   /** The entries of an attachment that the stamped version has. */
   static List<Flow> admitting(TenantNumber tenant, Attachment attachment) {
-    return attachment.addressing().isNone() ? List.of(ingress(tenant, attachment, true)) : HostFlows.of(tenant, attachment);
+    return attachment.addressing().isNone()
+        ? List.of(ingress(tenant, attachment, true))
+        : HostFlows.of(tenant, attachment);
   }
 
   static FlowMatch entering(Attachment attachment, int ethType) {
@@ -64,7 +66,9 @@ public final class AttachmentFlows {
   public static Attachment placeMatchedBy(FlowMatch match) {
     return new Attachment(
         (int) match.value(Field.IN_PORT),
-        match.has(Field.VLAN_VID) && match.value(Field.VLAN_VID) == 0 ? Attachment.UNTAGGED : PipelineLayout.vlanIn(match.value(Field.VLAN_VID)),
+        match.has(Field.VLAN_VID) && match.value(Field.VLAN_VID) == 0
+            ? Attachment.UNTAGGED
+            : PipelineLayout.vlanIn(match.value(Field.VLAN_VID)),
         Attachment.NO_MAC);
   }
 
@@ -80,13 +84,16 @@ public final class AttachmentFlows {
     var actions = new ArrayList<FlowAction>(6);
     if (!attachment.addressing().isNone()) {
       // Only the stamped version's addresses are in any match, and the next agent needs them all.
-      actions.add(new FlowAction.Note(Arrays.stream(attachment.addressing().toWords()).boxed().toList()));
+      actions.add(
+          new FlowAction.Note(Arrays.stream(attachment.addressing().toWords()).boxed().toList()));
     }
     if (attachment.vlan() == Attachment.UNTAGGED) {
       actions.add(new PopVlan());
     }
     actions.add(new SetField(Field.ETH_SRC, PipelineLayout.GATEWAY_ADDRESS));
-    actions.add(new SetField(Field.ETH_DST, addressed ? attachment.mac() : PipelineLayout.BROADCAST_ADDRESS));
+    actions.add(
+        new SetField(
+            Field.ETH_DST, addressed ? attachment.mac() : PipelineLayout.BROADCAST_ADDRESS));
     actions.add(new Output(attachment.port()));
     actions.add(new GotoTable(PipelineLayout.EGRESS));
     // The priority tells a broadcast address that was asked for from one that stands for none.
@@ -98,6 +105,7 @@ public final class AttachmentFlows {
     return new Attachment(
         PipelineLayout.portIn(flow.match().value(Field.METADATA)),
         PipelineLayout.vlanIn(flow.match().value(Field.VLAN_VID)),
-        flow.priority() == 1 ? Attachment.NO_MAC : ActionValues.field(flow, Field.ETH_DST, 0), Addressing.fromWords(ActionValues.note(flow)));
+        flow.priority() == 1 ? Attachment.NO_MAC : ActionValues.field(flow, Field.ETH_DST, 0),
+        Addressing.fromWords(ActionValues.note(flow)));
   }
 }

@@ -39,7 +39,8 @@ public final class HostFlows {
     var flows = new ArrayList<Flow>();
     for (Prefix source : addressing.addresses()) {
       flows.add(admitting(tenant, at, source));
-      flows.add(answering(tenant, at, SOURCE, RuleFlows.narrow(arpRequests(at), Field.ARP_SPA, source)));
+      flows.add(
+          answering(tenant, at, SOURCE, RuleFlows.narrow(arpRequests(at), Field.ARP_SPA, source)));
     }
     addressing.local().forEach(target -> flows.add(ignoring(tenant, at, target)));
     addressing.localGateway().ifPresent(gateway -> flows.add(answeringFor(tenant, at, gateway)));
@@ -61,24 +62,31 @@ public final class HostFlows {
 
   private static Flow admitting(TenantNumber tenant, Attachment at, Prefix source) {
     Flow plain = AttachmentFlows.ingress(tenant, at, true);
-    return entry(tenant, SOURCE, RuleFlows.narrow(plain.match(), Field.IPV4_SRC, source), plain.actions());
+    return entry(
+        tenant, SOURCE, RuleFlows.narrow(plain.match(), Field.IPV4_SRC, source), plain.actions());
   }
 
   private static Flow ignoring(TenantNumber tenant, Attachment at, Prefix target) {
-    return entry(tenant, EXCEPTION, RuleFlows.narrow(arpRequests(at), Field.ARP_TPA, target), List.of());
+    return entry(
+        tenant, EXCEPTION, RuleFlows.narrow(arpRequests(at), Field.ARP_TPA, target), List.of());
   }
 
   private static Flow answeringFor(TenantNumber tenant, Attachment at, int gateway) {
-    return answering(tenant, at, GATEWAY, arpRequests(at).with(Field.ARP_TPA, Integer.toUnsignedLong(gateway)));
+    return answering(
+        tenant, at, GATEWAY, arpRequests(at).with(Field.ARP_TPA, Integer.toUnsignedLong(gateway)));
   }
 
   /** The last table knows which interface serves the port. */
   private static Flow answering(TenantNumber tenant, Attachment at, int priority, FlowMatch match) {
-    return entry(tenant, priority, match,
+    return entry(
+        tenant,
+        priority,
+        match,
         List.of(
             meter(at),
             new FlowAction.ReplyToArp(PipelineLayout.GATEWAY_ADDRESS),
-            new FlowAction.WriteMetadata(PipelineLayout.portMetadata(at.port()), PipelineLayout.PORT_MASK),
+            new FlowAction.WriteMetadata(
+                PipelineLayout.portMetadata(at.port()), PipelineLayout.PORT_MASK),
             new FlowAction.GotoTable(PipelineLayout.EGRESS)));
   }
 
@@ -88,7 +96,11 @@ public final class HostFlows {
             .with(Field.IP_PROTO, Field.IP_PROTO_UDP)
             .with(Field.SRC_PORT, DhcpMessage.CLIENT_PORT)
             .with(Field.DST_PORT, DhcpMessage.SERVER_PORT);
-    return entry(tenant, EXCEPTION, match, List.of(meter(at), new FlowAction.Output(FlowAction.Output.CONTROLLER)));
+    return entry(
+        tenant,
+        EXCEPTION,
+        match,
+        List.of(meter(at), new FlowAction.Output(FlowAction.Output.CONTROLLER)));
   }
 
   /** Each attachment has its own, so that no host can use up another's answers. */
@@ -100,7 +112,9 @@ public final class HostFlows {
     return AttachmentFlows.entering(at, Field.ETH_TYPE_ARP).with(Field.ARP_OP, Field.ARP_REQUEST);
   }
 
-  private static Flow entry(TenantNumber tenant, int priority, FlowMatch match, List<FlowAction> actions) {
-    return new Flow(PipelineLayout.ATTACHMENTS, priority, PipelineLayout.cookie(tenant), match, actions);
+  private static Flow entry(
+      TenantNumber tenant, int priority, FlowMatch match, List<FlowAction> actions) {
+    return new Flow(
+        PipelineLayout.ATTACHMENTS, priority, PipelineLayout.cookie(tenant), match, actions);
   }
 }

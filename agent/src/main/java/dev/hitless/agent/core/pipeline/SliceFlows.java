@@ -183,7 +183,7 @@ public final class SliceFlows {
     for (Generation generation : placement.generations()) {
       for (Attachment attachment : generation.slice().attachments()) {
         if (places.add(attachment.place())) {
-          
+
           flows.accept(AttachmentFlows.ingress(tenant, attachment, false));
         }
       }

@@ -3,7 +3,6 @@ package dev.hitless.agent.core.pipeline;
 import dev.hitless.agent.core.pipeline.PlacedSlice.Generation;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
-import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
@@ -40,7 +39,8 @@ public final class SliceReader {
       return PipelineLayout.packetsOf(tenant).includes(flow.match());
     }
     try {
-      return AttachmentFlows.isPlainIngress(tenant, flow) || HostFlows.isOneOf(tenant, AttachmentFlows.readIngress(flow), flow)
+      return AttachmentFlows.isPlainIngress(tenant, flow)
+          || HostFlows.isOneOf(tenant, AttachmentFlows.readIngress(flow), flow)
           || IngressMark.isMarked(tenant, flow);
     } catch (InvalidPolicyException noSuchPlace) {
       return false;

@@ -219,7 +219,10 @@ public record StagedWriteSplitter(
   /** The ingress entry that does as the old one until the rows change, and then as the new. */
   private Optional<List<Flow>> admitBoth(Change change, boolean marks) {
     if (!Stream.concat(change.old().stream(), change.fresh().stream())
-        .allMatch(flow -> AttachmentFlows.isPlainIngress(tenant, flow) || IngressMark.isMarked(tenant, flow))) {
+        .allMatch(
+            flow ->
+                AttachmentFlows.isPlainIngress(tenant, flow)
+                    || IngressMark.isMarked(tenant, flow))) {
       return Optional.empty();
     }
     boolean admitted = change.old().stream().anyMatch(flow -> !flow.actions().isEmpty());

@@ -1,12 +1,12 @@
 package dev.hitless.agent.core.tables;
 
-import dev.hitless.policy.LiveSlice;
 import dev.hitless.agent.core.pipeline.AttachmentFlows;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.Mark;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -124,7 +124,8 @@ public final class InstalledTables {
 
   /** The attachment at that place, as the version that is stamped there has it. */
   public Optional<Attachment> admittingAt(Attachment place) {
-    LiveSlice live = holdings.getOrDefault(tenantByPlace.get(place.place()), InstalledSlice.NOTHING).live();
+    LiveSlice live =
+        holdings.getOrDefault(tenantByPlace.get(place.place()), InstalledSlice.NOTHING).live();
     return live.seenBy(live.stamp()).attachmentAt(place.port(), place.vlan());
   }
 

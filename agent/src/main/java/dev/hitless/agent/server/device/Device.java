@@ -45,7 +45,7 @@ public final class Device implements AutoCloseable {
   private final DatapathId datapath;
   private final Mastership mastership;
   private final CookieIndex census;
- private final Meters meters;
+  private final Meters meters;
   private final Consumer<String> giveUp;
   private final IdleTimeout silence;
   private final boolean isRemote;
@@ -71,7 +71,7 @@ public final class Device implements AutoCloseable {
     this.giveUp = giveUp;
     mastership = new Mastership(client);
     census = new CookieIndex(client);
- meters = new Meters(client);
+    meters = new Meters(client);
     this.vendor = vendor;
     this.limits = new ConcurrentHashMap<>(limits);
   }
@@ -335,7 +335,7 @@ public final class Device implements AutoCloseable {
     return orRefused(
         all(apply.foreign(), client::deleteForeign)
             .thenCompose(_ -> meters.addThoseOf(apply.bundle()))
-.thenCompose(_ -> commit(apply))
+            .thenCompose(_ -> commit(apply))
             .whenComplete((_, _) -> silence.setEntriesUnderWay(0))
             .thenApply(_ -> new Event.Applied()));
   }

@@ -54,7 +54,9 @@ final class Meters {
                 Device.isRefusal(failure, OpenFlowError.METER_EXISTS)
                     ? CompletableFuture.completedFuture(null)
                     : CompletableFuture.failedFuture(
-                        Device.isRefusal(failure, OpenFlowError.BAD_TYPE) ? OpenFlowError.NO_METERS.exception() : failure));
+                        Device.isRefusal(failure, OpenFlowError.BAD_TYPE)
+                            ? OpenFlowError.NO_METERS.exception()
+                            : failure));
   }
 
   /** Deletes the meters of attachments that have gone, if the switch can tell which those are. */
@@ -67,6 +69,9 @@ final class Meters {
     return client
         .unusedMeters()
         .exceptionally(_ -> List.of())
-        .thenCompose(ids -> Device.all(ids.stream().filter(HostFlows::isOwnMeter).toList(), client::deleteMeter));
+        .thenCompose(
+            ids ->
+                Device.all(
+                    ids.stream().filter(HostFlows::isOwnMeter).toList(), client::deleteMeter));
   }
 }

@@ -77,8 +77,9 @@ record PacedDumps(SwitchClient client, CookieIndex census) {
                 Field.VLAN_VID, Field.VLAN_PRESENT | low, Field.VLAN_PRESENT | (pieces - 1));
         withPause(() -> client.dump(attachments.matching(vlans), found));
       }
-      withPause(() -> client.dump(attachments.matching(FlowMatch.ANY.with(Field.VLAN_VID, 0)), found));
-if (found.size() == count) {
+      withPause(
+          () -> client.dump(attachments.matching(FlowMatch.ANY.with(Field.VLAN_VID, 0)), found));
+      if (found.size() == count) {
         into.addAll(found);
         return;
       }

@@ -10,6 +10,7 @@ import dev.hitless.agent.server.stream.ConnectionContext;
 import dev.hitless.agent.server.stream.ControllerConnections;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.frame.WallClock;
 import dev.hitless.policy.ClusterId;
@@ -70,6 +71,7 @@ final class SwitchSession {
   private final CompletableFuture<Void> waiting = new CompletableFuture<>();
   private final CompletableFuture<End> ended = new CompletableFuture<>();
   private final Semaphore waitingFrames = new Semaphore(MAX_WAITING_FRAMES);
+  private final Semaphore waitingHostFrames = new Semaphore(MAX_WAITING_FRAMES);
   private long lastRequestNanos;
   private long lastCheckNanos = System.nanoTime();
   private long replyCount;
@@ -166,12 +168,14 @@ final class SwitchSession {
     return CompletableFuture.anyOf(serving, waiting).thenAccept(_ -> {});
   }
 
-  /** Whoever is at the far end of a link can send any number. */
+  /** Whoever is at the far end of a link can send any number. Hosts must not crowd it out. */
   private void onFrame(PortFrame frame) {
-    if (waitingFrames.tryAcquire()) {
+    boolean isDhcp = Headers.ipv4At(frame.bytes()) != Headers.ABSENT;
+    Semaphore room = isDhcp ? waitingHostFrames : waitingFrames;
+    if (room.tryAcquire()) {
       loop.execute(
           () -> {
-            waitingFrames.release();
+            room.release();
             handle(new Event.FrameArrived(frame));
           });
     }

@@ -82,8 +82,8 @@ public final class Session implements AutoCloseable {
         Messages.read(message, PacketCodec::readOut).forEach(datapath.sender());
       }
       // Its meters limit nothing, since forwarding has no clock.
- case Messages.METER_MOD -> datapath.roles().checkMayWrite(this);
-case Messages.BUNDLE_CONTROL -> controlBundle(message);
+      case Messages.METER_MOD -> datapath.roles().checkMayWrite(this);
+      case Messages.BUNDLE_CONTROL -> controlBundle(message);
       case Messages.ROLE_REQUEST -> requestRole(message);
       case Messages.BARRIER_REQUEST -> reply(message, FACTORY.buildBarrierReply());
       case Messages.MULTIPART_REQUEST ->

@@ -1,11 +1,11 @@
 package dev.hitless.softswitch.pipeline;
 
-import dev.hitless.openflow.frame.Arp;
-import java.util.List;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.frame.Arp;
 import dev.hitless.openflow.frame.Checksum;
 import dev.hitless.openflow.frame.Headers;
+import java.util.List;
 
 /** A frame on its way through the tables, and its headers, kept in step as actions edit it. */
 final class Packet {
@@ -87,7 +87,8 @@ final class Packet {
   void replyToArp(long mac) {
     Arp.reply(frame, mac);
     Bits reply = Headers.of(frame);
-    for (Field field : List.of(Field.ETH_DST, Field.ETH_SRC, Field.ARP_OP, Field.ARP_SPA, Field.ARP_TPA)) {
+    for (Field field :
+        List.of(Field.ETH_DST, Field.ETH_SRC, Field.ARP_OP, Field.ARP_SPA, Field.ARP_TPA)) {
       headers = headers.with(field, reply.get(field));
     }
   }

@@ -85,8 +85,8 @@ public final class Pipeline {
           packet.set(Field.IN_PORT, port);
         }
         case FlowAction.Meter _, FlowAction.Note _ -> {}
- case FlowAction.ReplyToArp(long mac) -> packet.replyToArp(mac);
- case FlowAction.OutputToLive _ -> throw new IllegalStateException("it is never accepted");
+        case FlowAction.ReplyToArp(long mac) -> packet.replyToArp(mac);
+        case FlowAction.OutputToLive _ -> throw new IllegalStateException("it is never accepted");
         case FlowAction.Resubmit(int next) -> {
           int table = resubmitted ? FINISHED : next;
           resubmitted = true;

@@ -1,10 +1,10 @@
 package dev.hitless.softswitch.table;
 
-import java.util.stream.Stream;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowAction;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The action lists of one table, as linked cells of which no two are alike. Thousands of rules that
@@ -62,9 +62,9 @@ final class ActionLists {
             case FlowAction.SetInPort(int port) -> prepend(SET_IN_PORT, port, list);
             case FlowAction.Resubmit(int table) -> prepend(RESUBMIT, table, list);
             case FlowAction.Meter(int id) -> prepend(METER, id, list);
- case FlowAction.ReplyToArp(long mac) -> prepend(REPLY_TO_ARP, mac, list);
- case FlowAction.Note(List<Long> words) -> prependNote(words, list);
- case FlowAction.OutputToLive _ ->
+            case FlowAction.ReplyToArp(long mac) -> prepend(REPLY_TO_ARP, mac, list);
+            case FlowAction.Note(List<Long> words) -> prependNote(words, list);
+            case FlowAction.OutputToLive _ ->
                 throw new IllegalStateException("it is never accepted");
             case FlowAction.GotoTable(int table) -> prepend(GOTO_TABLE, table, list);
             case FlowAction.WriteMetadata(long value, long mask) ->
@@ -122,9 +122,11 @@ final class ActionLists {
       case DECREMENT_TTL -> new FlowAction.DecrementTtl();
       case SET_IN_PORT -> new FlowAction.SetInPort((int) operand);
       case METER -> new FlowAction.Meter((int) operand);
- case REPLY_TO_ARP -> new FlowAction.ReplyToArp(operand);
- case NOTE -> new FlowAction.Note(Stream.iterate(rest(cell), this::rest).limit(operand).map(this::operand).toList());
- case RESUBMIT -> new FlowAction.Resubmit((int) operand);
+      case REPLY_TO_ARP -> new FlowAction.ReplyToArp(operand);
+      case NOTE ->
+          new FlowAction.Note(
+              Stream.iterate(rest(cell), this::rest).limit(operand).map(this::operand).toList());
+      case RESUBMIT -> new FlowAction.Resubmit((int) operand);
       case GOTO_TABLE -> new FlowAction.GotoTable((int) operand);
       case METADATA_VALUE -> new FlowAction.WriteMetadata(operand, operand(rest(cell)));
       default -> new FlowAction.SetField(FIELDS[kind(cell) - SET_FIELD], operand);

@@ -13,8 +13,8 @@ import java.util.List;
 public final class Validation {
   private static final int MAX_ACTIONS = 64;
 
-/** An entry must fit in one item of a dump. */
- private static final int MAX_NOTED_WORDS = 1_100;
+  /** An entry must fit in one item of a dump. */
+  private static final int MAX_NOTED_WORDS = 1_100;
 
   private static final Field[] FIELDS = Field.values();
 
@@ -50,7 +50,7 @@ public final class Validation {
     OpenFlowError.TOO_MANY_ACTIONS.unless(actions.size() <= MAX_ACTIONS);
     int tags = (match.value(Field.VLAN_VID) & Field.VLAN_PRESENT) == 0 ? 0 : 1;
     int noted = 0;
-for (int i = 0; i < actions.size(); i++) {
+    for (int i = 0; i < actions.size(); i++) {
       boolean last = i == actions.size() - 1;
       switch (actions.get(i)) {
         case FlowAction.Output(int port) ->
@@ -76,9 +76,13 @@ for (int i = 0; i < actions.size(); i++) {
         case FlowAction.Resubmit(int next) ->
             OpenFlowError.BAD_ACTION.unless(last && FlowTables.exists(next));
         case FlowAction.Meter _ -> OpenFlowError.REPEATED_INSTRUCTION.unless(i == 0);
- case FlowAction.Note(List<Long> words) -> { noted += words.size(); OpenFlowError.TOO_MANY_ACTIONS.unless(noted <= MAX_NOTED_WORDS); }
- case FlowAction.ReplyToArp _ -> OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ARP_OP));
- // This switch has no bonds.
+        case FlowAction.Note(List<Long> words) -> {
+          noted += words.size();
+          OpenFlowError.TOO_MANY_ACTIONS.unless(noted <= MAX_NOTED_WORDS);
+        }
+        case FlowAction.ReplyToArp _ ->
+            OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ARP_OP));
+        // This switch has no bonds.
         case FlowAction.OutputToLive _ -> throw OpenFlowError.BAD_ACTION.exception();
         case FlowAction.GotoTable(int next) ->
             OpenFlowError.BAD_GOTO.unless(last && next > table && FlowTables.exists(next));
