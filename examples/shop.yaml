@@ -2,7 +2,6 @@
 tenant: shop
 
 # A host takes TCP only in frames that have its own mac. The office's is that of its router.
-# ARP doesn't cross the fabric, so give each host static neighbour entries.
 endpoints:
   web-1:  {switch: leaf-1, port: 1, vlan: 10, address: 10.0.1.1, mac: "02:00:00:00:01:01"}
   web-2:  {switch: leaf-2, port: 1, vlan: 10, address: 10.0.1.2, mac: "02:00:00:00:01:02"}

@@ -50,9 +50,13 @@ class CompilerTest {
           PacketPath journey =
               PacketPath.of(fabric, policy, Clos.port(source.leaf(), source.port()), 7, packet);
           Optional<Host> receiver = network.receiver(source, packet);
+          Ending ifDropped =
+              source.address().contains(packet.ipSrc())
+                  ? Ending.DROPPED_BY_RULE
+                  : Ending.FOREIGN_SOURCE;
           assertThat(journey.ending())
               .as("%s from %s in%n%s", packet, source, network.yaml())
-              .isEqualTo(receiver.isPresent() ? Ending.DELIVERED : Ending.DROPPED_BY_RULE);
+              .isEqualTo(receiver.isPresent() ? Ending.DELIVERED : ifDropped);
           receiver.ifPresentOrElse(
               target -> assertRoute(network, journey, target),
               () -> assertThat(journey.stops()).hasSize(1));

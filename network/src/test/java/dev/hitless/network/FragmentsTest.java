@@ -10,6 +10,7 @@ import dev.hitless.network.trace.PacketPath.Ending;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -31,7 +32,7 @@ class FragmentsTest {
     /** Each port that it comes in by, and what is done with it there. */
     List<String> path(Part part) {
       return journey(part).stops().stream()
-          .map(stop -> stop.in() + " " + stop.rule().orElseThrow().action())
+          .map(stop -> stop.in() + " " + stop.rule().map(Rule::action))
           .toList();
     }
 

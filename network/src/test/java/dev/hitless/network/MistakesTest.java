@@ -32,12 +32,15 @@ class MistakesTest {
           endpoints:       | endpoint:              | 2 | Did you mean endpoints?
           leaf-0           | laef-0                 | 3 | Did you mean leaf-0?
           port: 1,         | port: 49,              | 3 | Put web on an edge port
-          vlan: 7,         | ''                     | 3 | Add one, as in "vlan: 120"
+          vlan: 7,         | ''                     | 3 | web has no mac. Add one
           vlan: 7          | vlan: 5000             | 3 | from 1 to 4094
           10.0.1.0/24      | 10.0.1.5/24            | 3 | write 10.0.1.0/24
           10.0.2.1         | 10.0.1.0/24            | 4 | has the address of web (line 3)
           db: {            | web: {                 | 4 | already on line 3
           leaf-9           | leaf-11                | 4 | which is draining
+          address: 10.0.2.1 | addresses: [10.0.2.1] | 4 | db has no mac
+          address: 10.0.2.1 | addresses: []         | 4 | at least one address
+          10.0.2.1         | 10.0.2.1, addresses: 1 | 4 | both address and addresses
           10.0.2.1         | 10.0.2.1, mac: 1       | 4 | Write it like 02:
           [core-0]         | [agg-4, agg-5]         | 4 | no path joins db
           to: db           | to: dbb                | 6 | Did you mean db?

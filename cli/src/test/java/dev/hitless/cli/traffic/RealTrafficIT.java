@@ -88,14 +88,16 @@ class RealTrafficIT {
       LabFile file = lab.start();
       try (var cluster = new Cluster(file);
           HitlessClient client = file.client();
-          var traffic = new Traffic(lab, MAC)) {
+          var traffic = new Traffic(lab, MAC, scratch)) {
         List<Integer> numbers = new CopyOnWriteArrayList<>();
         new Loader(cluster, (_, status) -> numbers.add(status.getTenantNumber())).load(workload);
+        traffic.requireLeases("bound");
         traffic.start(numbers);
         var flipper = new Flipper(traffic, change -> commit(client, change));
         flipper.during(
             () -> {
               new Ordeal(lab, client, flipper).run();
+              traffic.requireLeases("renew");
               flipper.awaitMore(FLIPS - flipper.flips());
             });
         return new Result(flipper.flips(), traffic.finish(Duration.ofSeconds(30)));
@@ -109,9 +111,10 @@ class RealTrafficIT {
       Lab lab = own.lab();
       lab.switches().start(lab.site().layout().groups());
       try (var updater = new InPlaceUpdater(workload.fabric(), lab.switches()::openflow);
-          var traffic = new Traffic(lab, MAC)) {
+          var traffic = new Traffic(lab, MAC, scratch)) {
         Stream.of(Tenant.values())
             .forEach(t -> updater.apply(Json.change(t.policy(MAC)), () -> {}));
+        traffic.setUpByHand();
         traffic.start(Stream.of(Tenant.values()).map(t -> updater.number(t.id())).toList());
         var flipper = new Flipper(traffic, change -> updater.apply(Json.change(change), () -> {}));
         flipper.during(() -> flipper.awaitMore(flips));

@@ -45,8 +45,8 @@ enum Tenant {
   String policy(String mac) {
     return """
         {"tenant": "%1$s", "put": {
-         "attachments": [{"switch": "leaf-1", "port": %2$d, "vlan": %4$d, "mac": "%5$s"},
-                         {"switch": "leaf-2", "port": %3$d, "vlan": %4$d, "mac": "%5$s"}],
+         "attachments": [{"switch": "leaf-1", "port": %2$d, "vlan": %4$d, "mac": "%5$s"%9$s},
+                         {"switch": "leaf-2", "port": %3$d, "vlan": %4$d, "mac": "%5$s"%10$s}],
          "rules": [%6$s, %7$s, %8$s]}}
         """
         .formatted(
@@ -57,8 +57,22 @@ enum Tenant {
             mac,
             rule("leaf-1", NEAR, "\"output\": %d, \"vlan\": %d".formatted(nearPort, vlan)),
             rule("leaf-2", FAR, "\"output\": %d, \"vlan\": %d".formatted(FAR_PORT, vlan)),
-            path(1))
+            path(1),
+            addresses(NEAR),
+            addresses(FAR))
         .replace('\n', ' ');
+  }
+
+  /** The forger's attachments have none, so that its frames get as far as they can. */
+  private String addresses(String host) {
+    return this == GREEN
+        ? ""
+        : """
+        , "addresses": ["%s"],
+        "subnet": {"prefix": "10.0.0.0/24", "gateway": "10.0.0.254",
+                   "dhcp": {"dns": ["10.0.0.53", "10.0.0.54"], "mtu": 1400}}
+        """
+            .formatted(host);
   }
 
   /** Moves both directions to this spine, and leaves nothing on the other. */

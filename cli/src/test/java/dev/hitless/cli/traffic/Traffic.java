@@ -1,11 +1,13 @@
 package dev.hitless.cli.traffic;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.cli.traffic.Host.Counts;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.deploy.Lab;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -42,17 +44,32 @@ final class Traffic implements AutoCloseable {
   private final Map<Tenant, Host> near = new EnumMap<>(Tenant.class);
   private final Map<Tenant, Host> far = new EnumMap<>(Tenant.class);
 
-  Traffic(Lab lab, String mac) throws IOException {
+  Traffic(Lab lab, String mac, Path scratch) throws IOException {
     rack = new Rack(lab);
     for (Tenant tenant : Tenant.values()) {
-      near.put(tenant, new Host(tenant, Tenant.NEAR, Tenant.FAR, mac));
-      far.put(tenant, new Host(tenant, Tenant.FAR, Tenant.NEAR, mac));
+      near.put(tenant, new Host(tenant, Tenant.NEAR, Tenant.FAR, mac, scratch));
+      far.put(tenant, new Host(tenant, Tenant.FAR, Tenant.NEAR, mac, scratch));
       rack.attach(far(tenant), "leaf-2", Tenant.FAR_PORT, tenant.vlan);
       if (HONEST.contains(tenant)) {
         rack.attach(near(tenant), "leaf-1", tenant.nearPort, tenant.vlan);
       } else {
         rack.attachBare(near(tenant), "leaf-1", tenant.nearPort);
       }
+    }
+  }
+
+  void setUpByHand() throws IOException {
+    for (Host host : hosts().toList()) {
+      host.setUpByHand();
+    }
+  }
+
+  /** The event is what the DHCP client calls it: "bound" at first, and then "renew". */
+  void requireLeases(String event) {
+    String terms = event + " %s/24 router 10.0.0.254 dns 10.0.0.53 10.0.0.54 mtu 1400";
+    for (Tenant tenant : HONEST) {
+      assertThat(near(tenant).lease()).isEqualTo(terms.formatted(Tenant.NEAR));
+      assertThat(far(tenant).lease()).isEqualTo(terms.formatted(Tenant.FAR));
     }
   }
 

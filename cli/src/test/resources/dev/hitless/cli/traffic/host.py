@@ -3,15 +3,23 @@
 Every tenant has the same addresses and ports, so only the time to live tells whose a packet is. Each spine writes a
 DSCP of its own, which tells the path that a packet took.
 """
-import collections, hashlib, itertools, json, os, signal, socket, struct, subprocess, sys, threading
+import collections, hashlib, itertools, json, os, signal, socket, struct, subprocess, sys, tempfile, threading
 
-OWN_TTL, PEER = int(sys.argv[1]), sys.argv[2]
+OWN_TTL, PEER, SCRATCH = int(sys.argv[1]), sys.argv[2], sys.argv[3]
 PORT, EVERY_PROTOCOL, SO_RCVBUFFORCE, MOST_HOPS = 5001, 3, 33, 8
 # A link between two Open vSwitches queues 100 frames, and an overrun would look like a fault of the update.
 WINDOW_BYTES = 12_000
+ON_LEASE = """#!/bin/sh
+PATH=$PATH:/usr/sbin:/sbin
+[ -n "$ip" ] || exit 0
+ip link set eth0 mtu $mtu
+ip address replace $ip/$mask dev eth0
+ip route replace default via $router
+echo "$1 $ip/$mask router $router dns $dns mtu $mtu"
+"""
 
 counts = collections.defaultdict(int)
-stopping, senders = threading.Event(), []
+stopping, senders, dhcp_clients = threading.Event(), [], []
 
 
 def spawn(work, *arguments):
@@ -40,9 +48,27 @@ def tcp_socket():
     return connection
 
 
+def is_arp_or_dhcp(frame: bytes) -> bool:
+    return frame[12:14].hex() == "0806" or (frame[23] == 17 and frame[34:38].hex() in ("00430044", "00440043"))
+
+
+def keep_a_lease() -> None:
+    with tempfile.TemporaryDirectory(dir=SCRATCH) as folder:
+        with open(f"{folder}/on-lease", "w") as script:
+            script.write(ON_LEASE)
+        os.chmod(script.name, 0o700)
+        command = ["setpriv", "--pdeathsig", "KILL", "busybox", "udhcpc", "-f", "-i", "eth0", "-O", "mtu", "-s", script.name]
+        dhcp_clients.append(subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True))
+        for line in dhcp_clients[0].stdout:
+            counts["lease"] = line.strip()
+            counts["leases"] += 1
+
+
 def watch(wire):
     while True:
         frame, (_, _, direction, _, _) = wire.recvfrom(64)
+        if is_arp_or_dhcp(frame) and (direction == socket.PACKET_OUTGOING or frame[6:12].hex() == "020000000001"):
+            continue
         if direction == socket.PACKET_OUTGOING:
             counts["sent"] += 1
         elif frame[12:14] == b"\x08\x00" and 0 <= OWN_TTL - frame[22] <= MOST_HOPS:
@@ -102,6 +128,10 @@ for line in sys.stdin:
     match line.split():
         case ["watch"]:
             spawn(watch, raw_socket(EVERY_PROTOCOL))
+        case ["lease"] if dhcp_clients:
+            dhcp_clients[0].send_signal(signal.SIGUSR1)
+        case ["lease"]:
+            spawn(keep_a_lease)
         case ["listen"]:
             listener = tcp_socket()
             listener.bind(("", PORT))

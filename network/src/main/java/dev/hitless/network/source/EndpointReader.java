@@ -32,7 +32,7 @@ final class EndpointReader {
           .line()
           .error("an endpoint can't be called \"%s\". Use a name like web-1", value.name());
     }
-    value.withKeys("switch", "port", "vlan", "address", "mac");
+    value.withKeys("switch", "port", "vlan", "address", "addresses", "mac");
     SwitchId on = value.require("switch", "leaf-1").as(SwitchId::new);
     int port = value.require("port", "3").number(1, Port.HIGHEST);
     int vlan =

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 
 /** A host's end of a port of a private Open vSwitch. */
 final class Wire implements AutoCloseable {
@@ -28,10 +29,10 @@ final class Wire implements AutoCloseable {
             .split(" "));
     ovs.appctl("netdev-dummy/set-admin-state", name, "up");
     var wire = new Wire(SocketChannel.open(UnixDomainSocketAddress.of(path)));
+
     wire.send(new byte[60]);
-    await()
-        .atMost(Site.PATIENCE)
-        .until(() -> ovs.appctl("dpctl/dump-flows", "--names").contains("in_port(" + name + ")"));
+    Pattern heard = Pattern.compile(": " + name + " .*\\s+RX packets:1 ");
+    await().atMost(Site.PATIENCE).until(() -> heard.matcher(ovs.appctl("dpctl/show", "-s")).find());
     return wire;
   }
 

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import org.msgpack.core.MessagePack;
 import org.msgpack.core.MessageUnpacker;
@@ -154,7 +155,15 @@ final class EventReader implements Closeable {
   }
 
   private Attachment attachment() throws IOException {
-    return shared(new Attachment(name(), number(), number(), wide()));
+    return shared(new Attachment(name(), number(), number(), wide(), sources()));
+  }
+
+  private Set<Prefix> sources() throws IOException {
+    var sources = new Prefix[number()];
+    for (int index = 0; index < sources.length; index++) {
+      sources[index] = new Prefix(number(), number());
+    }
+    return Set.of(sources);
   }
 
   @SuppressWarnings("unchecked") // Only a value of its own type equals it.

@@ -8,6 +8,7 @@ import dev.hitless.checker.model.Entry;
 import dev.hitless.checker.model.Fabric;
 import dev.hitless.checker.model.Match;
 import dev.hitless.checker.model.Packet;
+import dev.hitless.checker.model.Prefix;
 import dev.hitless.checker.model.Rule;
 import java.io.Closeable;
 import java.io.IOException;
@@ -169,8 +170,13 @@ final class EventWriter implements Closeable {
   }
 
   private EventWriter attachment(Attachment attachment) throws IOException {
-    return name(attachment.switchId())
-        .numbers(attachment.port(), attachment.vlan(), attachment.mac());
+    name(attachment.switchId())
+        .numbers(
+            attachment.port(), attachment.vlan(), attachment.mac(), attachment.sources().size());
+    for (Prefix source : attachment.sources()) {
+      numbers(source.address(), source.length());
+    }
+    return this;
   }
 
   private EventWriter name(String name) throws IOException {

@@ -1,9 +1,18 @@
 package dev.hitless.checker.model;
 
 import java.util.HexFormat;
+import java.util.Set;
 
-/** A VLAN on an edge port, and the Ethernet address that frames delivered there are sent to. */
-public record Attachment(String switchId, int port, int vlan, long mac) implements Entry {
+/**
+ * A VLAN on an edge port, and the Ethernet address that frames delivered there are sent to.
+ *
+ * @param sources those that get in; all do if there are none
+ */
+public record Attachment(String switchId, int port, int vlan, long mac, Set<Prefix> sources)
+    implements Entry {
+  /** In the place of a VLAN. */
+  public static final int UNTAGGED = 0;
+
   /** What an attachment without an address delivers to. */
   public static final long BROADCAST = (1L << 48) - 1;
 
@@ -11,9 +20,21 @@ public record Attachment(String switchId, int port, int vlan, long mac) implemen
     this(switchId, port, vlan, BROADCAST);
   }
 
+  public Attachment(String switchId, int port, int vlan, long mac) {
+    this(switchId, port, vlan, mac, Set.of());
+  }
+
+  public Attachment withSources(Set<Prefix> others) {
+    return others.equals(sources) ? this : new Attachment(switchId, port, vlan, mac, others);
+  }
+
+  boolean admits(int source) {
+    return sources.isEmpty() || sources.stream().anyMatch(prefix -> prefix.contains(source));
+  }
+
   @Override
   public Attachment identity() {
-    return mac == BROADCAST ? this : new Attachment(switchId, port, vlan);
+    return mac == BROADCAST && sources.isEmpty() ? this : new Attachment(switchId, port, vlan);
   }
 
   public String macText() {
@@ -23,6 +44,11 @@ public record Attachment(String switchId, int port, int vlan, long mac) implemen
   @Override
   public String toString() {
     String address = mac == BROADCAST ? "" : " mac " + macText();
-    return switchId + " port " + port + " vlan " + vlan + address;
+    return switchId
+        + " port "
+        + port
+        + (vlan == UNTAGGED ? " untagged" : " vlan " + vlan)
+        + address
+        + (sources.isEmpty() ? "" : " from " + sources);
   }
 }

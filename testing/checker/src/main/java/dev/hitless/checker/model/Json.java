@@ -4,8 +4,11 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.StreamSupport;
 
 /** Reads fabrics and changes in the operators' formats. Fields that it doesn't know are skipped. */
 public final class Json {
@@ -45,7 +48,8 @@ public final class Json {
     var entries = new ArrayList<Entry>();
     for (JsonNode node : part.path("attachments")) {
       entries.add(
-          new Attachment(switchId(node), number(node, "port"), number(node, "vlan"), mac(node)));
+          new Attachment(
+              switchId(node), number(node, "port"), vlan(node), mac(node), sources(node)));
     }
     for (JsonNode node : part.path("rules")) {
       Action action = withActions ? action(node.path("action")) : Action.DROP;
@@ -53,6 +57,44 @@ public final class Json {
           new Rule(switchId(node), number(node, "priority"), match(node.path("match")), action));
     }
     return entries;
+  }
+
+  private static int vlan(JsonNode parent) {
+    int vlan = number(parent, "vlan");
+    boolean untagged = truth(parent, "untagged") == 1;
+    if (untagged ? vlan > 0 : vlan == 0) {
+      throw new IllegalArgumentException("vlan can't be " + vlan);
+    }
+    return untagged ? Attachment.UNTAGGED : vlan;
+  }
+
+  private static Set<Prefix> sources(JsonNode attachment) {
+    var sources = new HashSet<Prefix>();
+    attachment.path("addresses").forEach(each -> sources.add(Prefix.parse(each.asText())));
+    if (attachment.path("addresses").size() > 1_024
+        || sources.stream().anyMatch(Prefix::hasHostBits)
+        || (attachment.hasNonNull("subnet") && !isSubnetFor(attachment.path("subnet"), sources))) {
+      throw new IllegalArgumentException(
+          "the addresses or the subnet can't be as in " + attachment);
+    }
+    return Set.copyOf(sources);
+  }
+
+  /** A subnet changes the way of no probe, so only its validity counts. */
+  private static boolean isSubnetFor(JsonNode subnet, Set<Prefix> sources) {
+    Prefix prefix = prefix(subnet, "prefix");
+    JsonNode dhcp = subnet.path("dhcp");
+    int mtu = number(dhcp, "mtu");
+    return !sources.isEmpty()
+        && !prefix.hasHostBits()
+        && prefix.length() >= 1
+        && prefix.length() <= 30
+        && (!subnet.hasNonNull("gateway") || prefix.hasHost(prefix(subnet, "gateway")))
+        && (!subnet.hasNonNull("dhcp") || sources.stream().anyMatch(prefix::hasHost))
+        && (mtu == Match.ANY || (mtu >= 576 && mtu <= 65_535))
+        && dhcp.path("dns").size() <= 8
+        && StreamSupport.stream(dhcp.path("dns").spliterator(), false)
+            .allMatch(server -> Prefix.parse(server.asText()).length() == 32);
   }
 
   private static long mac(JsonNode attachment) {
@@ -116,7 +158,7 @@ public final class Json {
   }
 
   private static Action action(JsonNode node) {
-    var action = new Action(number(node, "output"), number(node, "vlan"), number(node, "setDscp"));
+    var action = new Action(number(node, "output"), vlan(node), number(node, "setDscp"));
     if (node.path("drop").asBoolean() != action.drops()) {
       throw new IllegalArgumentException("the action " + node + " must either drop or output");
     }

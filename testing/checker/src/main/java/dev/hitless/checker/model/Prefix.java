@@ -37,6 +37,11 @@ public record Prefix(int address, int length) {
     return (other & mask()) == address;
   }
 
+  /** Whether that is one of its addresses, and neither the first nor the last. */
+  boolean hasHost(Prefix host) {
+    return host.length == 32 && contains(host.address - 1) && contains(host.address + 1);
+  }
+
   boolean overlaps(Prefix other) {
     return contains(other.address) || other.contains(address);
   }

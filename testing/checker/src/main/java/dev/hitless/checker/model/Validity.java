@@ -59,7 +59,8 @@ public final class Validity {
   }
 
   private @Nullable String flawIn(Attachment attachment) {
-    if (!within(attachment.port(), 1, LAST_PORT) || !within(attachment.vlan(), 1, 4094)) {
+    if (!within(attachment.port(), 1, LAST_PORT)
+        || !within(attachment.vlan(), Attachment.UNTAGGED, 4094)) {
       return "is out of range";
     }
     return fabric.peer(attachment.switchId(), attachment.port()) == null ? null : "is on a link";

@@ -21,6 +21,8 @@ public record Walk(
 
   public enum Fate {
     NOT_ADMITTED,
+    /** Its source is not among its attachment's addresses. */
+    FOREIGN_SOURCE,
     /** It reaches a switch where this version has no rules at all. */
     NO_RULES,
     NO_MATCH,

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -40,8 +41,12 @@ public final class Walker {
   private Walk follow(Question question) {
     Attachment entry = question.entry();
     int version = question.version();
-    if (!policy.has(entry, version) || question.packet().ipProto() == 0) {
+    if (!(policy.at(entry, version) instanceof Attachment admitting)
+        || question.packet().ipProto() == 0) {
       return new Walk(List.of(), Fate.NOT_ADMITTED, entry.switchId(), 0);
+    }
+    if (!admitting.admits(question.packet().ipSrc())) {
+      return new Walk(List.of(), Fate.FOREIGN_SOURCE, entry.switchId(), 0);
     }
     var steps = new ArrayList<List<Rule>>();
     var at = new Fabric.Port(entry.switchId(), entry.port());
@@ -58,7 +63,10 @@ public final class Walker {
       dscp = action.setDscp() == Action.NONE ? dscp : action.setDscp();
       if (action.delivers()) {
         var named = new Attachment(here, action.output(), action.vlan());
-        Attachment exit = policy.at(named, version) instanceof Attachment held ? held : named;
+        Attachment exit =
+            policy.at(named, version) instanceof Attachment held
+                ? held.withSources(Set.of())
+                : named;
         return new Walk(steps, Fate.DELIVERED, here, dscp, exit);
       }
       Fabric.Port next = fabric.peer(here, action.output());

@@ -130,8 +130,9 @@ final class FairRefusals {
   private void addOtherEntries(Change change, Map<String, Integer> rules) {
     rules.keySet().forEach(switchId -> table(switchId).mostOtherEntries++);
     for (Entry entry : change.put()) {
-      if (entry instanceof Attachment) {
-        table(entry.switchId()).mostOtherEntries++;
+      if (entry instanceof Attachment at) {
+        table(entry.switchId()).mostOtherEntries +=
+            at.sources().isEmpty() ? 1 : 3 * at.sources().size() + 2;
       }
     }
   }

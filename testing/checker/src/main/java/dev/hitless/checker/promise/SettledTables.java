@@ -24,7 +24,11 @@ final class SettledTables {
         tenant
             .policy()
             .latest()
-            .map(entry -> entry instanceof Attachment at ? at.identity() : entry)
+            .map(
+                entry ->
+                    entry instanceof Attachment at
+                        ? at.identity().withSources(at.sources())
+                        : entry)
             .collect(toCollection(LinkedHashSet::new));
     for (FinalTable table : tenant.dossier().all(FinalTable.class)) {
       for (Entry entry : table.entries()) {

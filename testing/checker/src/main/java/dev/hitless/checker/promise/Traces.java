@@ -53,7 +53,7 @@ final class Traces {
 
   private static boolean isDue(Cause cause, Fate fate) {
     return switch (fate) {
-      case NOT_ADMITTED -> cause == Cause.NOT_ADMITTED;
+      case NOT_ADMITTED, FOREIGN_SOURCE -> cause == Cause.NOT_ADMITTED;
       // A switch keeps nothing for a version that has no rules there, not even its number.
       case NO_RULES -> cause == Cause.BEFORE_RULES || cause == Cause.NO_MATCH;
       case NO_MATCH -> cause == Cause.NO_MATCH;

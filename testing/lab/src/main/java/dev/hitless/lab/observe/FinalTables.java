@@ -3,6 +3,7 @@ package dev.hitless.lab.observe;
 import dev.hitless.checker.history.Event;
 import dev.hitless.checker.model.Attachment;
 import dev.hitless.checker.model.Entry;
+import dev.hitless.checker.model.Prefix;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
@@ -15,8 +16,10 @@ import dev.hitless.openflow.flow.FlowSink;
 import dev.hitless.openflow.flow.ForeignFlow;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 
 /** Reads what the switches really hold once a run has settled. */
@@ -25,13 +28,33 @@ public final class FinalTables implements FlowSink {
   private static final class Slice {
     final List<Entry> entries = new ArrayList<>();
     final int[] flowsByTable = new int[Flows.DELIVERY + 1];
+    final Map<Attachment, Set<Prefix>> sourcesByPlace = new HashMap<>();
+    int hostServices;
     int stray;
+
+    void add(Entry entry) {
+      if (entry instanceof Attachment at && !at.sources().isEmpty()) {
+        sourcesByPlace.computeIfAbsent(at.identity(), _ -> new HashSet<>()).addAll(at.sources());
+      } else {
+        entries.add(entry);
+      }
+    }
+
+    List<Entry> allEntries() {
+      var all = new ArrayList<>(entries);
+      sourcesByPlace.forEach((place, sources) -> all.add(place.withSources(sources)));
+      return all;
+    }
 
     /** Whatever is beyond the entries, and the one row, stamp and delivery that they need. */
     int strayFlows() {
-      long attachments = entries.stream().filter(Attachment.class::isInstance).count();
+      long attachments =
+          sourcesByPlace.size() + entries.stream().filter(Attachment.class::isInstance).count();
+      int services =
+          sourcesByPlace.values().stream().mapToInt(sources -> 2 * sources.size() + 2).sum();
       return stray
-          + excess(Flows.VERSIONS, Math.min(1, entries.size()))
+          + Math.max(0, hostServices - services)
+          + excess(Flows.VERSIONS, Math.min(1, entries.size() + attachments))
           + excess(Flows.STAMPS, Math.min(1, attachments))
           + excess(Flows.DELIVERY, attachments);
     }
@@ -71,10 +94,16 @@ public final class FinalTables implements FlowSink {
       return;
     }
     Slice slice = slices.computeIfAbsent(tenant, _ -> new Slice());
-    Flows.entry(switchId, flow).ifPresent(slice.entries::add);
+    Flows.entry(switchId, flow).ifPresent(slice::add);
     switch (flow.table()) {
       case Flows.STAMPS, Flows.VERSIONS, Flows.DELIVERY -> slice.flowsByTable[flow.table()]++;
-      case Flows.ATTACHMENTS -> slice.stray += flow.actions().isEmpty() ? 1 : 0;
+      case Flows.ATTACHMENTS -> {
+        if (Flows.servesHost(flow)) {
+          slice.hostServices++;
+        } else if (flow.actions().isEmpty()) {
+          slice.stray++;
+        }
+      }
       case Flows.RULES -> slice.stray += Flows.isVersioned(flow) ? 1 : 0;
       default -> slice.stray++;
     }
@@ -91,7 +120,7 @@ public final class FinalTables implements FlowSink {
         (tenant, slice) ->
             events.add(
                 new Event.FinalTable(
-                    switchId, names.apply(tenant), slice.entries, slice.strayFlows())));
+                    switchId, names.apply(tenant), slice.allEntries(), slice.strayFlows())));
     events.add(new Event.TablesRead(switchId));
     return events;
   }

@@ -1,5 +1,6 @@
 package dev.hitless.lab.observe;
 
+import java.util.Set;
 import dev.hitless.checker.model.Action;
 import dev.hitless.checker.model.Attachment;
 import dev.hitless.checker.model.Details;
@@ -56,11 +57,19 @@ public final class Flows {
     if (flow.table() == RULES) {
       return Optional.of(rule(switchId, flow));
     }
-    if (flow.table() == ATTACHMENTS && !flow.actions().isEmpty()) {
+    if (flow.table() == ATTACHMENTS && !flow.actions().isEmpty() && !servesHost(flow)) {
       int vlan = (int) flow.match().value(Field.VLAN_VID) & VLAN_ID;
-      return Optional.of(new Attachment(switchId, number(flow, Field.IN_PORT), vlan));
+      Set<Prefix> sources = flow.priority() > 1 ? Set.of(prefix(flow, Field.IPV4_SRC)) : Set.of();
+      return Optional.of(
+          new Attachment(switchId, number(flow, Field.IN_PORT), vlan).withSources(sources));
     }
     return Optional.empty();
+  }
+
+  /** Whether an entry of the attachments' table is for ARP or DHCP, and lets nothing in. */
+  static boolean servesHost(Flow flow) {
+    return written(flow, Field.ETH_DST).isEmpty()
+        && (flow.match().has(Field.ARP_OP) || number(flow, Field.DST_PORT) == 67);
   }
 
   static Rule rule(String switchId, Flow flow) {
@@ -109,7 +118,7 @@ public final class Flows {
         case Output(int port) -> output = port;
         case SetField(Field field, long value) when field == Field.IP_DSCP -> dscp = (int) value;
         case SetField(Field field, long value) when field == Field.VLAN_VID ->
-            vlan = (int) value & VLAN_ID;
+            vlan = (value & VLAN_ID) == VLAN_ID ? Attachment.UNTAGGED : (int) value & VLAN_ID;
         case WriteMetadata(long value, _) -> nextPort = (int) (value >>> 32) & 0xffff;
         case GotoTable(int table) when table == DELIVERY || table == EGRESS -> output = nextPort;
         default -> {}

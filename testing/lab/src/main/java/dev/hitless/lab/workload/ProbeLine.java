@@ -14,7 +14,9 @@ public record ProbeLine(String tenant, Attachment entry, Packet packet) {
         new Attachment(
             line.required("switch").asText().intern(),
             line.required("port").asInt(),
-            line.required("vlan").asInt()),
+            line.path("untagged").asBoolean()
+                ? Attachment.UNTAGGED
+                : line.required("vlan").asInt()),
         new Packet(
             Prefix.parse(line.required("ipSrc").asText()).address(),
             Prefix.parse(line.required("ipDst").asText()).address(),
