@@ -67,6 +67,8 @@ public enum Feature {
 
   /** Attachments can be untagged, and have addresses for which ARP and DHCP are answered. */
   HOST_SERVICES(FormatLevel.THIRD_RELEASE),
+  /** Controllers compile network files. */
+  COMPILED_NETWORKS(FormatLevel.THIRD_RELEASE),
 
   /** A large write travels to its agent in pieces. */
   ORDER_PIECES(FormatLevel.SECOND_RELEASE),

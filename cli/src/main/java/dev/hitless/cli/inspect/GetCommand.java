@@ -1,7 +1,7 @@
 package dev.hitless.cli.inspect;
 
 import dev.hitless.cli.change.ChangeFile;
-import dev.hitless.cli.change.StoredFile;
+import dev.hitless.cli.change.VersionHistory;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.CommandFailure;
@@ -9,6 +9,7 @@ import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.policy.Attachment;
+import dev.hitless.network.apply.StoredFile;
 import dev.hitless.policy.Rule;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.AttachmentSpec;
@@ -81,7 +82,7 @@ public final class GetCommand extends OperatorCommand implements Runnable {
   }
 
   private void printSource(TenantPolicy policy) {
-    StoredFile network = StoredFile.of(session(), policy);
+    StoredFile network = VersionHistory.fileOf(session(), policy);
     StoredFile file =
         network.text().isEmpty()
             ? new StoredFile(policy.getVersion(), policy.getSource())
@@ -108,7 +109,7 @@ public final class GetCommand extends OperatorCommand implements Runnable {
     StoredFile latest =
         version == null
             ? network
-            : StoredFile.of(session(), session().summary(policy.getTenant(), null));
+            : VersionHistory.fileOf(session(), session().summary(policy.getTenant(), null));
     print(
         policy.toBuilder().setSource(file.text()),
         () ->
