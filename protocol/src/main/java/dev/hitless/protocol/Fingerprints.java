@@ -102,6 +102,9 @@ public final class Fingerprints {
       terms.setNetwork(COMMENT_LINE.matcher(request.getNetwork()).replaceAll("").stripTrailing());
     }
     terms.setOverwrite(request.getOverwrite()).setRecompile(request.getRecompile());
+    if (!request.getBaseTag().isEmpty()) {
+      terms.setBaseTag(request.getBaseTag());
+    }
     if (request.hasRollbackTo()) {
       terms.setRollbackTo(request.getRollbackTo());
     }
