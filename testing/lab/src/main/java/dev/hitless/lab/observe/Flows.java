@@ -1,6 +1,5 @@
 package dev.hitless.lab.observe;
 
-import java.util.Set;
 import dev.hitless.checker.model.Action;
 import dev.hitless.checker.model.Attachment;
 import dev.hitless.checker.model.Details;
@@ -15,6 +14,7 @@ import dev.hitless.openflow.flow.FlowAction.Output;
 import dev.hitless.openflow.flow.FlowAction.SetField;
 import dev.hitless.openflow.flow.FlowAction.WriteMetadata;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Reads flow entries as the rules and attachments that they stand for. It is written from the
