@@ -26,6 +26,7 @@ _FIELDS: dict[str, tuple[_Json, _Json, list[_Json]]] = {
     "ipProto": ({"ipProto": 17}, {}, [{"protocol": 6}]),
     "srcPort": ({"ipProto": 17, "srcPort": 1024}, {}, [{"ports": (1025, 1024)}]),
     "dstPort": ({"ipProto": 17, "dstPort": 53}, {}, [{"ports": (53, 54)}]),
+    "stage": ({"stage": 0}, {}, []),
     "dscp": ({"dscp": 9}, {"dscp": 9}, [{"dscp": 8}]),
     "laterFragment": ({"laterFragment": True}, {"flags_and_offset": 9}, [{"flags_and_offset": MORE_FRAGMENTS}]),
     "opensConnection": (
@@ -52,7 +53,24 @@ class Matches(Case):
     def test_the_audit_knows_every_field(self) -> None:
         message = _PROTO.read_text().partition("message MatchSpec {")[2].partition("\n}")[0]
         names = [re.sub(r"_(.)", lambda part: part[1].upper(), name) for name in re.findall(r"(\w+) = \d+", message)]
-        self.assertCountEqual(names, _FIELDS)
+        self.assertCountEqual(names, [*_FIELDS, "srcGroup", "dstGroup"])
+
+    def test_a_later_stage_sees_the_groups_that_earlier_ones_gave(self) -> None:
+        rules = [
+            rule({"stage": 0, "ipSrc": "10.9.0.0/31"}, {"nextStage": 1, "setSrcGroups": 5}, 200),
+            rule({"stage": 0}, {"nextStage": 1, "setSrcGroups": 3}, 150),
+            rule({"stage": 1, "ipDst": "10.0.2.6/31"}, {"nextStage": 48, "setDstGroups": 1 << 30}, 200),
+            rule({"stage": 48, "srcGroup": 2, "dstGroup": 30}, self.deliver(setDscp=1), 200),
+            rule(action=self.deliver(setDscp=2)),
+        ]
+        self.commit(rules, [self.attachment()])
+        self.assert_holds(rules, [self.attachment()])
+        packets: list[_Json] = [{}, {"src": "10.9.0.2"}, {"dst": "10.0.2.8"}]
+        self.assertEqual([1, 2, 2], [self.arrival(**each)["dscp"] for each in packets])
+
+    def test_a_rule_that_could_lead_back_to_itself_is_refused(self) -> None:
+        for match in {"ipProto": 6}, {"stage": 3}:
+            self.assert_refused(self.post([rule(match, {"nextStage": 3})]), "INVALID", "nextStage")
 
     def test_each_field_takes_its_packets_and_no_others(self) -> None:
         for match, taken, others in _FIELDS.values():

@@ -1,5 +1,7 @@
 package dev.hitless.policy;
 
+import java.util.BitSet;
+
 /** What a rule does with a packet. */
 public sealed interface Action {
   Action DROP = new Drop();
@@ -9,6 +11,40 @@ public sealed interface Action {
     @Override
     public String toString() {
       return "drop";
+    }
+  }
+
+  /**
+   * Has the same switch look the packet up again, at a later stage. A packet arrives at each switch
+   * at stage 0, and in no group.
+   *
+   * @param setSrcGroups a bit for each group that its source is in from now on, or {@link #KEEP}
+   */
+  record NextStage(int stage, int setSrcGroups, int setDstGroups) implements Action {
+    /** Open vSwitch looks a packet up again 64 times at most, and other tables need a few. */
+    public static final int HIGHEST = 48;
+
+    public static final int GROUPS = 31;
+    public static final int KEEP = -1;
+
+    public NextStage {
+      InvalidPolicyException.requireRange("nextStage", stage, 1, HIGHEST);
+      InvalidPolicyException.requireRange("setSrcGroups", setSrcGroups, KEEP, Integer.MAX_VALUE);
+      InvalidPolicyException.requireRange("setDstGroups", setDstGroups, KEEP, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public String toString() {
+      return describe("srcGroups=", setSrcGroups)
+          + describe("dstGroups=", setDstGroups)
+          + "nextStage="
+          + stage;
+    }
+
+    private static String describe(String label, int groups) {
+      return groups == KEEP
+          ? ""
+          : label + BitSet.valueOf(new long[] {groups}).toString().replace(" ", "") + " ";
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.hitless.policy;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +29,22 @@ final class Ambiguity {
 
   private record Pair(Ternary added, Ternary other) {}
 
-  /** Where the two sides of a pair come from. */
-  private record Sides(Slice added, Slice result, WorkBudget budget) {
+  /**
+   * Where the two sides of a pair come from.
+   *
+   * @param values numbers the value words that have been met
+   */
+  private record Sides(
+      Slice added, Slice result, WorkBudget budget, Map<Extension, Integer> values) {
+    /** Its action also tells apart those that differ only in their value words. */
+    Ternary ternary(Slice slice, int index) {
+      Ternary rule = slice.ternary(index);
+      Extension value = slice.extensionAt(index).value();
+      return value.isNone()
+          ? rule
+          : EntryEncoding.withValue(rule, values.computeIfAbsent(value, _ -> values.size() + 1));
+    }
+
     /** Ternaries overstate wide rules, so those are unpacked where they seem to clash. */
     boolean clash(Ternary left, Ternary right) {
       if (!left.clashesWith(right)) {
@@ -55,8 +71,8 @@ final class Ambiguity {
   private Ambiguity(Sides sides, int priority) {
     this.sides = sides;
     budget = sides.budget();
-    added = read(sides.added(), priority, budget);
-    others = read(sides.result(), priority, budget);
+    added = read(sides.added(), priority, sides);
+    others = read(sides.result(), priority, sides);
   }
 
   /** Looks for a clash between the added rules and the slice that holds them. */
@@ -72,13 +88,13 @@ final class Ambiguity {
 
   private static Optional<Clash> findAt(
       int priority, Slice added, Slice result, WorkBudget budget) {
-    var sides = new Sides(added, result, budget);
+    var sides = new Sides(added, result, budget, new HashMap<>());
     Pair clash = null;
     int from = added.firstAt(priority);
     int until = added.firstAt(priority + 1);
     if (until - from <= MAX_LOOKUPS) {
       for (int index = from; index < until && clash == null; index++) {
-        clash = lookUp(added.ternary(index), sides, priority);
+        clash = lookUp(sides.ternary(added, index), sides, priority);
       }
     } else {
       var search = new Ambiguity(sides, priority);
@@ -92,7 +108,7 @@ final class Ambiguity {
     int until = slice.firstAt(priority + 1);
     for (int index = slice.firstAt(priority); index < until; ) {
       sides.budget().spend(STEPS_TO_READ);
-      Ternary other = slice.ternary(index);
+      Ternary other = sides.ternary(slice, index);
       if (sides.clash(rule, other)) {
         return new Pair(rule, other);
       }
@@ -101,13 +117,13 @@ final class Ambiguity {
     return null;
   }
 
-  private static Ternary[] read(Slice slice, int priority, WorkBudget budget) {
+  private static Ternary[] read(Slice slice, int priority, Sides sides) {
     int from = slice.firstAt(priority);
     int count = slice.firstAt(priority + 1) - from;
-    budget.spend((long) STEPS_TO_READ * count);
+    sides.budget().spend((long) STEPS_TO_READ * count);
     var rules = new Ternary[count];
     for (int i = 0; i < count; i++) {
-      rules[i] = slice.ternary(from + i);
+      rules[i] = sides.ternary(slice, from + i);
     }
     return rules;
   }

@@ -37,11 +37,13 @@ public record Condition(MatchField field, long first, long last) {
   }
 
   public boolean admits(long value) {
-    return first <= value && value <= last;
+    return field.form() == MatchField.Form.BIT
+        ? (value >>> first & 1) == 1
+        : first <= value && value <= last;
   }
 
   boolean overlaps(Condition other) {
-    return first <= other.last && other.first <= last;
+    return field.form() == MatchField.Form.BIT || (first <= other.last && other.first <= last);
   }
 
   boolean admitsAll() {
@@ -96,7 +98,8 @@ public record Condition(MatchField field, long first, long last) {
     return field.jsonName()
         + "="
         + switch (field.form()) {
-          case NUMBER, NUMBER_OR_RANGE -> isSingle() ? Long.toString(first) : first + "-" + last;
+          case NUMBER, NUMBER_OR_RANGE, BIT ->
+              isSingle() ? Long.toString(first) : first + "-" + last;
           case PREFIX -> prefix().toString();
           case TRUTH -> Boolean.toString(first == 1);
         };

@@ -83,7 +83,7 @@ final class EntryEncoding {
 
   private static long actionOf(Action action) {
     return switch (action) {
-      case Action.Drop _ -> 0;
+      case Action.Drop _, Action.NextStage _ -> 0;
       case Action.Output(int port, int vlan, int setDscp) ->
           (long) port << 19 | (long) vlan << 7 | (setDscp + 1);
     };
@@ -162,6 +162,17 @@ final class EntryEncoding {
       }
     }
     return new Ternary(head.index(), head.high(), low, head.highMask(), lowMask, head.action());
+  }
+
+  /** With a number for its value words, above the bits of its action. */
+  static Ternary withValue(Ternary rule, int number) {
+    return new Ternary(
+        rule.index(),
+        rule.high(),
+        rule.low(),
+        rule.highMask(),
+        rule.lowMask(),
+        (long) number << ACTION_BITS | rule.action());
   }
 
   /** Those packets as they arrive at that port, after that action. */

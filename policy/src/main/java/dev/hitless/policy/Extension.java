@@ -9,13 +9,13 @@ import java.util.List;
  * same entry without its wide conditions, and so match every packet that it does, and more.
  *
  * <p>Its identity words are the field, the first value and the last of each wide condition. Its
- * value words are for what a put replaces, such as an action or an attachment's addresses. No entry
- * has any yet.
+ * value words are for what a put replaces, such as an action or an attachment's addresses.
  */
 final class Extension {
   static final Extension NONE = new Extension(new long[0], 0);
 
   private static final int WORDS_PER_CONDITION = 3;
+  private static final int NEXT_STAGE_WORDS = 2;
 
   private final long[] words;
   private final int identityWords;
@@ -30,21 +30,54 @@ final class Extension {
     if (!(entry instanceof Rule rule) || rule.match().wide().isEmpty()) {
       return NONE;
     }
-    long[] words = new long[WORDS_PER_CONDITION * rule.match().wide().size()];
+    int identityWords = WORDS_PER_CONDITION * rule.match().wide().size();
+    long[] words =
+        new long
+            [identityWords + (rule.action() instanceof Action.NextStage ? NEXT_STAGE_WORDS : 0)];
     int at = 0;
     for (Condition condition : rule.match().wide()) {
       words[at++] = condition.field().ordinal();
       words[at++] = condition.first();
       words[at++] = condition.last();
     }
-    return new Extension(words, words.length);
+    if (rule.action() instanceof Action.NextStage(int stage, int srcGroups, int dstGroups)) {
+      words[at++] = stage;
+      words[at] = (long) srcGroups << 32 | Integer.toUnsignedLong(dstGroups);
+    }
+    return new Extension(words, identityWords);
   }
 
   /** The entry of which that is the first three words, and this the rest. */
   Entry extend(Entry head) {
     return !isNone() && head instanceof Rule(int priority, Match match, Action action)
-        ? new Rule(priority, match.and(conditions()), action)
+        ? new Rule(priority, match.and(conditions()), extend(action))
         : head;
+  }
+
+  /** A rule that leads to a later stage sends nothing anywhere, so its three words say drop. */
+  private Action extend(Action head) {
+    if (!(head instanceof Action.Drop) || words.length != identityWords + NEXT_STAGE_WORDS) {
+      return head;
+    }
+    long groups = words[identityWords + 1];
+    return new Action.NextStage((int) words[identityWords], (int) (groups >> 32), (int) groups);
+  }
+
+  /** Whether some condition admits several values. */
+  boolean hasRange() {
+    for (int at = 0; at + WORDS_PER_CONDITION <= identityWords; at += WORDS_PER_CONDITION) {
+      if (words[at + 1] != words[at + 2]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Its value words alone. */
+  Extension value() {
+    return identityWords == words.length
+        ? NONE
+        : new Extension(Arrays.copyOfRange(words, identityWords, words.length), 0);
   }
 
   List<Condition> conditions() {

@@ -1,7 +1,9 @@
 package dev.hitless.policy;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -23,10 +25,17 @@ final class LongestPath {
   /** Only its DSCP can change, so a packet that arrives alike twice loops, and is lost anyway. */
   private record Arrival(Port at, int dscp) {}
 
+  /**
+   * The highest priority comes first.
+   *
+   * @param leadingOn those that may take packets beyond stage 0
+   */
+  private record Rules(List<Ternary> all, List<Ternary> atStageZero, List<Ternary> leadingOn) {}
+
   private final Policy policy;
   private final Fabric fabric;
   private final WorkBudget budget;
-  private final Map<SwitchId, Ternary[]> rulesBySwitch = new HashMap<>();
+  private final Map<SwitchId, Rules> rulesBySwitch = new HashMap<>();
   private final Set<Arrival> path = new HashSet<>();
   private int longest;
 
@@ -53,8 +62,11 @@ final class LongestPath {
       return;
     }
     Slice slice = policy.sliceOn(at);
-    Ternary[] rules = rulesBySwitch.computeIfAbsent(at, _ -> read(slice));
-    budget.spend(rules.length);
+    Rules here = rulesBySwitch.computeIfAbsent(at, _ -> read(slice));
+    boolean getsFurther =
+        !here.leadingOn().isEmpty() && here.leadingOn().stream().anyMatch(packets::overlaps);
+    List<Ternary> rules = getsFurther ? here.all() : here.atStageZero();
+    budget.spend((long) rules.size() + here.leadingOn().size());
     for (Ternary rule : rules) {
       if (!rule.overlaps(packets)) {
         continue;
@@ -81,12 +93,19 @@ final class LongestPath {
     }
   }
 
-  /** The highest priority comes first. */
-  private Ternary[] read(Slice slice) {
+  private Rules read(Slice slice) {
     budget.spend((long) STEPS_TO_READ_A_RULE * slice.ruleCount());
-    var rules = new Ternary[slice.ruleCount()];
-    for (int i = 0; i < rules.length; i++) {
-      rules[i] = slice.ternary(slice.size() - 1 - i);
+    var rules = new Rules(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (int index = slice.size() - 1; index >= slice.attachmentCount(); index--) {
+      Ternary rule = slice.ternary(index);
+      int stage = slice.isWideAt(index) ? ((Rule) slice.get(index)).match().stage() : Match.ANY;
+      rules.all().add(rule);
+      if (stage <= 0) {
+        rules.atStageZero().add(rule);
+      }
+      if (stage == 0) {
+        rules.leadingOn().add(rule);
+      }
     }
     return rules;
   }

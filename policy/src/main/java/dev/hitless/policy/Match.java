@@ -45,6 +45,7 @@ public record Match(
   public static final int ICMP = 1;
   public static final int TCP = 6;
   public static final int UDP = 17;
+  public static final int SCTP = 132;
   public static final Match ALL = new Match(ANY, Prefix.ANY, Prefix.ANY, ANY, ANY, ANY, ANY);
 
   public Match {
@@ -135,6 +136,18 @@ public record Match(
   public Match and(Collection<Condition> more) {
     if (more.isEmpty()) {
       return this;
+    } else if (wide.isEmpty() && areWideAndInOrder(more)) {
+      return new Match(
+          inPort,
+          ipSrc,
+          ipDst,
+          ipProto,
+          srcPort,
+          dstPort,
+          dscp,
+          laterFragment,
+          opensConnection,
+          List.copyOf(more));
     }
     List<Condition> all = conditions();
     all.addAll(more);
@@ -155,6 +168,20 @@ public record Match(
     addUnlessAny(all, OPENS_CONNECTION, opensConnection ? 1 : ANY);
     all.sort(Comparator.comparing(Condition::field));
     return all;
+  }
+
+  public static boolean hasPorts(int ipProto) {
+    return ipProto == TCP || ipProto == UDP || ipProto == SCTP;
+  }
+
+  /** The stage that it names, or {@link #ANY}. */
+  public int stage() {
+    for (Condition each : wide) {
+      if (each.field() == MatchField.STAGE) {
+        return (int) each.first();
+      }
+    }
+    return ANY;
   }
 
   /** Whether it asks for one source port or one destination port. */
@@ -215,6 +242,17 @@ public record Match(
       }
     }
     return flows;
+  }
+
+  private static boolean areWideAndInOrder(Collection<Condition> conditions) {
+    int last = -1;
+    for (Condition each : conditions) {
+      if (!isWide(each) || each.field().ordinal() <= last) {
+        return false;
+      }
+      last = each.field().ordinal();
+    }
+    return true;
   }
 
   private static boolean isWide(Condition condition) {

@@ -1,6 +1,7 @@
 package dev.hitless.policy;
 
 import static dev.hitless.policy.Match.ICMP;
+import static dev.hitless.policy.Match.SCTP;
 import static dev.hitless.policy.Match.TCP;
 import static dev.hitless.policy.Match.UDP;
 
@@ -17,13 +18,16 @@ public enum MatchField {
   IP_SRC("ipSrc", 4, Form.PREFIX, 0, 0xffff_ffffL),
   IP_DST("ipDst", 4, Form.PREFIX, 0, 0xffff_ffffL),
   IP_PROTO("ipProto", 4, Form.NUMBER, 0, 255),
-  SRC_PORT("srcPort", 4, Form.NUMBER_OR_RANGE, 0, 65_535, TCP, UDP),
-  DST_PORT("dstPort", 4, Form.NUMBER_OR_RANGE, 0, 65_535, TCP, UDP),
+  SRC_PORT("srcPort", 4, Form.NUMBER_OR_RANGE, 0, 65_535, TCP, UDP, SCTP),
+  DST_PORT("dstPort", 4, Form.NUMBER_OR_RANGE, 0, 65_535, TCP, UDP, SCTP),
   DSCP("dscp", 4, Form.NUMBER, 0, 63),
   LATER_FRAGMENT("laterFragment", 4, Form.TRUTH, 0, 1),
   OPENS_CONNECTION("opensConnection", 5, Form.TRUTH, 1, 1, TCP),
   ICMP_TYPE("icmpType", 6, Form.NUMBER, 0, 255, ICMP),
-  ICMP_CODE("icmpCode", 6, Form.NUMBER, 0, 255, ICMP);
+  ICMP_CODE("icmpCode", 6, Form.NUMBER, 0, 255, ICMP),
+  STAGE("stage", 6, Form.NUMBER, 0, Action.NextStage.HIGHEST),
+  SRC_GROUP("srcGroup", 6, Form.BIT, 0, Action.NextStage.GROUPS - 1),
+  DST_GROUP("dstGroup", 6, Form.BIT, 0, Action.NextStage.GROUPS - 1);
 
   public static final List<MatchField> ALL = List.of(values());
 
@@ -33,7 +37,9 @@ public enum MatchField {
     /** A range goes under the field's name with "Range" added. */
     NUMBER_OR_RANGE,
     PREFIX,
-    TRUTH
+    TRUTH,
+    /** The number of a bit that the packet has, whatever others it has. */
+    BIT
   }
 
   private final String jsonName;
@@ -106,6 +112,7 @@ public enum MatchField {
       case ICMP -> "1 (ICMP)";
       case TCP -> "6 (TCP)";
       case UDP -> "17 (UDP)";
+      case SCTP -> "132 (SCTP)";
       default -> Integer.toString(number);
     };
   }

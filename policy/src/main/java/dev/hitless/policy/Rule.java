@@ -8,6 +8,11 @@ public record Rule(int priority, Match match, Action action) implements Entry {
 
   public Rule {
     InvalidPolicyException.requireRange("priority", priority, 1, HIGHEST_PRIORITY);
+    if (action instanceof Action.NextStage next
+        && (match.stage() == Match.ANY || match.stage() >= next.stage())) {
+      throw new InvalidPolicyException(
+          "a rule with nextStage " + next.stage() + " must match a stage below that, such as 0");
+    }
   }
 
   /** Rules of one flow entry each, which together do the same. */

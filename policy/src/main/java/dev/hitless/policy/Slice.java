@@ -160,7 +160,7 @@ public final class Slice implements Iterable<Entry> {
     }
     Slice flows = wide.asFlows;
     if (flows == null) {
-      List<Rule> ranged = wideRules().filter(rule -> !rule.match().isOneFlow()).toList();
+      List<Rule> ranged = rulesWithRanges().filter(rule -> !rule.match().isOneFlow()).toList();
       flows = edited(of(ranged), of(ranged.stream().flatMap(Rule::asFlows).toList()));
       wide.asFlows = flows;
     }
@@ -169,12 +169,15 @@ public final class Slice implements Iterable<Entry> {
 
   /** How many flow entries its wide rules make if none is shared, without making them. */
   public long wideFlowCount() {
-    return wide == null ? 0 : wideRules().mapToLong(rule -> rule.match().flowCount()).sum();
+    return wide == null
+        ? 0
+        : IntStream.range(attachmentCount, size()).filter(this::isWideAt).count()
+            + rulesWithRanges().mapToLong(rule -> rule.match().flowCount() - 1).sum();
   }
 
-  private Stream<Rule> wideRules() {
+  private Stream<Rule> rulesWithRanges() {
     return IntStream.range(attachmentCount, size())
-        .filter(this::isWideAt)
+        .filter(index -> extensionAt(index).hasRange())
         .mapToObj(index -> (Rule) get(index));
   }
 
@@ -182,7 +185,7 @@ public final class Slice implements Iterable<Entry> {
     return !extensionAt(index).isNone();
   }
 
-  private Extension extensionAt(int index) {
+  Extension extensionAt(int index) {
     return wide == null ? Extension.NONE : wide.extensions[index];
   }
 

@@ -59,7 +59,7 @@ public final class Validation {
             before.sliceOn(each.getKey()).wideFlowCount() - edit.delete().wideFlowCount() + put;
         if (flows > Change.MAX_WIDE_FLOWS) {
           throw new InvalidPolicyException(
-              "the tenant's rules with port ranges or ICMP types would make %,d flow entries on %s, and the limit is %,d. Use fewer ranges, or ones that begin and end at round binary numbers"
+              "the tenant's rules with port ranges, ICMP types or stages would make %,d flow entries on %s, and the limit is %,d. Use fewer ranges, or ones that begin and end at round binary numbers"
                   .formatted(flows, each.getKey(), Change.MAX_WIDE_FLOWS));
         }
         added += put;

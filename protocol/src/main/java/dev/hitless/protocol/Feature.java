@@ -65,6 +65,9 @@ public enum Feature {
   /** Rules can have ranges of ports and ICMP types, which a slice keeps in a second section. */
   WIDE_RULES(FormatLevel.THIRD_RELEASE),
 
+  /** Rules can name SCTP's ports, and a first fragment that lacks them is dropped. */
+  SCTP_PORTS(FormatLevel.THIRD_RELEASE),
+
   /** Controllers compile network files. */
   COMPILED_NETWORKS(FormatLevel.THIRD_RELEASE),
 

@@ -81,6 +81,11 @@ final class MatchSpecs {
       return Optional.of(
           "opensConnection needs format level " + MatchField.OPENS_CONNECTION.level());
     }
+    if (spec.getIpProto() == Match.SCTP
+        && (spec.hasSrcPort() || spec.hasDstPort())
+        && !Feature.SCTP_PORTS.isOnAt(level)) {
+      return Optional.of("a port of SCTP needs format level " + Feature.SCTP_PORTS.since());
+    }
     for (WideField each : WIDE_FIELDS) {
       if (level < each.level() && spec.hasField(each.descriptor())) {
         return Optional.of(each.descriptor().getJsonName() + " needs format level " + each.level());

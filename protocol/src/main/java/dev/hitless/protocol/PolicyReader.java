@@ -105,7 +105,27 @@ public final class PolicyReader {
         number("priority", spec.getPriority()), MatchSpecs.read(spec.getMatch()), action);
   }
 
+  private static Action nextStage(ActionSpec spec) {
+    ActionSpec rest =
+        spec.toBuilder().clearNextStage().clearSetSrcGroups().clearSetDstGroups().build();
+    if (!spec.hasNextStage() || !rest.equals(ActionSpec.getDefaultInstance())) {
+      throw new InvalidPolicyException(
+          "setSrcGroups and setDstGroups go with nextStage, and nothing else does");
+    }
+    return new Action.NextStage(
+        number("nextStage", spec.getNextStage()),
+        spec.hasSetSrcGroups()
+            ? number("setSrcGroups", spec.getSetSrcGroups())
+            : Action.NextStage.KEEP,
+        spec.hasSetDstGroups()
+            ? number("setDstGroups", spec.getSetDstGroups())
+            : Action.NextStage.KEEP);
+  }
+
   private static Action action(ActionSpec spec) {
+    if (spec.hasNextStage() || spec.hasSetSrcGroups() || spec.hasSetDstGroups()) {
+      return nextStage(spec);
+    }
     if (spec.getDrop() == spec.hasOutput()) {
       throw new InvalidPolicyException("the action needs either \"drop\": true or an output");
     }

@@ -59,6 +59,11 @@ public final class PolicyWriter {
   private static ActionSpec action(Action action) {
     var spec = ActionSpec.newBuilder();
     switch (action) {
+      case Action.NextStage(int stage, int srcGroups, int dstGroups) -> {
+        spec.setNextStage(stage);
+        setUnless(Action.NextStage.KEEP, srcGroups, spec::setSetSrcGroups);
+        setUnless(Action.NextStage.KEEP, dstGroups, spec::setSetDstGroups);
+      }
       case Action.Drop _ -> spec.setDrop(true);
       case Action.Output(int port, int vlan, int setDscp) -> {
         spec.setOutput(port);

@@ -58,7 +58,7 @@ final class PacketOptions {
   @Option(
       names = "--protocol",
       paramLabel = "NAME",
-      description = "tcp, udp, icmp or a number (default: tcp with a port, else icmp).")
+      description = "tcp, udp, sctp, icmp or a number (default: tcp with a port, else icmp).")
   private @Nullable String protocol;
 
   @Option(names = "--port", paramLabel = "N", description = "The destination port.")
@@ -127,7 +127,8 @@ final class PacketOptions {
     String name = protocol != null ? protocol : dstPort == 0 ? "icmp" : "tcp";
     int number =
         Service.protocolNamed(name)
-            .orElseThrow(() -> CommandFailure.notSent(name + " is not tcp, udp, icmp or 0 to 255"));
+            .orElseThrow(
+                () -> CommandFailure.notSent(name + " is not tcp, udp, sctp, icmp or 0 to 255"));
     if (Boolean.TRUE.equals(syn) && number != Match.TCP) {
       throw CommandFailure.notSent("--syn goes only with tcp");
     }
@@ -139,7 +140,7 @@ final class PacketOptions {
     } else if (Math.min(type, code) < 0 || Math.max(type, code) > 255) {
       throw CommandFailure.notSent("an ICMP type or code must be from 0 to 255");
     }
-    boolean hasPorts = number == Match.TCP || number == Match.UDP;
+    boolean hasPorts = Match.hasPorts(number);
     return new Packet(
         source == null ? defaultSource : Prefix.parse(source).address(),
         destination,

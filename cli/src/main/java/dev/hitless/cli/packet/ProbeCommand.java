@@ -9,6 +9,7 @@ import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.network.trace.Packet;
+import dev.hitless.network.trace.PacketPath;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.FrameFate;
@@ -16,7 +17,9 @@ import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Hop;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.frame.Trace;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.TenantPolicy;
 import java.util.List;
@@ -24,7 +27,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -100,17 +102,25 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
       throw new CommandFailure(Exit.REFUSED, "refused: that attachment is another tenant's");
     }
     Integer version = stamp.map(PipelineLayout::versionStampedBy).orElse(null);
-    List<Route.Step> steps = trace.hops().stream().map(hop -> step(hop, version)).toList();
+    List<Route.Step> steps =
+        trace.hops().stream().flatMap(hop -> Route.Step.at(stop(hop), version)).toList();
     boolean delivered = trace.ending() == FrameFate.LEFT;
     return new Route(
         options.tenant(), Route.describe(sending.packet()), steps, delivered, ending(trace));
   }
 
-  private static Route.Step step(Hop hop, @Nullable Integer version) {
-    return Route.Step.of(
+  private static PacketPath.Stop stop(Hop hop) {
+    List<Rule> rules =
+        hop.hits().stream()
+            .filter(flow -> flow.table() == PipelineLayout.RULES)
+            .map(RuleFlows::read)
+            .toList();
+    List<Rule> earlier =
+        rules.stream().filter(rule -> rule.action() instanceof Action.NextStage).toList();
+    return new PacketPath.Stop(
         new Port(new SwitchId(hop.switchId()), hop.inPort()),
-        version,
-        hit(hop, PipelineLayout.RULES).map(RuleFlows::read));
+        earlier,
+        rules.stream().skip(earlier.size()).findFirst());
   }
 
   private static Optional<Flow> hit(Hop hop, int table) {

@@ -7,12 +7,14 @@ import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.trace.Packet;
+import dev.hitless.network.trace.PacketPath;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What trace and probe both report, so that the two can be compared. */
@@ -26,7 +28,13 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
       @Nullable String match,
       @Nullable String action) {
 
-    static Step of(Port in, @Nullable Integer version, Optional<Rule> rule) {
+    /** One for each stage. */
+    static Stream<Step> at(PacketPath.Stop stop, @Nullable Integer version) {
+      return Stream.concat(stop.earlier().stream().map(Optional::of), Stream.of(stop.rule()))
+          .map(rule -> of(stop.in(), version, rule));
+    }
+
+    private static Step of(Port in, @Nullable Integer version, Optional<Rule> rule) {
       return new Step(
           in.switchId().value(),
           in.number(),

@@ -34,13 +34,16 @@ public record Packet(
     return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, newPart, syn);
   }
 
-  boolean matches(Match match, int inPort) {
-    return match.conditions().stream().allMatch(each -> each.admits(valueOf(each.field(), inPort)));
+  boolean matches(Match match, Lookup lookup) {
+    return match.conditions().stream().allMatch(each -> each.admits(valueOf(each.field(), lookup)));
   }
 
-  private long valueOf(MatchField field, int inPort) {
+  private long valueOf(MatchField field, Lookup lookup) {
     return switch (field) {
-      case IN_PORT -> inPort;
+      case IN_PORT -> lookup.inPort();
+      case STAGE -> lookup.stage();
+      case SRC_GROUP -> lookup.srcGroups();
+      case DST_GROUP -> lookup.dstGroups();
       case IP_SRC -> Integer.toUnsignedLong(ipSrc);
       case IP_DST -> Integer.toUnsignedLong(ipDst);
       case IP_PROTO -> ipProto;
@@ -56,7 +59,7 @@ public record Packet(
 
   /** A switch can't tell ports that are missing from two ports of zero. */
   boolean isFirstFragmentWithoutPorts() {
-    return (ipProto == Match.TCP || ipProto == Match.UDP)
+    return Match.hasPorts(ipProto)
         && (part == Part.SHORT_FIRST_FRAGMENT
             || (part == Part.FIRST_FRAGMENT && srcPort == 0 && dstPort == 0));
   }

@@ -14,8 +14,16 @@ import java.util.Optional;
 public record PacketPath(List<Stop> stops, Ending ending) {
   private static final int HOP_LIMIT = 64;
 
-  /** A visit to a switch: the port that the packet came in by, and the rule that it hit. */
-  public record Stop(Port in, Optional<Rule> rule) {}
+  /**
+   * A visit to a switch: the port that the packet came in by, and the rule that decided.
+   *
+   * @param earlier the rules that led it from stage to stage before that
+   */
+  public record Stop(Port in, List<Rule> earlier, Optional<Rule> rule) {
+    Stop(Port in, Optional<Rule> rule) {
+      this(in, List.of(), rule);
+    }
+  }
 
   /** What became of the packet. */
   public enum Ending {
@@ -44,14 +52,14 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     Packet packet = sent;
     Port in = entry;
     while (stops.size() < HOP_LIMIT) {
-      Optional<Rule> rule = winner(policy, in, packet);
-      stops.add(new Stop(in, rule));
+      stops.add(visit(policy, in, packet));
+      Optional<Rule> rule = stops.getLast().rule();
       if (rule.isEmpty()) {
         return new PacketPath(stops, Ending.NO_RULE);
       }
       Action.Output output;
       switch (rule.get().action()) {
-        case Action.Drop _ -> {
+        case Action.NextStage _ -> throw new IllegalStateException("a visit ends at its last stage"); case Action.Drop _ -> {
           return new PacketPath(stops, Ending.DROPPED_BY_RULE);
         }
         case Action.Output to -> output = to;
@@ -73,9 +81,22 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     return new PacketPath(stops, Ending.LOOP);
   }
 
-  private static Optional<Rule> winner(Policy policy, Port in, Packet packet) {
-    return policy.sliceOn(in.switchId()).rules().stream()
-        .filter(rule -> packet.matches(rule.match(), in.number()))
+  private static Stop visit(Policy policy, Port in, Packet packet) {
+    List<Rule> rules = List.copyOf(policy.sliceOn(in.switchId()).rules());
+    var earlier = new ArrayList<Rule>();
+    Lookup lookup = Lookup.first(in.number());
+    Optional<Rule> rule = winner(rules, packet, lookup);
+    while (rule.isPresent() && rule.get().action() instanceof Action.NextStage next) {
+      earlier.add(rule.get());
+      lookup = lookup.after(next);
+      rule = winner(rules, packet, lookup);
+    }
+    return new Stop(in, earlier, rule);
+  }
+
+  private static Optional<Rule> winner(List<Rule> rules, Packet packet, Lookup lookup) {
+    return rules.stream()
+        .filter(rule -> packet.matches(rule.match(), lookup))
         .max(Comparator.comparingInt(Rule::priority));
   }
 }

@@ -20,7 +20,11 @@ public enum Field {
   IPV4_DST(3, 0, 32, 12, Layer.IPV4),
   /** Open vSwitch's extension: {@link #FRAGMENT} and {@link #LATER}, or 0 for a whole packet. */
   IP_FRAG(4, 46, 2, 26, Layer.IPV4),
-  /** TCP's or UDP's, as {@link #IP_PROTO} says. The number is TCP's. */
+  /** Open vSwitch's registers, which are 0 when a packet arrives. */
+  REG2(5, 0, 32, 2, Layer.ANY),
+  REG3(6, 0, 32, 3, Layer.ANY),
+  REG4(6, 32, 32, 4, Layer.ANY),
+  /** TCP's, UDP's or SCTP's, as {@link #IP_PROTO} says. The number is TCP's. */
   SRC_PORT(4, 16, 16, 13, Layer.PORTS),
   DST_PORT(4, 0, 16, 14, Layer.PORTS),
   /** No packet has both these and ports, so they share their bits, as in Open vSwitch. */
@@ -48,6 +52,7 @@ public enum Field {
   public static final int IP_PROTO_ICMP = 1;
   public static final int IP_PROTO_TCP = 6;
   public static final int IP_PROTO_UDP = 17;
+  public static final int IP_PROTO_SCTP = 132;
   public static final int TCP_SYN = 0x02;
   public static final int TCP_ACK = 0x10;
   public static final int FRAGMENT = 1;
@@ -90,8 +95,16 @@ public enum Field {
         && layer != Layer.ICMP;
   }
 
+  public boolean isRegister() {
+    return this == REG2 || this == REG3 || this == REG4;
+  }
+
   public boolean settable() {
-    return this == ETH_DST || this == ETH_SRC || this == VLAN_VID || this == IP_DSCP;
+    return isRegister()
+        || this == ETH_DST
+        || this == ETH_SRC
+        || this == VLAN_VID
+        || this == IP_DSCP;
   }
 
   public boolean holds(long value) {

@@ -49,7 +49,10 @@ public record FlowMatch(Bits values, Bits masks) {
     return switch (field.layer) {
       case ANY -> true;
       case IPV4 -> value(Field.ETH_TYPE) == Field.ETH_TYPE_IPV4;
-      case PORTS -> hasHeaderOf(Field.IP_PROTO_TCP) || hasHeaderOf(Field.IP_PROTO_UDP);
+      case PORTS ->
+          hasHeaderOf(Field.IP_PROTO_TCP)
+              || hasHeaderOf(Field.IP_PROTO_UDP)
+              || hasHeaderOf(Field.IP_PROTO_SCTP);
       case TCP -> hasHeaderOf(Field.IP_PROTO_TCP);
       case ICMP -> hasHeaderOf(Field.IP_PROTO_ICMP);
     };

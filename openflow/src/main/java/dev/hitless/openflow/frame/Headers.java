@@ -20,6 +20,7 @@ public final class Headers {
   static final int MORE_FRAGMENTS = 0x2000;
 
   private static final int ICMP_BYTES = 8;
+  private static final int SCTP_BYTES = 12;
   private static final int ETH_TYPE_SERVICE_VLAN = 0x88a8;
   private static final int LOWEST_ETH_TYPE = 0x600;
   private static final int NO_ETH_TYPE = 0x5ff;
@@ -110,7 +111,8 @@ public final class Headers {
     }
     boolean hasPorts =
         (protocol == Field.IP_PROTO_TCP && tcpHeaderFits(frame, transport, transportBytes))
-            || (protocol == Field.IP_PROTO_UDP && transportBytes >= UDP_BYTES);
+            || (protocol == Field.IP_PROTO_UDP && transportBytes >= UDP_BYTES)
+            || (protocol == Field.IP_PROTO_SCTP && transportBytes >= SCTP_BYTES);
     if ((fragment & Field.LATER) != 0 || !hasPorts) {
       return headers;
     }

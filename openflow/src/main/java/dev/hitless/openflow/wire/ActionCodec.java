@@ -105,7 +105,7 @@ final class ActionCodec {
       case FlowAction.PopVlan _ -> out.writeInt(POP_VLAN << 16);
       case FlowAction.DecrementTtl _ -> out.writeInt(DECREMENT_TTL << 16);
       case FlowAction.SetField(Field field, long value) -> {
-        out.writeInt(SET_FIELD << 16).writeInt(MatchCodec.header(field, false, false));
+        out.writeInt(SET_FIELD << 16).writeInt(MatchCodec.header(field, 0, false));
         MatchCodec.writeValue(out, field, value);
       }
       case FlowAction.SetInPort(int port) ->
@@ -142,7 +142,7 @@ final class ActionCodec {
         }
         Field field = MatchCodec.fieldOf(header, OpenFlowError.BAD_SET_FIELD);
         OpenFlowError.BAD_SET_FIELD.unless(
-            field.settable() && header == MatchCodec.header(field, false, false));
+            field.settable() && header == MatchCodec.header(field, 0, false));
         long value = MatchCodec.readValue(in, field);
         OpenFlowError.BAD_SET_VALUE.unless(field.holds(value));
         yield new FlowAction.SetField(field, value);

@@ -6,6 +6,7 @@ import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.openflow.flow.OpenFlowError;
 import io.netty.buffer.ByteBuf;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ final class MatchCodec {
   private static final int BASIC_CLASS = 0x8000;
   private static final int NICIRA_CLASS = 1;
   private static final int HAS_MASK = 0x100;
-  private static final int UDP_OFFSET = 2;
+
   private static final Field[] FIELDS = Field.values();
 
   // TCP's flags are an extension of the Open Networking Foundation's in OpenFlow 1.4.
@@ -32,12 +33,18 @@ final class MatchCodec {
   static final Set<Field> PLAIN_FIELDS =
       EnumSet.complementOf(EnumSet.of(Field.TCP_OPENING, Field.LAST_ERSPAN_INDEX));
 
-  private static final @Nullable Field[] BY_NUMBER = new Field[128];
+  /** The numbers of each one's two ports follow those of the one before. */
+  static final List<Integer> PROTOCOLS_WITH_PORTS =
+      List.of(Field.IP_PROTO_TCP, Field.IP_PROTO_UDP, Field.IP_PROTO_SCTP);
+
+  /** With the lowest bit of the class before the number. */
+  private static final @Nullable Field[] BY_NUMBER = new Field[256];
 
   static {
     for (Field field : PLAIN_FIELDS) {
-      BY_NUMBER[number(field, false)] = field;
-      BY_NUMBER[number(field, true)] = field;
+      for (int ipProto : PROTOCOLS_WITH_PORTS) {
+        BY_NUMBER[header(field, ipProto, false) >>> 9 & 0xff] = field;
+      }
     }
   }
 
@@ -45,7 +52,7 @@ final class MatchCodec {
 
   static void write(ByteBuf out, FlowMatch match) {
     int start = Structures.begin(out, OXM_MATCH);
-    boolean udp = match.value(Field.IP_PROTO) == Field.IP_PROTO_UDP;
+    int ipProto = (int) match.value(Field.IP_PROTO);
     for (Field field : FIELDS) {
       long mask = match.has(field) ? match.mask(field) : 0;
       if (mask != 0 && field == Field.TCP_OPENING) {
@@ -54,7 +61,7 @@ final class MatchCodec {
         out.writeInt(ERSPAN_INDEX).writeLong(NICIRA_LAST_INDEX);
       } else if (mask != 0) {
         boolean masked = mask != field.fullMask();
-        out.writeInt(header(field, udp, masked));
+        out.writeInt(header(field, ipProto, masked));
         writeValue(out, field, match.value(field));
         if (masked) {
           writeValue(out, field, mask);
@@ -100,9 +107,10 @@ final class MatchCodec {
       OpenFlowError.BAD_MATCH_LENGTH.unless((header & 0xff) == field.bytes() * (masked ? 2 : 1));
       long value = readValue(oxms, field);
       long mask = masked ? readValue(oxms, field) & field.fullMask() : field.fullMask();
-      boolean udp = values.get(Field.IP_PROTO) == Field.IP_PROTO_UDP;
+      int ipProto = (int) values.get(Field.IP_PROTO);
       OpenFlowError.BAD_PREREQUISITE.unless(
-          new FlowMatch(values, masks).guarantees(field) && header == header(field, udp, masked));
+          new FlowMatch(values, masks).guarantees(field)
+              && header == header(field, ipProto, masked));
       OpenFlowError.BAD_VALUE.unless(field.holds(value));
       OpenFlowError.BAD_MASK.unless(!masked || field.maskable());
       OpenFlowError.BAD_WILDCARDS.unless((value & ~mask) == 0);
@@ -113,13 +121,13 @@ final class MatchCodec {
     return new FlowMatch(values, masks);
   }
 
-  static int header(Field field, boolean udp, boolean masked) {
+  static int header(Field field, int ipProto, boolean masked) {
     int length = masked ? HAS_MASK | 2 * field.bytes() : field.bytes();
-    return classOf(field) << 16 | number(field, udp) << 9 | length;
+    return classOf(field) << 16 | number(field, ipProto) << 9 | length;
   }
 
   static Field fieldOf(int header, OpenFlowError ifUnknown) {
-    Field field = BY_NUMBER[header >>> 9 & 0x7f];
+    Field field = BY_NUMBER[header >>> 9 & 0xff];
     if (field == null || header >>> 16 != classOf(field)) {
       throw ifUnknown.exception();
     }
@@ -147,11 +155,11 @@ final class MatchCodec {
   }
 
   private static int classOf(Field field) {
-    return field == Field.IP_FRAG ? NICIRA_CLASS : BASIC_CLASS;
+    return field.isRegister() || field == Field.IP_FRAG ? NICIRA_CLASS : BASIC_CLASS;
   }
 
-  private static int number(Field field, boolean udp) {
+  private static int number(Field field, int ipProto) {
     boolean isPort = field == Field.SRC_PORT || field == Field.DST_PORT;
-    return field.number() + (udp && isPort ? UDP_OFFSET : 0);
+    return field.number() + (isPort ? 2 * Math.max(0, PROTOCOLS_WITH_PORTS.indexOf(ipProto)) : 0);
   }
 }

@@ -93,10 +93,10 @@ public final class TableFeaturesCodec {
     for (Field field : MatchCodec.PLAIN_FIELDS) {
       if (listed.test(field)) {
         boolean masked = type == MATCH && field.maskable();
-        out.writeInt(MatchCodec.header(field, false, masked));
-        if (field == Field.SRC_PORT || field == Field.DST_PORT) {
-          out.writeInt(MatchCodec.header(field, true, masked));
-        }
+        MatchCodec.PROTOCOLS_WITH_PORTS.stream()
+            .map(ipProto -> MatchCodec.header(field, ipProto, masked))
+            .distinct()
+            .forEach(out::writeInt);
       }
     }
     Structures.end(out, start);

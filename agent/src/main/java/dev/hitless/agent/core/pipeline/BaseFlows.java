@@ -11,11 +11,13 @@ import dev.hitless.openflow.flow.FlowMatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
+import java.util.stream.Stream;
 
 /** The entries that belong to no tenant. */
 public final class BaseFlows {
   private static final List<Flow> CONSTANT = constant();
   private static final List<Flow> GUARDED = guarded();
+  private static final Flow SHORT_SCTP = dropFirstFragmentsWithoutPorts(Field.IP_PROTO_SCTP);
 
   private BaseFlows() {}
 
@@ -32,6 +34,11 @@ public final class BaseFlows {
     linkPorts.forEach(port -> flows.add(send(port)));
     flows.addAll(turnbacks(portsInUse));
     return flows;
+  }
+
+  /** Those, for a format level at which rules can name SCTP's ports. */
+  public static List<Flow> withSctp(List<Flow> flows) {
+    return Stream.concat(flows.stream(), Stream.of(SHORT_SCTP)).toList();
   }
 
   public static List<Flow> turnbacks(SortedSet<Integer> ports) {
@@ -51,6 +58,7 @@ public final class BaseFlows {
     int port = PipelineLayout.portIn(flow.match().value(Field.METADATA));
     return CONSTANT.contains(flow)
         || GUARDED.contains(flow)
+        || SHORT_SCTP.equals(flow)
         || List.of(link(inPortOf(flow)), send(port), turnback(port)).contains(flow);
   }
 

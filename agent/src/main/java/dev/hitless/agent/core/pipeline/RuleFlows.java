@@ -29,14 +29,28 @@ import java.util.Objects;
 
 /** A rule that is {@link Match#isOneFlow one flow} as an entry of the rule table, and back. */
 public final class RuleFlows {
+  private static final Field STAGE = Field.REG2;
+  private static final Field SRC_GROUPS = Field.REG3;
+  private static final Field DST_GROUPS = Field.REG4;
+
   /** Where a flow entry has each field that a wide condition can name. */
   private static final Map<MatchField, Field> WIDE_FIELDS =
       new EnumMap<>(
           Map.of(
-              MatchField.SRC_PORT, Field.SRC_PORT,
-              MatchField.DST_PORT, Field.DST_PORT,
-              MatchField.ICMP_TYPE, Field.ICMP_TYPE,
-              MatchField.ICMP_CODE, Field.ICMP_CODE));
+              MatchField.SRC_PORT,
+              Field.SRC_PORT,
+              MatchField.DST_PORT,
+              Field.DST_PORT,
+              MatchField.STAGE,
+              STAGE,
+              MatchField.SRC_GROUP,
+              SRC_GROUPS,
+              MatchField.DST_GROUP,
+              DST_GROUPS,
+              MatchField.ICMP_TYPE,
+              Field.ICMP_TYPE,
+              MatchField.ICMP_CODE,
+              Field.ICMP_CODE));
 
   private RuleFlows() {}
 
@@ -58,10 +72,14 @@ public final class RuleFlows {
     match = narrow(match, Field.TCP_OPENING, packets.opensConnection() ? 1 : ANY);
     for (Condition condition : packets.wide()) {
       Field field = Objects.requireNonNull(WIDE_FIELDS.get(condition.field()));
-      match = match.with(field, condition.first(), condition.mask() & field.fullMask());
+      match =
+          condition.field().form() == MatchField.Form.BIT
+              ? match.with(field, -1, 1L << condition.first())
+              : match.with(field, condition.first(), condition.mask() & field.fullMask());
     }
     List<FlowAction> actions =
         switch (rule.action()) {
+          case Action.NextStage next -> actionsOf(next);
           case Action.Drop _ -> List.of();
           case Output output -> actionsOf(output);
         };
@@ -89,6 +107,19 @@ public final class RuleFlows {
       case NOT_LATER -> match.with(Field.IP_FRAG, 0, Field.LATER);
       default -> match;
     };
+  }
+
+  private static List<FlowAction> actionsOf(Action.NextStage next) {
+    var actions = new ArrayList<FlowAction>(4);
+    if (next.setSrcGroups() != Action.NextStage.KEEP) {
+      actions.add(new SetField(SRC_GROUPS, next.setSrcGroups()));
+    }
+    if (next.setDstGroups() != Action.NextStage.KEEP) {
+      actions.add(new SetField(DST_GROUPS, next.setDstGroups()));
+    }
+    actions.add(new SetField(STAGE, next.stage()));
+    actions.add(new FlowAction.Resubmit(PipelineLayout.RULES));
+    return actions;
   }
 
   private static List<FlowAction> actionsOf(Output output) {
@@ -127,6 +158,14 @@ public final class RuleFlows {
                 laterFragment(match),
                 match.has(Field.TCP_OPENING))
             .and(wideConditions(match));
+    if (match.has(STAGE) && ActionValues.field(flow, STAGE, 0) != 0) {
+      var next =
+          new Action.NextStage(
+              (int) ActionValues.field(flow, STAGE, 0),
+              (int) ActionValues.field(flow, SRC_GROUPS, Action.NextStage.KEEP),
+              (int) ActionValues.field(flow, DST_GROUPS, Action.NextStage.KEEP));
+      return new Rule(flow.priority(), packets, next);
+    }
     if (flow.actions().isEmpty()) {
       return new Rule(flow.priority(), packets, Action.DROP);
     }
@@ -149,7 +188,9 @@ public final class RuleFlows {
     WIDE_FIELDS.forEach(
         (named, field) -> {
           long free = field.fullMask() & ~match.mask(field);
-          if (match.has(field) && (free != 0 || !named.isPacked())) {
+          if (match.has(field) && named.form() == MatchField.Form.BIT) {
+            conditions.add(Condition.of(named, Long.numberOfTrailingZeros(match.mask(field))));
+          } else if (match.has(field) && (free != 0 || !named.isPacked())) {
             conditions.add(new Condition(named, match.value(field), match.value(field) | free));
           }
         });

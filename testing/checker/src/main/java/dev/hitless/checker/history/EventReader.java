@@ -10,6 +10,7 @@ import dev.hitless.checker.model.Match;
 import dev.hitless.checker.model.Packet;
 import dev.hitless.checker.model.Prefix;
 import dev.hitless.checker.model.Rule;
+import dev.hitless.checker.model.Stage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -137,11 +138,17 @@ final class EventReader implements Closeable {
         new Match(
             number(), prefix(), prefix(), number(), number(), number(), number(), number(),
             details()),
-        new Action(number(), number(), number()));
+        new Action(number(), number(), number(), stage()));
+  }
+
+  private Stage stage() throws IOException {
+    return flag() ? new Stage(number(), number(), number()) : Stage.UNNAMED;
   }
 
   private Details details() throws IOException {
-    return flag() ? new Details(number(), number(), flag(), number(), number()) : Details.NONE;
+    return flag()
+        ? new Details(number(), number(), flag(), number(), number(), stage())
+        : Details.NONE;
   }
 
   private Prefix prefix() throws IOException {

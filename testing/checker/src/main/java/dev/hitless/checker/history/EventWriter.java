@@ -9,6 +9,7 @@ import dev.hitless.checker.model.Fabric;
 import dev.hitless.checker.model.Match;
 import dev.hitless.checker.model.Packet;
 import dev.hitless.checker.model.Rule;
+import dev.hitless.checker.model.Stage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -158,13 +159,21 @@ final class EventWriter implements Closeable {
     numbers(match.ipProto(), match.srcPort(), match.dstPort(), match.dscp(), match.laterFragment());
     details(match.details());
     numbers(action.output(), action.vlan(), action.setDscp());
+    stage(action.next());
+  }
+
+  private void stage(Stage stage) throws IOException {
+    flag(!stage.equals(Stage.UNNAMED));
+    if (!stage.equals(Stage.UNNAMED)) {
+      numbers(stage.number(), stage.srcGroups(), stage.dstGroups());
+    }
   }
 
   private void details(Details details) throws IOException {
     flag(!details.equals(Details.NONE));
     if (!details.equals(Details.NONE)) {
       numbers(details.lastSrcPort(), details.lastDstPort()).flag(details.opensConnection());
-      numbers(details.icmpType(), details.icmpCode());
+      numbers(details.icmpType(), details.icmpCode()).stage(details.stage());
     }
   }
 

@@ -1,9 +1,19 @@
 package dev.hitless.checker.model;
 
-/** What a rule does. An absent field is {@link #NONE}, and no output means drop. */
-public record Action(int output, int vlan, int setDscp) {
+/**
+ * What a rule does. An absent field is {@link #NONE}, and with no output or next stage it drops.
+ */
+public record Action(int output, int vlan, int setDscp, Stage next) {
   public static final int NONE = -1;
   public static final Action DROP = new Action(NONE, NONE, NONE);
+
+  public Action {
+    next = next.equals(Stage.UNNAMED) ? Stage.UNNAMED : next;
+  }
+
+  public Action(int output, int vlan, int setDscp) {
+    this(output, vlan, setDscp, Stage.UNNAMED);
+  }
 
   public static Action forward(int port) {
     return new Action(port, NONE, NONE);
@@ -18,7 +28,11 @@ public record Action(int output, int vlan, int setDscp) {
   }
 
   public boolean drops() {
-    return output == NONE;
+    return output == NONE && !goesOn();
+  }
+
+  public boolean goesOn() {
+    return !next.equals(Stage.UNNAMED);
   }
 
   public boolean delivers() {
@@ -29,6 +43,8 @@ public record Action(int output, int vlan, int setDscp) {
   public String toString() {
     if (drops()) {
       return "drop";
+    } else if (goesOn()) {
+      return "on to " + next;
     }
     return (setDscp == NONE ? "" : "setDscp " + setDscp + " ")
         + "output "

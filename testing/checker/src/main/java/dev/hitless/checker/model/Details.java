@@ -9,11 +9,20 @@ import static dev.hitless.checker.model.Match.ANY;
  * @param lastSrcPort the end of a range that begins at the match's port
  */
 public record Details(
-    int lastSrcPort, int lastDstPort, boolean opensConnection, int icmpType, int icmpCode) {
-  public static final Details NONE = new Details(ANY, ANY, false, ANY, ANY);
+    int lastSrcPort,
+    int lastDstPort,
+    boolean opensConnection,
+    int icmpType,
+    int icmpCode,
+    Stage stage) {
+  public static final Details NONE = new Details(ANY, ANY, false, ANY, ANY, Stage.UNNAMED);
 
   boolean namesIcmp() {
     return icmpType != ANY || icmpCode != ANY;
+  }
+
+  boolean namesTransportHeader() {
+    return hasRange() || opensConnection || namesIcmp();
   }
 
   boolean hasRange() {
@@ -21,6 +30,6 @@ public record Details(
   }
 
   Details endingAt(int srcPort, int dstPort) {
-    return new Details(srcPort, dstPort, opensConnection, icmpType, icmpCode);
+    return new Details(srcPort, dstPort, opensConnection, icmpType, icmpCode, stage);
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads fabrics and changes in the operators' formats. Fields that it doesn't know are skipped. */
 public final class Json {
@@ -88,7 +89,16 @@ public final class Json {
         number(match.path("dstPortRange"), "last"),
         truth(match, "opensConnection") == 1,
         number(match, "icmpType"),
-        number(match, "icmpCode"));
+        number(match, "icmpCode"),
+        new Stage(number(match, "stage"), bit(match, "srcGroup"), bit(match, "dstGroup")));
+  }
+
+  private static int bit(JsonNode match, String field) {
+    int group = number(match, field);
+    if (group > 30) {
+      throw new IllegalArgumentException(field + " can't be " + group);
+    }
+    return group == Match.ANY ? Match.ANY : 1 << group;
   }
 
   private static int firstPort(JsonNode match, String field) {
@@ -116,6 +126,16 @@ public final class Json {
   }
 
   private static Action action(JsonNode node) {
+    var next =
+        new Stage(
+            number(node, "nextStage"), number(node, "setSrcGroups"), number(node, "setDstGroups"));
+    if (!next.equals(Stage.UNNAMED)) {
+      if (node.size()
+          > Stream.of("nextStage", "setSrcGroups", "setDstGroups").filter(node::has).count()) {
+        throw new IllegalArgumentException("the action " + node + " does more than go on");
+      }
+      return new Action(Action.NONE, Action.NONE, Action.NONE, next);
+    }
     var action = new Action(number(node, "output"), number(node, "vlan"), number(node, "setDscp"));
     if (node.path("drop").asBoolean() != action.drops()) {
       throw new IllegalArgumentException("the action " + node + " must either drop or output");

@@ -7,7 +7,7 @@ import java.util.StringJoiner;
 /**
  * The packets that a rule sees. An absent number is {@link #ANY}.
  *
- * @param laterFragment 1 for true and 0 for false, which naming a port or any detail implies
+ * @param laterFragment 1 for true and 0 for false, which naming a port or the like implies
  */
 public record Match(
     int inPort,
@@ -31,7 +31,8 @@ public record Match(
       details = details.endingAt(details.lastSrcPort(), ANY);
     }
     details = details.equals(Details.NONE) ? Details.NONE : details;
-    if (laterFragment == ANY && (srcPort != ANY || dstPort != ANY || details != Details.NONE)) {
+    if (laterFragment == ANY
+        && (srcPort != ANY || dstPort != ANY || details.namesTransportHeader())) {
       laterFragment = 0;
     }
   }
@@ -75,8 +76,9 @@ public record Match(
     return new Match(inPort, ipSrc, ipDst, ipProto, srcPort, dstPort, mark, laterFragment, details);
   }
 
-  boolean matches(Packet packet, int arrivalPort, int currentDscp) {
+  boolean matches(Packet packet, int arrivalPort, int currentDscp, Stage stage) {
     return ipDst.contains(packet.ipDst())
+        && stage.meets(details.stage())
         && ipSrc.contains(packet.ipSrc())
         && admits(inPort, arrivalPort)
         && admits(ipProto, packet.ipProto())
@@ -93,6 +95,7 @@ public record Match(
     return ipDst.overlaps(other.ipDst)
         && ipSrc.overlaps(other.ipSrc)
         && agree(inPort, other.inPort)
+        && agree(details.stage().number(), other.details.stage().number())
         && agree(ipProto, other.ipProto)
         && srcPorts().meets(other.srcPorts())
         && dstPorts().meets(other.dstPorts())
@@ -196,6 +199,7 @@ public record Match(
   @Override
   public String toString() {
     var fields = new StringJoiner(" ", "{", "}");
+    show(fields, "stage", details.stage(), Stage.UNNAMED);
     show(fields, "inPort", inPort, ANY);
     show(fields, "ipSrc", ipSrc, Prefix.ANY);
     show(fields, "ipDst", ipDst, Prefix.ANY);

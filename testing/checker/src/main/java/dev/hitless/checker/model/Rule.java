@@ -26,6 +26,7 @@ public record Rule(String switchId, int priority, Match match, Action action) im
         && (match.details() == m.details() || match.details().equals(m.details()))
         && action.output() == a.output()
         && action.vlan() == a.vlan()
+        && (action.next() == a.next() || action.next().equals(a.next()))
         && action.setDscp() == a.setDscp();
   }
 

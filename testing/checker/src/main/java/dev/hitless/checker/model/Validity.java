@@ -9,6 +9,8 @@ public final class Validity {
   private static final int ICMP = 1;
   private static final int TCP = 6;
   private static final int UDP = 17;
+  private static final int SCTP = 132;
+  private static final int LAST_STAGE = 48;
   private static final int LAST_PORT = 65_000;
   private static final int LAST_DSCP = 63;
 
@@ -73,7 +75,12 @@ public final class Validity {
     if (deliversNowhere(rule)) {
       return "delivers to no attachment of its tenant";
     }
-    boolean forwards = !action.drops() && !action.delivers();
+    int stage = rule.match().details().stage().number();
+    if (action.goesOn()
+        && (stage == Match.ANY || !within(action.next().number(), stage + 1, LAST_STAGE))) {
+      return "leads to no later stage";
+    }
+    boolean forwards = !action.drops() && !action.goesOn() && !action.delivers();
     if (forwards && fabric.peer(rule.switchId(), action.output()) == null) {
       return "sends to a port that has no link";
     }
@@ -94,13 +101,14 @@ public final class Validity {
         && !match.ipSrc().hasHostBits()
         && !match.ipDst().hasHostBits()
         && match.ipProto() <= 255
+        && details.stage().number() <= LAST_STAGE
         && Math.max(match.srcPort(), match.dstPort()) <= 65_535
         && match.dscp() <= LAST_DSCP
         && Math.max(details.icmpType(), details.icmpCode()) <= 255
         && (!details.namesIcmp() || match.ipProto() == ICMP)
         && (!details.opensConnection() || match.ipProto() == TCP)
-        && ((!hasPorts && details.equals(Details.NONE)) || match.laterFragment() != 1)
-        && (!hasPorts || List.of(TCP, UDP).contains(match.ipProto()));
+        && ((!hasPorts && !details.namesTransportHeader()) || match.laterFragment() != 1)
+        && (!hasPorts || List.of(TCP, UDP, SCTP).contains(match.ipProto()));
   }
 
   private static boolean isValid(Action action) {

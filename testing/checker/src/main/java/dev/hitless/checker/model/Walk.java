@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one version of a policy does with one packet.
  *
- * @param steps for each hop the rules that may win: several only if they have the same action
+ * @param steps for each hop and stage the rules that may win: several only if they have the same
+ *     action
  * @param lastSwitch where it ends
  * @param dscp what it carries at the end
  * @param exit where it is delivered, if it is
@@ -34,6 +35,7 @@ public record Walk(
   public List<Fabric.Port> exits() {
     return steps.stream()
         .map(List::getFirst)
+        .filter(rule -> !rule.action().goesOn())
         .map(rule -> new Fabric.Port(rule.switchId(), rule.action().output()))
         .toList();
   }

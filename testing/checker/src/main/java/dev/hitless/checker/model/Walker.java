@@ -20,7 +20,7 @@ public final class Walker {
 
   private record Question(Attachment entry, Packet packet, int version) {}
 
-  private record Arrival(Fabric.Port at, Packet packet, int dscp) {}
+  private record Arrival(Fabric.Port at, Packet packet, int dscp, Stage stage) {}
 
   private final Fabric fabric;
   private final Policy policy;
@@ -46,15 +46,22 @@ public final class Walker {
     var steps = new ArrayList<List<Rule>>();
     var at = new Fabric.Port(entry.switchId(), entry.port());
     int dscp = 0;
-    while (steps.size() < MAX_HOPS) {
+    Stage stage = Stage.ON_ARRIVAL;
+    for (int hops = 0; hops < MAX_HOPS; ) {
       String here = at.switchId();
-      List<Rule> winners = winners(new Arrival(at, question.packet(), dscp), version);
+      List<Rule> winners = winners(new Arrival(at, question.packet(), dscp, stage), version);
       if (winners.isEmpty()) {
         boolean hasRules = policy.rulesOn(here).stream().anyMatch(rule -> rule.at(version) != null);
         return new Walk(steps, hasRules ? Fate.NO_MATCH : Fate.NO_RULES, here, dscp);
       }
       steps.add(winners);
       Action action = winners.getFirst().action();
+      if (action.goesOn()) {
+        stage = stage.after(action.next());
+        continue;
+      }
+      stage = Stage.ON_ARRIVAL;
+      hops++;
       dscp = action.setDscp() == Action.NONE ? dscp : action.setDscp();
       if (action.delivers()) {
         var named = new Attachment(here, action.output(), action.vlan());
@@ -92,7 +99,11 @@ public final class Walker {
             timeline ->
                 timeline.identity() instanceof Rule rule
                     && rule.match()
-                        .matches(arrival.packet(), arrival.at().number(), arrival.dscp()))
+                        .matches(
+                            arrival.packet(),
+                            arrival.at().number(),
+                            arrival.dscp(),
+                            arrival.stage()))
         .toList();
   }
 

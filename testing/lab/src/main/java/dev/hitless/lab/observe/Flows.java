@@ -7,8 +7,10 @@ import dev.hitless.checker.model.Entry;
 import dev.hitless.checker.model.Match;
 import dev.hitless.checker.model.Prefix;
 import dev.hitless.checker.model.Rule;
+import dev.hitless.checker.model.Stage;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowAction.GotoTable;
 import dev.hitless.openflow.flow.FlowAction.Output;
 import dev.hitless.openflow.flow.FlowAction.SetField;
@@ -79,7 +81,9 @@ public final class Flows {
                 lastOf(flow, Field.DST_PORT),
                 flow.match().has(Field.TCP_OPENING),
                 number(flow, Field.ICMP_TYPE),
-                number(flow, Field.ICMP_CODE)));
+                number(flow, Field.ICMP_CODE),
+                new Stage(
+                    number(flow, Field.REG2), number(flow, Field.REG3), number(flow, Field.REG4))));
     return new Rule(switchId, flow.priority(), match, action(flow));
   }
 
@@ -99,7 +103,21 @@ public final class Flows {
     return rule.match().has(Field.METADATA);
   }
 
+  private static int register(Flow flow, Field field) {
+    return written(flow, field).map(Long::intValue).orElse(Match.ANY);
+  }
+
   private static Action action(Flow flow) {
+    if (!flow.actions().isEmpty()
+        && flow.actions().getLast() instanceof FlowAction.Resubmit(int next)
+        && next == RULES) {
+      return new Action(
+          Action.NONE,
+          Action.NONE,
+          Action.NONE,
+          new Stage(
+              register(flow, Field.REG2), register(flow, Field.REG3), register(flow, Field.REG4)));
+    }
     int output = Action.NONE;
     int nextPort = Action.NONE;
     int vlan = Action.NONE;

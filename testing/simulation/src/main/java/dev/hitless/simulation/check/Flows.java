@@ -2,6 +2,7 @@ package dev.hitless.simulation.check;
 
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowAction.GotoTable;
 import dev.hitless.openflow.flow.FlowAction.Output;
 import dev.hitless.openflow.flow.FlowAction.SetField;
@@ -15,6 +16,7 @@ import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Rule;
 import dev.hitless.simulation.scenario.Scenario;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** All that the checks know of the agent's tables, read apart from the agent's own decoder. */
@@ -133,6 +135,12 @@ final class Flows {
   }
 
   private static Action output(Flow rule) {
+    if (rule.actions().contains(new FlowAction.Resubmit(RULES))) {
+      return new Action.NextStage(
+          (int) valueSet(rule, Field.REG2, 0),
+          (int) valueSet(rule, Field.REG3, Action.NextStage.KEEP),
+          (int) valueSet(rule, Field.REG4, Action.NextStage.KEEP));
+    }
     return new Action.Output(
         (int) (metadata(rule) >>> 32),
         (int) valueSet(rule, Field.VLAN_VID, 0) & ~Field.VLAN_PRESENT,
@@ -152,6 +160,9 @@ final class Flows {
     Field field =
         switch (named) {
           case IN_PORT -> Field.IN_PORT;
+          case STAGE -> Field.REG2;
+          case SRC_GROUP -> Field.REG3;
+          case DST_GROUP -> Field.REG4;
           case IP_SRC -> Field.IPV4_SRC;
           case IP_DST -> Field.IPV4_DST;
           case IP_PROTO -> Field.IP_PROTO;
@@ -167,6 +178,11 @@ final class Flows {
       return Stream.empty();
     }
     long first = flow.match().value(field);
+    if (named.form() == MatchField.Form.BIT) {
+      return IntStream.range(0, Integer.SIZE)
+          .filter(bit -> (first >> bit & 1) == 1)
+          .mapToObj(bit -> Condition.of(named, bit));
+    }
     return Stream.of(
         field == Field.IP_FRAG
             ? Condition.of(named, first / Field.LATER)

@@ -11,6 +11,7 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.reference.Blocks;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -40,7 +41,12 @@ final class LedgerSums {
     int committed = 0;
     for (Tenant tenant : ledger.tenants()) {
       held += claimAndCountRules(tenant, on.id(), claims);
-      committed += tenant.committed().sliceOn(on.id()).asFlows().ruleCount();
+      committed +=
+          (int)
+              tenant.committed().sliceOn(on.id()).rules().stream()
+                  .flatMap(Blocks::of)
+                  .distinct()
+                  .count();
     }
     TableUsage.Use use = ledger.use(on.id());
     Check.INCREMENTAL_EQUALS_RECOMPUTED.require(

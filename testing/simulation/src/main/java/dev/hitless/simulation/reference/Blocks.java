@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Splits ranges as a switch must hold them: by halving, which the product doesn't. */
-final class Blocks {
+public final class Blocks {
   private Blocks() {}
 
-  static Stream<Entry> of(Entry entry) {
+  public static Stream<Entry> of(Entry entry) {
     if (!(entry instanceof Rule rule) || rule.match().wide().isEmpty()) {
       return Stream.of(entry);
     }

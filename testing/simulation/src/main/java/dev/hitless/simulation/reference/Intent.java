@@ -8,10 +8,11 @@ import dev.hitless.policy.Condition;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -87,12 +88,35 @@ public final class Intent {
     return Optional.empty();
   }
 
-  /** The rule that a packet meets on that switch. */
+  /** The rule that decides what becomes of a packet on that switch. */
   public Optional<Rule> ruleFor(SwitchId id, Packet packet) {
-    return on(id).stream()
-        .filter(entry -> entry instanceof Rule rule && packet.matches(rule.match()))
-        .map(Rule.class::cast)
-        .max(Comparator.comparingInt(Rule::priority));
+    return winners(id, packet).getLast().stream().findFirst();
+  }
+
+  /**
+   * For each stage that it reaches. Rules of one priority may overlap if their actions are equal.
+   */
+  List<Set<Rule>> winners(SwitchId id, Packet packet) {
+    var stages = new ArrayList<Set<Rule>>();
+    var state = new Packet.State(0, 0, 0);
+    while (true) {
+      var byPriority = new TreeMap<Integer, Set<Rule>>(Map.of(0, Set.of()));
+      for (Entry entry : on(id)) {
+        if (entry instanceof Rule rule && packet.matches(rule.match(), state)) {
+          byPriority.computeIfAbsent(rule.priority(), _ -> new LinkedHashSet<>()).add(rule);
+        }
+      }
+      stages.add(byPriority.lastEntry().getValue());
+      if (!(stages.getLast().stream().findFirst().orElse(null)
+          instanceof Rule(_, _, Action.NextStage(int stage, int sources, int targets)))) {
+        return stages;
+      }
+      state =
+          new Packet.State(
+              stage,
+              sources < 0 ? state.srcGroups() : sources,
+              targets < 0 ? state.dstGroups() : targets);
+    }
   }
 
   /** The switch that the item sends to, if it is a rule that outputs onto a link. */
@@ -146,6 +170,7 @@ public final class Intent {
     for (Condition one : a.conditions()) {
       for (Condition other : b.conditions()) {
         if (one.field() == other.field()
+            && one.field().form() != MatchField.Form.BIT
             && Math.max(one.first(), other.first()) > Math.min(one.last(), other.last())) {
           return false;
         }

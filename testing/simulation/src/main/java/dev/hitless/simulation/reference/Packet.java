@@ -2,7 +2,6 @@ package dev.hitless.simulation.reference;
 
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Match;
-import dev.hitless.policy.MatchField;
 
 /**
  * The headers of a packet as it arrives at a switch.
@@ -23,16 +22,19 @@ public record Packet(
 
   private static final long ABSENT = -1;
 
+  record State(int stage, int srcGroups, int dstGroups) {}
+
   public Packet arrivingAt(int port, int markedDscp) {
     return new Packet(port, ipSrc, ipDst, ipProto, dstPort, markedDscp, laterFragment, syn);
   }
 
-  boolean matches(Match match) {
+  /** At that stage, and in those groups. */
+  boolean matches(Match match, State state) {
     if (!match.ipDst().contains(ipDst)) {
       return false;
     }
     for (Condition condition : match.conditions()) {
-      long value = valueOf(condition.field());
+      long value = valueOf(condition, state);
       if (value < condition.first() || value > condition.last()) {
         return false;
       }
@@ -41,8 +43,11 @@ public record Packet(
   }
 
   /** A new field doesn't compile until it is given a value here. */
-  private long valueOf(MatchField field) {
-    return switch (field) {
+  private long valueOf(Condition asked, State state) {
+    return switch (asked.field()) {
+      case STAGE -> state.stage();
+      case SRC_GROUP -> (state.srcGroups() >> asked.first()) % 2 == 1 ? asked.first() : ABSENT;
+      case DST_GROUP -> (state.dstGroups() >> asked.first()) % 2 == 1 ? asked.first() : ABSENT;
       case IN_PORT -> inPort;
       case IP_SRC -> Integer.toUnsignedLong(ipSrc);
       case IP_DST -> Integer.toUnsignedLong(ipDst);

@@ -2,7 +2,6 @@ package dev.hitless.simulation.reference;
 
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
-import dev.hitless.policy.Entry;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Compares two versions by sending every kind of packet that their rules tell apart. */
@@ -73,23 +71,11 @@ public record Paths(Fabric cabling, Intent one, Intent other) {
         .toArray();
   }
 
-  /** Rules of one priority may overlap if their actions are equal, and then any of them may win. */
-  private static Set<Entry> winners(Intent intent, Hop hop) {
-    int top = intent.ruleFor(hop.on(), hop.packet()).map(Rule::priority).orElse(0);
-    return intent.on(hop.on()).stream()
-        .filter(
-            entry ->
-                entry instanceof Rule rule
-                    && rule.priority() == top
-                    && hop.packet().matches(rule.match()))
-        .collect(Collectors.toSet());
-  }
-
   private boolean isSame(SwitchId edge, Packet entering) {
     var visited = new HashSet<Hop>();
     for (var hop = new Hop(edge, entering); visited.add(hop); ) {
       Optional<Rule> rule = one.ruleFor(hop.on(), hop.packet());
-      if (!winners(one, hop).equals(winners(other, hop))) {
+      if (!one.winners(hop.on(), hop.packet()).equals(other.winners(hop.on(), hop.packet()))) {
         return false;
       } else if (!(rule.map(Rule::action).orElse(Action.DROP) instanceof Action.Output to)) {
         return true;

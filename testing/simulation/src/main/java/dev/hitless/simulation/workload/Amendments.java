@@ -79,7 +79,7 @@ final class Amendments {
       case ROUTE -> route(current);
       case REPLACE -> Amendment.replacingWith(route(Intent.EMPTY).put());
       case REMARK -> Amendment.putting(oneRule().stream().map(this::remarked).toList());
-      case FILTER -> Amendment.putting(List.of(filter(oneRule().map(Item::on).orElse(aim))));
+      case FILTER -> Amendment.putting(inStages(filter(oneRule().map(Item::on).orElse(aim))));
       case REDIRECT -> Amendment.putting(oneRule().stream().map(this::redirected).toList());
       case TRIM -> Amendment.deleting(dice.someOf(current.rules(), dice.oneOf(10, 50)));
       case BULK -> bulk(anySwitch());
@@ -190,6 +190,33 @@ final class Amendments {
             ? to(host, inPort, dice.oneOf(SERVICE_PORT, SERVICE_PORT, 0))
             : fragmentsTo(host, inPort, dice.oneOf(Match.LATER, Match.NOT_LATER));
     return new Item(id, new Rule(dice.between(200, 202), varied(match), Action.DROP));
+  }
+
+  /**
+   * In some versions a filter only puts its packets in groups, and a later stage drops those of one
+   * pair of groups. The others go on to the routes, which name no stage.
+   */
+  private List<Item> inStages(Item filter) {
+    if (history.size() % 3 != 0) {
+      return List.of(filter);
+    }
+    Rule rule = ruleOf(filter);
+    var grouping = new Action.NextStage(2, rule.priority() % 4 + 1, history.size() / 3 % 4);
+    Match grouped =
+        Match.of(
+            List.of(
+                Condition.of(MatchField.IP_DST, rule.match().ipDst()),
+                Condition.of(MatchField.STAGE, 2),
+                Condition.of(MatchField.SRC_GROUP, 1),
+                Condition.of(MatchField.DST_GROUP, 0)));
+    return List.of(
+        new Item(
+            filter.on(),
+            new Rule(
+                rule.priority() + 10,
+                rule.match().and(List.of(Condition.of(MatchField.STAGE, 0))),
+                grouping)),
+        new Item(filter.on(), new Rule(220, grouped, Action.DROP)));
   }
 
   /** In some versions a filter of a port names more. The two ranges share a block. */

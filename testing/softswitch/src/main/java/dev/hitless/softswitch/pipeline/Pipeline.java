@@ -13,16 +13,17 @@ import java.util.List;
 
 /**
  * One frame's way through the tables. It ends because a goto can only name a later table, and only
- * one resubmit is followed.
+ * as many resubmits are followed as in Open vSwitch.
  */
 public final class Pipeline {
   private static final int FINISHED = -1;
+  private static final int MAX_RESUBMITS = 64;
 
   private final Packet packet;
   private final List<Flow> hits = new ArrayList<>();
   private final List<Departure> departures = new ArrayList<>(1);
   private int inPort;
-  private boolean resubmitted;
+  private int resubmits;
   private FrameFate ifNoDeparture = FrameFate.DROPPED;
 
   private Pipeline(int inPort, byte[] frame) {
@@ -86,9 +87,7 @@ public final class Pipeline {
         }
         case FlowAction.OutputToLive _ -> throw new IllegalStateException("it is never accepted");
         case FlowAction.Resubmit(int next) -> {
-          int table = resubmitted ? FINISHED : next;
-          resubmitted = true;
-          return table;
+          return ++resubmits > MAX_RESUBMITS ? FINISHED : next;
         }
         case FlowAction.GotoTable(int next) -> {
           return next;

@@ -5,7 +5,9 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMatch;
+import dev.hitless.openflow.flow.RareWords;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -37,6 +39,9 @@ final class FlowTable {
 
   /** By row. Sparse, because most entries of a large table are never hit. */
   private final Int2LongOpenHashMap packets = new Int2LongOpenHashMap(1);
+
+  /** By row, for the few entries that have any. */
+  private final Int2ObjectOpenHashMap<RareWords> rareValues = new Int2ObjectOpenHashMap<>(1);
 
   private Chains index = new Chains(rows, NEXT_IN_BUCKET);
   private Groups groups = new Groups(Bits.ZERO, rows, GROUP_COLUMN);
@@ -119,6 +124,9 @@ final class FlowTable {
       reindex(sharedMasks);
     }
     flow.match().values().write(rows.page(row), rows.offset(row));
+    if (!flow.match().values().rare().isZero()) {
+      rareValues.put(row, flow.match().values().rare());
+    }
     rows.setInt(row, SHAPE, shapes.acquire(masks));
     coarseShapes.acquire(Shapes.coarse(masks));
     rows.setInt(row, PRIORITY, flow.priority());
@@ -144,6 +152,7 @@ final class FlowTable {
     shapes.release(masks);
     coarseShapes.release(Shapes.coarse(masks));
     packets.remove(row);
+    rareValues.remove(row);
     rows.free(row);
     size--;
   }
@@ -178,7 +187,9 @@ final class FlowTable {
   }
 
   private Bits values(int row) {
-    return Bits.read(rows.page(row), rows.offset(row));
+    RareWords rare =
+        rareValues.isEmpty() ? RareWords.ZERO : rareValues.getOrDefault(row, RareWords.ZERO);
+    return Bits.read(rows.page(row), rows.offset(row), rare);
   }
 
   private Bits masks(int row) {

@@ -28,7 +28,8 @@ final class Shapes {
         wholeNibbles(masks.word1()),
         wholeNibbles(masks.word2()),
         wholeNibbles(masks.word3()),
-        wholeNibbles(masks.word4()));
+        wholeNibbles(masks.word4()),
+        masks.rare().map(Shapes::wholeNibbles));
   }
 
   int acquire(Bits masks) {
