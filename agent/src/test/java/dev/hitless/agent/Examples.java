@@ -164,7 +164,10 @@ public final class Examples {
     entries.add(dropping(Match.SCTP, Condition.of(MatchField.DST_PORT, 2905)));
     Match grouped =
         Match.of(
-            List.of(Condition.of(MatchField.STAGE, 1), Condition.of(MatchField.SRC_GROUP, 30)));
+            List.of(
+                Condition.of(MatchField.IP_DST, Prefix.parse("192.0.2.1")),
+                Condition.of(MatchField.STAGE, 1),
+                Condition.of(MatchField.SRC_GROUP, 30)));
     entries.add(new Rule(1, grouped, new Action.NextStage(2, 0, 5)));
     entries.add(dropping(Match.ICMP, Condition.of(MatchField.ICMP_TYPE, 0)));
     entries.add(dropping(Match.ICMP, Condition.of(MatchField.ICMP_CODE, 4)));

@@ -136,7 +136,7 @@ public record Match(
   public Match and(Collection<Condition> more) {
     if (more.isEmpty()) {
       return this;
-    } else if (wide.isEmpty() && areWideAndInOrder(more)) {
+    } else if (wide.isEmpty() && areNewAndInOrder(more)) {
       return new Match(
           inPort,
           ipSrc,
@@ -244,10 +244,13 @@ public record Match(
     return flows;
   }
 
-  private static boolean areWideAndInOrder(Collection<Condition> conditions) {
+  /** Most are, and then need no sorting out. */
+  private boolean areNewAndInOrder(Collection<Condition> conditions) {
     int last = -1;
     for (Condition each : conditions) {
-      if (!isWide(each) || each.field().ordinal() <= last) {
+      if (!isWide(each)
+          || each.field().ordinal() <= last
+          || (each.field().isPacked() && namesPort())) {
         return false;
       }
       last = each.field().ordinal();

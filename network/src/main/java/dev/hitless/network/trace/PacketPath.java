@@ -59,7 +59,9 @@ public record PacketPath(List<Stop> stops, Ending ending) {
       }
       Action.Output output;
       switch (rule.get().action()) {
-        case Action.NextStage _ -> throw new IllegalStateException("a visit ends at its last stage"); case Action.Drop _ -> {
+        case Action.NextStage _ ->
+            throw new IllegalStateException("a visit ends at its last stage");
+        case Action.Drop _ -> {
           return new PacketPath(stops, Ending.DROPPED_BY_RULE);
         }
         case Action.Output to -> output = to;
