@@ -52,9 +52,9 @@ final class HostActionCodec {
     stack(out, PUSH, NXM_ARP_TPA);
     stack(out, POP, NXM_ARP_SPA);
     stack(out, POP, NXM_ARP_TPA);
-    setField(out, MatchCodec.header(Field.ARP_OP, false, false), (long) Arp.REPLY << 48);
+    setField(out, MatchCodec.header(Field.ARP_OP, 0, false), (long) Arp.REPLY << 48);
     setField(out, OXM_ARP_SHA, reply.mac() << 16);
-    setField(out, MatchCodec.header(Field.ETH_SRC, false, false), reply.mac() << 16);
+    setField(out, MatchCodec.header(Field.ETH_SRC, 0, false), reply.mac() << 16);
   }
 
   /** Takes one of these actions off the buffer. Null, with nothing taken, if none comes next. */
