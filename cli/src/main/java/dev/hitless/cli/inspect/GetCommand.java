@@ -9,8 +9,10 @@ import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.StoredFile;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Rule;
 import dev.hitless.protocol.PolicyReader;
+import dev.hitless.wire.api.AttachmentSpec;
 import dev.hitless.wire.api.ListTenantsRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.RuleSpec;
@@ -131,10 +133,20 @@ public final class GetCommand extends OperatorCommand implements Runnable {
             Phrases.count(policy.getAttachmentsCount(), "attachment"),
             Phrases.count(rules.size(), "rule"),
             Table.of(
-                "SWITCH PORT VLAN MAC",
+                "SWITCH PORT VLAN MAC ADDRESSES",
                 policy.getAttachmentsList(),
-                at -> List.of(at.getSwitch(), at.getPort(), at.getVlan(), at.getMac())),
+                GetCommand::attachmentCells),
             Table.of("SWITCH PRIORITY ACTION MATCH", rules, GetCommand::cells));
+  }
+
+  private static List<?> attachmentCells(AttachmentSpec spec) {
+    Attachment at = PolicyReader.attachment(spec);
+    return List.of(
+        spec.getSwitch(),
+        at.port(),
+        Attachment.describeVlan("", at.vlan()),
+        spec.getMac(),
+        at.addressing());
   }
 
   private static List<?> cells(RuleSpec spec) {

@@ -8,6 +8,7 @@ import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.source.Service;
 import dev.hitless.network.source.Spelling;
 import dev.hitless.network.trace.Packet;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
@@ -27,7 +28,8 @@ final class PacketOptions {
   /** A packet, and the attachment where it enters. */
   record Sending(Port entry, int vlan, Packet packet) {}
 
-  private static final Pattern ATTACHMENT = Pattern.compile("([^:]+):([0-9]{1,5}):([0-9]{1,4})");
+  private static final Pattern ATTACHMENT =
+      Pattern.compile("([^:]+):([0-9]{1,5})(?::([0-9]{1,4}))?");
   private static final String ADDRESS = "[0-9]+(\\.[0-9]+){3}";
   // Set aside for documentation, so no endpoint inside a default route is likely to have it.
   private static final String SOMEWHERE = "203.0.113.1";
@@ -39,7 +41,8 @@ final class PacketOptions {
       names = "--from",
       required = true,
       paramLabel = "WHERE",
-      description = "An endpoint, or an attachment as SWITCH:PORT:VLAN.")
+      description =
+          "An endpoint, or an attachment as SWITCH:PORT:VLAN, or SWITCH:PORT if untagged.")
   private String from;
 
   @Option(
@@ -58,7 +61,7 @@ final class PacketOptions {
   @Option(
       names = "--protocol",
       paramLabel = "NAME",
-      description = "tcp, udp, icmp or a number (default: tcp with a port, else icmp).")
+      description = "tcp, udp, sctp, icmp or a number (default: tcp with a port, else icmp).")
   private @Nullable String protocol;
 
   @Option(names = "--port", paramLabel = "N", description = "The destination port.")
@@ -109,7 +112,9 @@ final class PacketOptions {
     if (attachment.matches()) {
       return new Sending(
           new Port(new SwitchId(attachment.group(1)), Integer.parseInt(attachment.group(2))),
-          Integer.parseInt(attachment.group(3)),
+          attachment.group(3) == null
+              ? Attachment.UNTAGGED
+              : Attachment.requireVlanId(Integer.parseInt(attachment.group(3))),
           packet(Prefix.parse(SOMEWHERE).address(), destination));
     }
     Endpoint sender = endpoint(from, networkFile);
@@ -127,7 +132,8 @@ final class PacketOptions {
     String name = protocol != null ? protocol : dstPort == 0 ? "icmp" : "tcp";
     int number =
         Service.protocolNamed(name)
-            .orElseThrow(() -> CommandFailure.notSent(name + " is not tcp, udp, icmp or 0 to 255"));
+            .orElseThrow(
+                () -> CommandFailure.notSent(name + " is not tcp, udp, sctp, icmp or 0 to 255"));
     if (Boolean.TRUE.equals(syn) && number != Match.TCP) {
       throw CommandFailure.notSent("--syn goes only with tcp");
     }
@@ -139,7 +145,7 @@ final class PacketOptions {
     } else if (Math.min(type, code) < 0 || Math.max(type, code) > 255) {
       throw CommandFailure.notSent("an ICMP type or code must be from 0 to 255");
     }
-    boolean hasPorts = number == Match.TCP || number == Match.UDP;
+    boolean hasPorts = Match.hasPorts(number);
     return new Packet(
         source == null ? defaultSource : Prefix.parse(source).address(),
         destination,

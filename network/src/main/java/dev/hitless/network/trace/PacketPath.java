@@ -1,6 +1,7 @@
 package dev.hitless.network.trace;
 
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
@@ -14,8 +15,16 @@ import java.util.Optional;
 public record PacketPath(List<Stop> stops, Ending ending) {
   private static final int HOP_LIMIT = 64;
 
-  /** A visit to a switch: the port that the packet came in by, and the rule that it hit. */
-  public record Stop(Port in, Optional<Rule> rule) {}
+  /**
+   * A visit to a switch: the port that the packet came in by, and the rule that decided.
+   *
+   * @param earlier the rules that led it from stage to stage before that
+   */
+  public record Stop(Port in, List<Rule> earlier, Optional<Rule> rule) {
+    Stop(Port in, Optional<Rule> rule) {
+      this(in, List.of(), rule);
+    }
+  }
 
   /** What became of the packet. */
   public enum Ending {
@@ -23,6 +32,7 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     DROPPED_BY_RULE,
     NO_RULE,
     NO_ATTACHMENT,
+    FOREIGN_SOURCE,
     FIRST_FRAGMENT_WITHOUT_PORTS,
     PROTOCOL_ZERO,
     NO_LINK,
@@ -37,20 +47,27 @@ public record PacketPath(List<Stop> stops, Ending ending) {
       return new PacketPath(
           List.of(new Stop(entry, Optional.empty())), Ending.FIRST_FRAGMENT_WITHOUT_PORTS);
     }
-    if (!policy.sliceOn(entry.switchId()).hasAttachment(entry.number(), vlan)) {
+    Optional<Attachment> attachment =
+        policy.sliceOn(entry.switchId()).attachmentAt(entry.number(), vlan);
+    if (attachment.isEmpty()) {
       return new PacketPath(List.of(new Stop(entry, Optional.empty())), Ending.NO_ATTACHMENT);
+    }
+    if (!attachment.get().addressing().admits(sent.ipSrc())) {
+      return new PacketPath(List.of(new Stop(entry, Optional.empty())), Ending.FOREIGN_SOURCE);
     }
     var stops = new ArrayList<Stop>();
     Packet packet = sent;
     Port in = entry;
     while (stops.size() < HOP_LIMIT) {
-      Optional<Rule> rule = winner(policy, in, packet);
-      stops.add(new Stop(in, rule));
+      stops.add(visit(policy, in, packet));
+      Optional<Rule> rule = stops.getLast().rule();
       if (rule.isEmpty()) {
         return new PacketPath(stops, Ending.NO_RULE);
       }
       Action.Output output;
       switch (rule.get().action()) {
+        case Action.NextStage _ ->
+            throw new IllegalStateException("a visit ends at its last stage");
         case Action.Drop _ -> {
           return new PacketPath(stops, Ending.DROPPED_BY_RULE);
         }
@@ -73,9 +90,22 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     return new PacketPath(stops, Ending.LOOP);
   }
 
-  private static Optional<Rule> winner(Policy policy, Port in, Packet packet) {
-    return policy.sliceOn(in.switchId()).rules().stream()
-        .filter(rule -> packet.matches(rule.match(), in.number()))
+  private static Stop visit(Policy policy, Port in, Packet packet) {
+    List<Rule> rules = List.copyOf(policy.sliceOn(in.switchId()).rules());
+    var earlier = new ArrayList<Rule>();
+    Lookup lookup = Lookup.first(in.number());
+    Optional<Rule> rule = winner(rules, packet, lookup);
+    while (rule.isPresent() && rule.get().action() instanceof Action.NextStage next) {
+      earlier.add(rule.get());
+      lookup = lookup.after(next);
+      rule = winner(rules, packet, lookup);
+    }
+    return new Stop(in, earlier, rule);
+  }
+
+  private static Optional<Rule> winner(List<Rule> rules, Packet packet, Lookup lookup) {
+    return rules.stream()
+        .filter(rule -> packet.matches(rule.match(), lookup))
         .max(Comparator.comparingInt(Rule::priority));
   }
 }

@@ -20,7 +20,11 @@ public enum Field {
   IPV4_DST(3, 0, 32, 12, Layer.IPV4),
   /** Open vSwitch's extension: {@link #FRAGMENT} and {@link #LATER}, or 0 for a whole packet. */
   IP_FRAG(4, 46, 2, 26, Layer.IPV4),
-  /** TCP's or UDP's, as {@link #IP_PROTO} says. The number is TCP's. */
+  /** Open vSwitch's registers, which are 0 when a packet arrives. */
+  REG2(5, 0, 32, 2, Layer.ANY),
+  REG3(6, 0, 32, 3, Layer.ANY),
+  REG4(6, 32, 32, 4, Layer.ANY),
+  /** TCP's, UDP's or SCTP's, as {@link #IP_PROTO} says. The number is TCP's. */
   SRC_PORT(4, 16, 16, 13, Layer.PORTS),
   DST_PORT(4, 0, 16, 14, Layer.PORTS),
   /** No packet has both these and ports, so they share their bits, as in Open vSwitch. */
@@ -32,7 +36,11 @@ public enum Field {
    * Open vSwitch's extension: 1 for a packet out of an ERSPAN tunnel whose index is all ones. No
    * entry can ask for 0.
    */
-  LAST_ERSPAN_INDEX(4, 62, 1, 11, Layer.ANY);
+  LAST_ERSPAN_INDEX(4, 62, 1, 11, Layer.ANY),
+  /** No packet has both ARP's fields and IPv4's, so they share their bits. */
+  ARP_OP(4, 32, 8, 21, Layer.ARP),
+  ARP_SPA(3, 32, 32, 22, Layer.ARP),
+  ARP_TPA(3, 0, 32, 23, Layer.ARP);
 
   /** The header that a field is in. */
   enum Layer {
@@ -40,14 +48,18 @@ public enum Field {
     IPV4,
     PORTS,
     TCP,
-    ICMP
+    ICMP,
+    ARP
   }
 
   public static final int VLAN_PRESENT = 0x1000;
   public static final int ETH_TYPE_IPV4 = 0x0800;
+  public static final int ETH_TYPE_ARP = 0x0806;
+  public static final int ARP_REQUEST = 1;
   public static final int IP_PROTO_ICMP = 1;
   public static final int IP_PROTO_TCP = 6;
   public static final int IP_PROTO_UDP = 17;
+  public static final int IP_PROTO_SCTP = 132;
   public static final int TCP_SYN = 0x02;
   public static final int TCP_ACK = 0x10;
   public static final int FRAGMENT = 1;
@@ -79,7 +91,11 @@ public enum Field {
 
   /** The size of a value on the wire. */
   public int bytes() {
-    return this == IN_PORT ? Integer.BYTES : Math.ceilDiv(width, Byte.SIZE);
+    return switch (this) {
+      case IN_PORT -> Integer.BYTES;
+      case ARP_OP -> Short.BYTES;
+      default -> Math.ceilDiv(width, Byte.SIZE);
+    };
   }
 
   public boolean maskable() {
@@ -87,11 +103,20 @@ public enum Field {
         && this != ETH_TYPE
         && this != IP_DSCP
         && this != IP_PROTO
+        && this != ARP_OP
         && layer != Layer.ICMP;
   }
 
+  public boolean isRegister() {
+    return this == REG2 || this == REG3 || this == REG4;
+  }
+
   public boolean settable() {
-    return this == ETH_DST || this == ETH_SRC || this == VLAN_VID || this == IP_DSCP;
+    return isRegister()
+        || this == ETH_DST
+        || this == ETH_SRC
+        || this == VLAN_VID
+        || this == IP_DSCP;
   }
 
   public boolean holds(long value) {

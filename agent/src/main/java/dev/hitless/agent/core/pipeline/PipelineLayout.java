@@ -20,6 +20,7 @@ import java.util.List;
  * metadata  0-31         one bit: the generation that this packet sees
  * metadata 32-63         the row's version, on the way from VERSIONS to FLOOR
  * metadata 32-47         the output port, from RULES on
+ * reg2, reg3, reg4       in RULES: the stage, the source's groups and the destination's
  * cookie    0-31         the tenant's number; 0 for a fixture
  * cookie   32-63         in VERSIONS, half of the digest of the row's slice
  * cookie   32-37         in RULES on Open vSwitch, one of the {@link CookiePages}
@@ -68,7 +69,7 @@ public final class PipelineLayout {
   public static final long TENANT_COOKIE_MASK = 0xffff_ffffL;
 
   /** The source address of every delivered frame. */
-  static final long GATEWAY_ADDRESS = 0x0200_0000_0001L;
+  public static final long GATEWAY_ADDRESS = 0x0200_0000_0001L;
 
   /** The destination of a frame delivered to an attachment that names no address. */
   static final long BROADCAST_ADDRESS = 0xffff_ffff_ffffL;

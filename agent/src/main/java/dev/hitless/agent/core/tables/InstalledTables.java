@@ -6,6 +6,7 @@ import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.Mark;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -115,10 +116,17 @@ public final class InstalledTables {
 
   /** Without their addresses. */
   public Stream<Attachment> attachmentsAt(int port) {
-    return IntStream.rangeClosed(1, Attachment.HIGHEST_VLAN)
+    return IntStream.rangeClosed(1, Attachment.UNTAGGED)
         .mapToObj(vlan -> new Attachment(port, vlan, Attachment.NO_MAC))
         .filter(each -> tenantByPlace.containsKey(each.place()))
         .limit(placesByPort.getOrDefault(port, 0));
+  }
+
+  /** The attachment at that place, as the version that is stamped there has it. */
+  public Optional<Attachment> admittingAt(Attachment place) {
+    LiveSlice live =
+        holdings.getOrDefault(tenantByPlace.get(place.place()), InstalledSlice.NOTHING).live();
+    return live.seenBy(live.stamp()).attachmentAt(place.port(), place.vlan());
   }
 
   /** As {@link InstalledSlice#isCurrent}. What is damaged may be. */

@@ -7,13 +7,16 @@ import dev.hitless.checker.model.Entry;
 import dev.hitless.checker.model.Match;
 import dev.hitless.checker.model.Prefix;
 import dev.hitless.checker.model.Rule;
+import dev.hitless.checker.model.Stage;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowAction.GotoTable;
 import dev.hitless.openflow.flow.FlowAction.Output;
 import dev.hitless.openflow.flow.FlowAction.SetField;
 import dev.hitless.openflow.flow.FlowAction.WriteMetadata;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Reads flow entries as the rules and attachments that they stand for. It is written from the
@@ -56,11 +59,19 @@ public final class Flows {
     if (flow.table() == RULES) {
       return Optional.of(rule(switchId, flow));
     }
-    if (flow.table() == ATTACHMENTS && !flow.actions().isEmpty()) {
+    if (flow.table() == ATTACHMENTS && !flow.actions().isEmpty() && !servesHost(flow)) {
       int vlan = (int) flow.match().value(Field.VLAN_VID) & VLAN_ID;
-      return Optional.of(new Attachment(switchId, number(flow, Field.IN_PORT), vlan));
+      Set<Prefix> sources = flow.priority() > 1 ? Set.of(prefix(flow, Field.IPV4_SRC)) : Set.of();
+      return Optional.of(
+          new Attachment(switchId, number(flow, Field.IN_PORT), vlan).withSources(sources));
     }
     return Optional.empty();
+  }
+
+  /** Whether an entry of the attachments' table is for ARP or DHCP, and lets nothing in. */
+  static boolean servesHost(Flow flow) {
+    return written(flow, Field.ETH_DST).isEmpty()
+        && (flow.match().has(Field.ARP_OP) || number(flow, Field.DST_PORT) == 67);
   }
 
   static Rule rule(String switchId, Flow flow) {
@@ -79,7 +90,9 @@ public final class Flows {
                 lastOf(flow, Field.DST_PORT),
                 flow.match().has(Field.TCP_OPENING),
                 number(flow, Field.ICMP_TYPE),
-                number(flow, Field.ICMP_CODE)));
+                number(flow, Field.ICMP_CODE),
+                new Stage(
+                    number(flow, Field.REG2), number(flow, Field.REG3), number(flow, Field.REG4))));
     return new Rule(switchId, flow.priority(), match, action(flow));
   }
 
@@ -99,7 +112,21 @@ public final class Flows {
     return rule.match().has(Field.METADATA);
   }
 
+  private static int register(Flow flow, Field field) {
+    return written(flow, field).map(Long::intValue).orElse(Match.ANY);
+  }
+
   private static Action action(Flow flow) {
+    if (!flow.actions().isEmpty()
+        && flow.actions().getLast() instanceof FlowAction.Resubmit(int next)
+        && next == RULES) {
+      return new Action(
+          Action.NONE,
+          Action.NONE,
+          Action.NONE,
+          new Stage(
+              register(flow, Field.REG2), register(flow, Field.REG3), register(flow, Field.REG4)));
+    }
     int output = Action.NONE;
     int nextPort = Action.NONE;
     int vlan = Action.NONE;
@@ -109,7 +136,7 @@ public final class Flows {
         case Output(int port) -> output = port;
         case SetField(Field field, long value) when field == Field.IP_DSCP -> dscp = (int) value;
         case SetField(Field field, long value) when field == Field.VLAN_VID ->
-            vlan = (int) value & VLAN_ID;
+            vlan = (value & VLAN_ID) == VLAN_ID ? Attachment.UNTAGGED : (int) value & VLAN_ID;
         case WriteMetadata(long value, _) -> nextPort = (int) (value >>> 32) & 0xffff;
         case GotoTable(int table) when table == DELIVERY || table == EGRESS -> output = nextPort;
         default -> {}

@@ -2,8 +2,10 @@ package dev.hitless.softswitch.pipeline;
 
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.frame.Arp;
 import dev.hitless.openflow.frame.Checksum;
 import dev.hitless.openflow.frame.Headers;
+import java.util.List;
 
 /** A frame on its way through the tables, and its headers, kept in step as actions edit it. */
 final class Packet {
@@ -64,7 +66,7 @@ final class Packet {
   void set(Field field, long value) {
     headers = headers.with(field, value);
     switch (field) {
-      case IN_PORT -> {}
+      case IN_PORT, REG2, REG3, REG4 -> {}
       case ETH_DST -> Headers.write(frame, 0, ADDRESS_BYTES, value);
       case ETH_SRC -> Headers.write(frame, ADDRESS_BYTES, ADDRESS_BYTES, value);
       case VLAN_VID -> {
@@ -79,6 +81,15 @@ final class Packet {
         }
       }
       default -> throw new IllegalStateException(field + " can't be set");
+    }
+  }
+
+  void replyToArp(long mac) {
+    Arp.reply(frame, mac);
+    Bits reply = Headers.of(frame);
+    for (Field field :
+        List.of(Field.ETH_DST, Field.ETH_SRC, Field.ARP_OP, Field.ARP_SPA, Field.ARP_TPA)) {
+      headers = headers.with(field, reply.get(field));
     }
   }
 
