@@ -27,3 +27,6 @@ S may even be empty, if the lost commits wrote to no switch. Only the client has
 **Tests.** `OldDisksTest` has the former known bug with its assertion unchanged, a tenant with no switch, and the undetectable case, in which the number repeats and the tag is refused.
 Its test of an open wave now gives the tenant a rule on a switch that is heard, since the wave would no longer open otherwise.
 The drill `old-disks` with seed 45013, which had failed, passes: 254 versions and 19,273 probes, with no number used twice. Seeds 74000 to 74299 of the simulation pass.
+
+**A changed check.** Seed 196 then failed the trial `FAILED_COMMITS`: a tenant with no edge had its only switch silent, all controllers restarted, and the trial demanded a commit. That is the very run in which the former known bug's test demands none,
+since nothing tells the two apart. A false answer is worse than a refusal, so the trial gives way, as it had for edges. It accepts `SWITCH_UNREACHABLE` when its own model says that the tenant has no edge and all its switches are silent. Its faults, timing and seeds are as they were.

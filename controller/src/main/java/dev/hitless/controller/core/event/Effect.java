@@ -56,7 +56,7 @@ public sealed interface Effect {
   /** For the log: why this controller proposes to move shards. */
   record Moving(String why) implements Effect {}
 
-  /** For the audit trail, below format level 6: the one change that no caller asks for. */
+  /** For the audit trail: the one change that no caller asks for. */
   record RolledBack(TenantId tenant, String requestId, int newVersion) implements Effect {}
 
   /** For metrics: a step of a wave took this long. */

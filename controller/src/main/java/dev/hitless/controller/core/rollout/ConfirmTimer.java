@@ -132,7 +132,7 @@ final class ConfirmTimer {
       out.emit(
           new Effect.Alarm(
               tenant.id() + " could not be rolled back: " + why, Optional.of(tenant.id())));
-    } else if (outcome.hasVersion() && !outcome.hasCallId() && rollback.isAttemptedBy(requestId)) {
+    } else if (outcome.hasVersion() && rollback.isAttemptedBy(requestId)) {
       out.emit(new Effect.RolledBack(tenant.id(), requestId, outcome.getVersion()));
     }
   }

@@ -11,6 +11,7 @@ import dev.hitless.controller.server.service.ServiceContext;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.ledger.LedgerRecord;
 import io.micrometer.core.instrument.Counter;
@@ -78,8 +79,11 @@ final class EffectExecutor implements CoreLoop.Outside {
       case Effect.Compute job -> workers.run(job);
       case Effect.Timed step -> parts.times().record(step);
       case Effect.Moving(String why) -> logger.info("moving shards, because {}", why);
-      case Effect.RolledBack(TenantId tenant, String requestId, int version) ->
+      case Effect.RolledBack(TenantId tenant, String requestId, int version) -> {
+        if (!decider.core().ledger().has(Feature.AUDIT_IN_RECORDS)) {
           audit.rolledBack(tenant, requestId, version);
+        }
+      }
       case Effect.Alarm alarm -> {
         logger.error("{}", alarm.message());
         parts.health().raise(alarm);

@@ -50,6 +50,19 @@ class CommitApiTest {
   }
 
   @Test
+  void readsDryRunsAndCommitsGiveOneTagAndNoOtherIsTaken() {
+    String tag = one.commit("tagged", "{}").ok().get("versionTag").asText();
+    String anothers = one.commit("tagged-too", "{}").ok().get("versionTag").asText();
+    String based = "{'baseVersion': 1, 'baseTag': '%s'}";
+
+    assertThat(other.get("/v1/tenants/tagged").ok().get("versionTag").asText()).isEqualTo(tag);
+    assertThat(other.commit("tagged", "{'validateOnly': true}").text()).contains(tag);
+    other.commit("tagged", "{'baseTag': '%s'}".formatted(tag)).problem(400, "INVALID");
+    other.commit("tagged", based.formatted(anothers)).problem(409, "CONFLICT");
+    other.commit("tagged", based.formatted(tag)).ok();
+  }
+
+  @Test
   void aDiffToAVersionBeyondAnyIsNotFound() {
     one.commit("far", "{}").ok();
 

@@ -24,6 +24,7 @@ import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Switches fall silent together, and commits that change them come before anybody has noticed, and
@@ -84,14 +85,15 @@ final class FailedCommits {
       cluster.controllers().forEach(ControllerNode::start);
       Intent latest = tenant.at(tenant.latest());
       var pins = finale.referee().ledger().tenantOrUnborn(tenant.id()).pins();
-      // Only a silent edge could then show that the disks are current.
+      Predicate<SwitchId> couldWitness = id -> latest.attachments().isEmpty() || latest.isEdge(id);
+      // Only a silent switch could then show that the disks are current.
       finale
           .referee()
           .setLacksWitness(
-              silent.stream().map(SwitchNode::id).anyMatch(latest::isEdge)
+              silent.stream().map(SwitchNode::id).anyMatch(couldWitness)
                   && healthy.stream()
                       .map(SwitchNode::id)
-                      .filter(latest::isEdge)
+                      .filter(couldWitness)
                       .allMatch(pins::containsKey));
     }
     for (int left = dice.between(1, 3); left > 0; left--) {
