@@ -45,6 +45,8 @@ record Finale(
     RESTART_AGENTS,
     UPGRADE_AGENTS,
     UPGRADE_AGENTS_UNDER_WIDE_COMMITS,
+    REDIAL_UNDER_COMMITS,
+    REBOOT_UNDER_TRAFFIC,
     REBOOT,
     RESTART_WITH_NO_CONTROLLER,
     CLONE,
@@ -93,6 +95,10 @@ record Finale(
         new RollingAgentUpgrade(cluster, operators).play(engine.dice().oneOf(referee.histories()));
         settling.await("after the agents' upgrades");
       }
+      case REDIAL_UNDER_COMMITS ->
+          new RepeatedFaults(this, cluster)
+              .redialUnderCommits(engine.dice().oneOf(referee.histories()));
+      case REBOOT_UNDER_TRAFFIC -> new RepeatedFaults(this, cluster).rebootUnderTraffic();
       case REBOOT -> reboot(site);
       case RESTART_WITH_NO_CONTROLLER -> restartWithNoController(site);
       case CLONE -> outlastClone(site);
@@ -322,6 +328,8 @@ record Finale(
     edge.killAgents();
     engine.runFor(SECOND / 10);
     requireCommittedUnlessFull(operators.moveOff(tenant, edge.id()));
+    administrator.removeThoughItMayHavePower(edge.id());
+    engine.runFor(SECOND / 10);
     administrator.evict(edge.id());
     engine.runFor(2 * SECOND);
 

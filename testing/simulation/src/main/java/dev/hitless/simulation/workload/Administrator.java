@@ -90,6 +90,10 @@ public final class Administrator {
     put(without(id), true);
   }
 
+  public void removeThoughItMayHavePower(SwitchId id) {
+    put(without(id), false);
+  }
+
   private void insistOn(FabricSpec wanted) {
     FabricSpec normal = FabricSpecs.write(FabricSpecs.read(wanted));
     for (int attempt = 0; !isCurrent(normal); attempt++) {

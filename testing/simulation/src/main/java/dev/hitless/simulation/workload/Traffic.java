@@ -33,6 +33,8 @@ import java.util.Optional;
 public final class Traffic {
   private static final int MAX_HOPS = 8;
 
+  private static final int BURST_PACKETS = 200;
+
   private final Cluster cluster;
   private final Referee referee;
   private final Engine engine;
@@ -49,6 +51,12 @@ public final class Traffic {
   public void start() {
     engine.repeat(
         () -> (cluster.isStormy() ? 8 : 80) * MILLISECOND, referee::hasOneHistory, this::send);
+  }
+
+  public void burst() {
+    for (int packet = 0; packet < BURST_PACKETS; packet++) {
+      send();
+    }
   }
 
   /** Enters where a recent version has an attachment, which may have changed hands since. */
