@@ -10,6 +10,7 @@ import dev.hitless.checker.model.Match;
 import dev.hitless.checker.model.Packet;
 import dev.hitless.checker.model.Prefix;
 import dev.hitless.checker.model.Rule;
+import dev.hitless.checker.model.Stage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import org.msgpack.core.MessagePack;
 import org.msgpack.core.MessageUnpacker;
@@ -137,11 +139,17 @@ final class EventReader implements Closeable {
         new Match(
             number(), prefix(), prefix(), number(), number(), number(), number(), number(),
             details()),
-        new Action(number(), number(), number()));
+        new Action(number(), number(), number(), stage()));
+  }
+
+  private Stage stage() throws IOException {
+    return flag() ? new Stage(number(), number(), number()) : Stage.UNNAMED;
   }
 
   private Details details() throws IOException {
-    return flag() ? new Details(number(), number(), flag(), number(), number()) : Details.NONE;
+    return flag()
+        ? new Details(number(), number(), flag(), number(), number(), stage())
+        : Details.NONE;
   }
 
   private Prefix prefix() throws IOException {
@@ -154,7 +162,15 @@ final class EventReader implements Closeable {
   }
 
   private Attachment attachment() throws IOException {
-    return shared(new Attachment(name(), number(), number(), wide()));
+    return shared(new Attachment(name(), number(), number(), wide(), sources()));
+  }
+
+  private Set<Prefix> sources() throws IOException {
+    var sources = new Prefix[number()];
+    for (int index = 0; index < sources.length; index++) {
+      sources[index] = new Prefix(number(), number());
+    }
+    return Set.of(sources);
   }
 
   @SuppressWarnings("unchecked") // Only a value of its own type equals it.
