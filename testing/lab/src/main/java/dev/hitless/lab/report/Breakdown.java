@@ -1,5 +1,9 @@
 package dev.hitless.lab.report;
 
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import java.util.TreeMap;
 import static java.util.stream.Collectors.joining;
 
 import dev.hitless.client.Attempt;
@@ -33,6 +37,25 @@ record Breakdown(
     Part(String name, double ms) {
       this(name, name, ms);
     }
+  }
+
+  /** The mean of each phase over the half of a class's commits that are nearest to its median. */
+  static Map<String, Map<String, Double>> typicalByLabel(List<CommitTiming> commits) {
+    return commits.stream()
+        .filter(CommitTiming::wasInForce)
+        .sorted(Comparator.comparingDouble(CommitTiming::latencyMs))
+        .collect(groupingBy(CommitTiming::label, TreeMap::new, collectingAndThen(toList(), Breakdown::typical)));
+  }
+
+  private static Map<String, Double> typical(List<CommitTiming> sorted) {
+    List<CommitTiming> middle = sorted.subList(sorted.size() / 4, sorted.size() - sorted.size() / 4);
+    Map<String, Double> meanMs = new LinkedHashMap<>();
+    for (CommitTiming commit : middle) {
+      new Breakdown(commit, List.of(), URI::toString).parts()
+          .forEach(part -> meanMs.merge(camelCase(part.name()), part.ms() / middle.size(), Double::sum));
+    }
+    meanMs.replaceAll((_, ms) -> Spread.round(ms));
+    return meanMs;
   }
 
   Report.Slow describe() {
