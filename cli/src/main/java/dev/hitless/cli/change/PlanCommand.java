@@ -47,8 +47,11 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
     ChangeFile.warn(this, checked.getWarningsList());
     print(checked, () -> describe(checked));
     if (saved != null) {
-      TextFiles.write(
-          saved, Json.pretty(exactly(request, checked).setBaseVersion(checked.getVersion())));
+      CommitRequest.Builder plan = exactly(request, checked).setBaseVersion(checked.getVersion());
+      if (checked.hasVersionTag()) {
+        plan.setBaseTag(checked.getVersionTag());
+      }
+      TextFiles.write(saved, Json.pretty(plan));
       err().println("To make exactly this change: hitless apply -f " + saved);
     }
   }

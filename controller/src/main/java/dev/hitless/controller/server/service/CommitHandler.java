@@ -3,6 +3,7 @@ package dev.hitless.controller.server.service;
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.server.access.Principal;
+import dev.hitless.controller.server.api.AuditedCall;
 import dev.hitless.controller.server.api.CallArrivalTime;
 import dev.hitless.controller.server.api.CallExecutor;
 import dev.hitless.controller.server.api.LargeResponseLimit;
@@ -10,6 +11,7 @@ import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.api.SingleFlight;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.metrics.CommitTimes;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.protocol.Phases;
@@ -55,7 +57,12 @@ final class CommitHandler {
   /** What it returns waits for the outcome, and holds the change only in its packed form. */
   Supplier<CommitStatus> start(Principal caller, CommitRequest request) {
     long began = System.nanoTime();
-    Call call = CommitRequests.of(caller, request, levelFor(request));
+    int level = levelFor(request);
+    Call unnamed = CommitRequests.of(caller, request, level);
+    Call call =
+        Feature.AUDIT_IN_RECORDS.isOnAt(level) && !request.getValidateOnly()
+            ? AuditedCall.withCaller(unnamed)
+            : unnamed;
     return () -> commit(caller, call, began);
   }
 
@@ -74,8 +81,9 @@ final class CommitHandler {
       throw ProblemException.unfinished(FormatLevel.TOO_OLD_TO_COMMIT);
     }
     Answer answer = ask(desk, caller, call);
+    AuditedCall.onAnswer(answer);
     if (answer.hasPreview()) {
-      return status(call)
+      return status(call, answer.getPreview().getBaseTag())
           .setState(CommitState.VALIDATED)
           .addAllWarnings(answer.getPreview().getWarningsList())
           .setVersion(answer.getPreview().getBaseVersion())
@@ -153,7 +161,7 @@ final class CommitHandler {
           call, answer.hasTimeSpent() ? problem.setTimeSpent(answer.getTimeSpent()) : problem);
     }
     Standing standing = answer.getCommitted();
-    CommitStatus.Builder status = status(call);
+    CommitStatus.Builder status = status(call, standing.getVersionTag());
     if (answer.hasTimeSpent()) {
       status.setTimeSpent(answer.getTimeSpent());
     }
@@ -166,8 +174,10 @@ final class CommitHandler {
         .build();
   }
 
-  private static CommitStatus.Builder status(Call call) {
-    return CommitStatus.newBuilder().setTenant(call.getTenant()).setRequestId(call.getRequestId());
+  private static CommitStatus.Builder status(Call call, String tag) {
+    var status =
+        CommitStatus.newBuilder().setTenant(call.getTenant()).setRequestId(call.getRequestId());
+    return tag.isEmpty() ? status : status.setVersionTag(tag);
   }
 
   private static Plan plan(Preview preview, Duration timeout) {
