@@ -13,6 +13,8 @@ That is only so if the commit deletes what an earlier step of the same wave has 
 **What was built.** A commit with a window now joins a wave unless it deletes or replaces what that wave has put (`WavePlanner.lacksWayBack`). The ledger already took the window from a wave's last step, in 0.2.0 too, so no format changed.
 The simulation demands that nothing is kept for a rollback that the tenant didn't have (`WAY_BACK_HAD_ROOM`), and a planted bug breaks that.
 
+**The same load again** had all 50 commits a second made, a median of 88 ms, a slowest of 230 ms and no 503. The cores were less crowded then: the other tenant's median was 63 ms, which would have allowed about 16 waves a second.
+
 **Tests that changed.** Two used windows to make commits that share no wave. In `LateCommitTest` each now replaces the rule of the one before. In the queue's trial each takes all of a wave's budget for checking. Their rates and demands are as they were.
 
 **What is left.** Commits with windows that each undo the one before still go one wave at a time.

@@ -17,12 +17,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The one thread that owns the links and the open calls, and looks at them all on every tick. */
+/** The one thread that owns the links and the open calls, and looks at them as it ticks. */
 final class Dispatcher {
   static final int TICK_MS = 10;
 
   private static final int BUSY_FOR_TICKS = 500;
   private static final int MAX_OPEN_CALLS = 100_000;
+
+  /** A longer backlog is looked at less often, or that would leave no time for its answers. */
+  private static final int CALLS_PER_TICK = 1_000;
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -39,6 +42,7 @@ final class Dispatcher {
   private int turn = ThreadLocalRandom.current().nextInt();
   private long idleTicks;
   private long readyLinks;
+private long ticksSinceSweep;
   private boolean closed;
 
   Dispatcher(ClientSettings settings) {
@@ -87,6 +91,10 @@ final class Dispatcher {
     }
     long readyBefore = readyLinks;
     readyLinks = links.stream().filter(link -> link.health().state() == State.READY).count();
+    if (readyLinks == readyBefore && ++ticksSinceSweep * CALLS_PER_TICK < open.size()) {
+      return;
+    }
+    ticksSinceSweep = 0;
     long nowNanos = System.nanoTime();
     for (ClientRequest<?> call : List.copyOf(open)) {
       if (readyLinks > readyBefore) {

@@ -51,6 +51,20 @@ class LateCommitTest extends ThreeSwitches {
   }
 
   @Test
+  void manyCallsThatWaitAreSentToTheirOwnerNoMoreOftenThanAFew() {
+    bench.disconnect(CORE);
+    for (int number = 0; number < 900; number++) {
+      submit(put(CORE, 2 + number).setTimeoutMs(60_000));
+    }
+    bench.run(1_000);
+    long before = bench.total(CoreCounters.Name.CALLS_FORWARDED_AGAIN);
+
+    bench.run(9_000);
+
+    assertThat(bench.total(CoreCounters.Name.CALLS_FORWARDED_AGAIN) - before).isBetween(900L, 9 * 200L);
+  }
+
+  @Test
   void aCommitThatWasLetInIsNotRefusedBecauseTheControllersThenStarve() {
     CallId call = submit(put(CORE, 2).setTimeoutMs(1_000));
     bench.runUntil(() -> acme().open().isPresent());

@@ -42,6 +42,9 @@ public final class RequestRouter {
       CallAnswers.undecided("this controller can't reach a majority of the ledger. Ask another", 0);
   private static final long REROUTE_DELAY_MS = 100;
 
+  /** Many calls are open only if owners are late, and they must not be sent more for that. */
+  private static final long RESEND_MS_PER_OPEN_CALL = 5;
+
   private static final class Open {
     final Call call;
     final TenantId tenant;
@@ -221,7 +224,8 @@ public final class RequestRouter {
     }
     if (!ownership.since(shard).equals(open.ownerSince)) {
       open.firstSentMs = nowMs;
-    }
+open.sendings = 0;
+ }
     open.ownerSince = ownership.since(shard);
     open.sendings++;
     send(id, open, !open.call.getLarge());
@@ -239,8 +243,9 @@ public final class RequestRouter {
       call.setById(true).clearChange().getProvenanceBuilder().clearSource();
     }
     open.changeWithheld = !whole;
-    open.resendMs =
-        out.nowMs() + ResendDelay.waitMs(open.sendings, whole ? open.call.getSerializedSize() : 0);
+    long waitMs = ResendDelay.waitMs(open.sendings, whole ? open.call.getSerializedSize() : 0);
+    long spacingMs = open.sendings > 1 ? RESEND_MS_PER_OPEN_CALL * calls.size() : 0;
+    open.resendMs = out.nowMs() + Math.max(waitMs, spacingMs);
     post.send(
         ownership.owners().get(ownership.shardOf(open.tenant)),
         PeerMessage.newBuilder()
