@@ -148,7 +148,9 @@ final class ClientRequest<R> {
         return Optional.of(Grounds.CONFIRMED);
       }
       boolean spaced = attempts.count() == 1 || waitedNanos >= lateNanos * HEDGE_SPACING;
-      return Optional.of(Grounds.LATE).filter(_ -> spaced || isChangeWanted(nowNanos));
+      boolean onlyBusy = holdsForAll(health -> health.isOnlyBusy(waitedNanos / 1_000_000));
+      return Optional.of(Grounds.LATE)
+          .filter(_ -> (spaced && !onlyBusy) || isChangeWanted(nowNanos));
     }
     return Optional.empty();
   }

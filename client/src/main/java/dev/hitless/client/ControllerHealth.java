@@ -35,12 +35,17 @@ final class ControllerHealth {
   private long ticksSinceOutcome = STALLED_AFTER_TICKS;
   private long ticksOwingAnOutcome;
   private long lastOutcomeTicks;
+
+  /** Of its recent outcomes. It falls by one with each tick. */
+  private long slowestOutcomeTicks;
+
   // A distant controller is given its round trip on top.
   private long quickestPongTicks = LOST_AFTER_TICKS;
 
   /** Says whether to send a ping now. */
   boolean tick(boolean busy, boolean owesAnswers) {
     ticksSinceOutcome++;
+    slowestOutcomeTicks = Math.max(0, slowestOutcomeTicks - 1);
     ticksOwingAnOutcome = owesAnswers ? ticksOwingAnOutcome + 1 : 0;
     ticksSincePing++;
     ticksNotReady = state == State.READY ? 0 : ticksNotReady + 1;
@@ -77,6 +82,7 @@ final class ControllerHealth {
 
   void onOutcome(long tookMs) {
     lastOutcomeTicks = tookMs / Dispatcher.TICK_MS;
+    slowestOutcomeTicks = Math.max(slowestOutcomeTicks, lastOutcomeTicks);
     ticksSinceOutcome = 0;
     ticksOwingAnOutcome = 0;
   }
@@ -86,6 +92,11 @@ final class ControllerHealth {
     return isStalled()
         && other.ticksSinceOutcome <= JUST_ANSWERED_TICKS
         && other.lastOutcomeTicks * OUTRUN_FACTOR <= ticksOwingAnOutcome;
+  }
+
+  /** Whether it goes on finishing calls that have waited about as long. A hedge would join them. */
+  boolean isOnlyBusy(long waitedMs) {
+    return !isStalled() && waitedMs / Dispatcher.TICK_MS <= OUTRUN_FACTOR * slowestOutcomeTicks;
   }
 
   /** It has calls and finishes none, whatever its pings say: it may be cut off, or stuck. */

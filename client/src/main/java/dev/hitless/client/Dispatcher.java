@@ -42,7 +42,7 @@ final class Dispatcher {
   private int turn = ThreadLocalRandom.current().nextInt();
   private long idleTicks;
   private long readyLinks;
-private long ticksSinceSweep;
+  private long ticksSinceSweep;
   private boolean closed;
 
   Dispatcher(ClientSettings settings) {

@@ -61,7 +61,8 @@ class LateCommitTest extends ThreeSwitches {
 
     bench.run(9_000);
 
-    assertThat(bench.total(CoreCounters.Name.CALLS_FORWARDED_AGAIN) - before).isBetween(900L, 9 * 200L);
+    assertThat(bench.total(CoreCounters.Name.CALLS_FORWARDED_AGAIN) - before)
+        .isBetween(900L, 9 * 200L);
   }
 
   @Test

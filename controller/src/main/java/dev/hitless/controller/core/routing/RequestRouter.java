@@ -224,8 +224,8 @@ public final class RequestRouter {
     }
     if (!ownership.since(shard).equals(open.ownerSince)) {
       open.firstSentMs = nowMs;
-open.sendings = 0;
- }
+      open.sendings = 0;
+    }
     open.ownerSince = ownership.since(shard);
     open.sendings++;
     send(id, open, !open.call.getLarge());

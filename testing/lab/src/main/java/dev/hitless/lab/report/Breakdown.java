@@ -1,10 +1,9 @@
 package dev.hitless.lab.report;
 
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.collectingAndThen;
 import static java.util.stream.Collectors.groupingBy;
-import java.util.TreeMap;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
 
 import dev.hitless.client.Attempt;
 import dev.hitless.lab.report.CommitTiming.ClientCall;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -44,15 +44,22 @@ record Breakdown(
     return commits.stream()
         .filter(CommitTiming::wasInForce)
         .sorted(Comparator.comparingDouble(CommitTiming::latencyMs))
-        .collect(groupingBy(CommitTiming::label, TreeMap::new, collectingAndThen(toList(), Breakdown::typical)));
+        .collect(
+            groupingBy(
+                CommitTiming::label,
+                TreeMap::new,
+                collectingAndThen(toList(), Breakdown::typical)));
   }
 
   private static Map<String, Double> typical(List<CommitTiming> sorted) {
-    List<CommitTiming> middle = sorted.subList(sorted.size() / 4, sorted.size() - sorted.size() / 4);
+    List<CommitTiming> middle =
+        sorted.subList(sorted.size() / 4, sorted.size() - sorted.size() / 4);
     Map<String, Double> meanMs = new LinkedHashMap<>();
     for (CommitTiming commit : middle) {
-      new Breakdown(commit, List.of(), URI::toString).parts()
-          .forEach(part -> meanMs.merge(camelCase(part.name()), part.ms() / middle.size(), Double::sum));
+      new Breakdown(commit, List.of(), URI::toString)
+          .parts()
+          .forEach(
+              part -> meanMs.merge(camelCase(part.name()), part.ms() / middle.size(), Double::sum));
     }
     meanMs.replaceAll((_, ms) -> Spread.round(ms));
     return meanMs;

@@ -27,7 +27,7 @@ public record Report(
     Spread refusedMs,
     Spread sentLateMs,
     Map<String, Spread> floorMs,
-Map<String, Map<String, Double>> phasesMs,
+    Map<String, Map<String, Double>> phasesMs,
     Probes probes,
     Map<String, Long> violations,
     List<String> findings,

@@ -58,7 +58,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
         Spread.of(commits(CommitTiming::wasRefused).mapToDouble(c -> c.answeredMs() - c.atMs())),
         Spread.of(commits(CommitTiming::wasSent).mapToDouble(c -> c.sentMs() - c.atMs())),
         run.floors(),
-Breakdown.typicalByLabel(run.commits()),
+        Breakdown.typicalByLabel(run.commits()),
         new Report.Probes(
             verdict.probesSent(), verdict.probesExcused(), (long) (verdict.probesSent() / seconds)),
         counts(true),
