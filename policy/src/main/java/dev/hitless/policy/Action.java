@@ -1,5 +1,7 @@
 package dev.hitless.policy;
 
+import java.util.BitSet;
+
 /** What a rule does with a packet. */
 public sealed interface Action {
   Action DROP = new Drop();
@@ -12,6 +14,40 @@ public sealed interface Action {
     }
   }
 
+  /**
+   * Has the same switch look the packet up again, at a later stage. A packet arrives at each switch
+   * at stage 0, and in no group.
+   *
+   * @param setSrcGroups a bit for each group that its source is in from now on, or {@link #KEEP}
+   */
+  record NextStage(int stage, int setSrcGroups, int setDstGroups) implements Action {
+    /** Open vSwitch looks a packet up again 64 times at most, and other tables need a few. */
+    public static final int HIGHEST = 48;
+
+    public static final int GROUPS = 31;
+    public static final int KEEP = -1;
+
+    public NextStage {
+      InvalidPolicyException.requireRange("nextStage", stage, 1, HIGHEST);
+      InvalidPolicyException.requireRange("setSrcGroups", setSrcGroups, KEEP, Integer.MAX_VALUE);
+      InvalidPolicyException.requireRange("setDstGroups", setDstGroups, KEEP, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public String toString() {
+      return describe("srcGroups=", setSrcGroups)
+          + describe("dstGroups=", setDstGroups)
+          + "nextStage="
+          + stage;
+    }
+
+    private static String describe(String label, int groups) {
+      return groups == KEEP
+          ? ""
+          : label + BitSet.valueOf(new long[] {groups}).toString().replace(" ", "") + " ";
+    }
+  }
+
   /** Sends the packet onto a link or, with a VLAN, to one of the tenant's attachments. */
   record Output(int port, int vlan, int setDscp) implements Action {
     public static final int NO_VLAN = 0;
@@ -19,8 +55,8 @@ public sealed interface Action {
 
     public Output {
       InvalidPolicyException.requireRange("output", port, 1, Port.HIGHEST);
-      if (vlan != NO_VLAN) {
-        InvalidPolicyException.requireRange("vlan", vlan, 1, Attachment.HIGHEST_VLAN);
+      if (vlan != NO_VLAN && vlan != Attachment.UNTAGGED) {
+        Attachment.requireVlanId(vlan);
       }
       if (setDscp != KEEP_DSCP) {
         InvalidPolicyException.requireRange("setDscp", setDscp, 0, 63);
@@ -36,7 +72,7 @@ public sealed interface Action {
       return (setDscp == KEEP_DSCP ? "" : "setDscp=" + setDscp + " ")
           + "output="
           + port
-          + (delivers() ? " vlan=" + vlan : "");
+          + (delivers() ? " " + Attachment.describeVlan("vlan=", vlan) : "");
     }
   }
 }

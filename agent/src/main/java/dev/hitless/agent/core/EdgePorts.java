@@ -8,6 +8,7 @@ import dev.hitless.agent.core.ports.PortReports;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Attachment;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.EdgePortList;
@@ -138,6 +139,20 @@ final class EdgePorts {
     var entries = new ArrayList<>(PortEntries.of(routes));
     barred.forEach(place -> entries.add(PortEntries.barring(place)));
     return entries;
+  }
+
+  /** Out of an interface that serves the port, if it has any. */
+  void send(int port, byte[] frame) {
+    Stream<Integer> numbers =
+        bridge == null || !isOn(bridge)
+            ? Stream.of(port)
+            : resolve(bridge, tables.edgePorts()).serving(port).stream()
+                .filter(BridgeInterface::hasCarrier)
+                .map(BridgeInterface::number);
+    numbers
+        .findFirst()
+        .ifPresent(
+            number -> outbox.emit(new Effect.SendFrames(List.of(new PortFrame(number, frame)))));
   }
 
   /** The switch has taken a write for a commit, or else for a repair. */

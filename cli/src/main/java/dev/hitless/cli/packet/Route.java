@@ -7,12 +7,15 @@ import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.trace.Packet;
+import dev.hitless.network.trace.PacketPath;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What trace and probe both report, so that the two can be compared. */
@@ -26,7 +29,13 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
       @Nullable String match,
       @Nullable String action) {
 
-    static Step of(Port in, @Nullable Integer version, Optional<Rule> rule) {
+    /** One for each stage. */
+    static Stream<Step> at(PacketPath.Stop stop, @Nullable Integer version) {
+      return Stream.concat(stop.earlier().stream().map(Optional::of), Stream.of(stop.rule()))
+          .map(rule -> of(stop.in(), version, rule));
+    }
+
+    private static Step of(Port in, @Nullable Integer version, Optional<Rule> rule) {
       return new Step(
           in.switchId().value(),
           in.number(),
@@ -38,7 +47,8 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
   }
 
   static String deliveredAt(String switchId, int port, long vlan) {
-    return "Delivered at %s port %d, VLAN %d.".formatted(switchId, port, vlan);
+    String tag = Attachment.describeVlan("VLAN ", vlan == 0 ? Attachment.UNTAGGED : (int) vlan);
+    return "Delivered at %s port %d, %s.".formatted(switchId, port, tag);
   }
 
   static String droppedByRule(String switchId) {
@@ -55,6 +65,10 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
 
   static String firstFragmentWithoutPorts(String switchId) {
     return "Dropped on " + switchId + ": a first fragment must hold its ports.";
+  }
+
+  static String foreignSource(String switchId) {
+    return "Dropped on " + switchId + ": the source is not among that attachment's addresses.";
   }
 
   static String protocolZero(String switchId) {
