@@ -1,4 +1,5 @@
 package dev.hitless.network.compile;
+import java.util.Optional;
 
 import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network;
@@ -51,7 +52,10 @@ public final class Compiler {
     var effort = new Effort(network.start());
     var policy = new Entries(effort);
     Attachments.addTo(policy, network);
-    new PairRules(network, new Forwarding(placement, policy), policy, effort).add();
+    var forwarding = new Forwarding(placement, policy);
+Optional<StagePlan> stages = network.isLevel6() && !PairRules.suit(network) ? StagePlan.of(network, effort) : Optional.empty();
+if (stages.isPresent()) { GroupRules.add(network, stages.get(), forwarding, policy, effort); }
+else { new PairRules(network, forwarding, policy, effort).add(); }
     return policy.asWholePolicy();
   }
 }

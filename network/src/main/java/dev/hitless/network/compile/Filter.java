@@ -40,7 +40,7 @@ record Filter(List<Verdict> verdicts) {
       effort.spend((long) STEPS_PER_KIND + clauses.size() + verdicts.size());
       List<Clause> covering = clauses.stream().filter(each -> each.service().covers(kind)).toList();
       boolean portDenied =
-          covering.stream().anyMatch(each -> !each.allow() && each.service().dstPort() != ANY);
+          covering.stream().anyMatch(Clause::deniesPort);
       addIfNeeded(verdicts, new Verdict(kind, false, decide(covering, portDenied)));
       if (kind.protocol() == Match.TCP) {
         addIfNeeded(verdicts, new Verdict(kind, true, decide(covering, true)));
@@ -69,7 +69,7 @@ record Filter(List<Verdict> verdicts) {
    */
   private static boolean decide(List<Clause> covering, boolean isNoReply) {
     return covering.stream()
-        .filter(each -> !(isNoReply && each.allow() && each.reply()))
+        .filter(each -> !(isNoReply && each.allowsReplies()))
         .findFirst()
         .map(Clause::allow)
         .orElse(false);

@@ -40,14 +40,14 @@ final class Forwarding {
     for (int i = 1; i < approach.size(); i++) {
       Match arriving = from(approach.get(i - 1).in().number());
       Hop next = approach.get(i);
-      policy.put(next.out().switchId(), new Rule(TO_WAYPOINT, arriving, onto(next)));
+      policy.putOnce(next.out().switchId(), new Rule(TO_WAYPOINT, arriving, onto(next)));
     }
     List<Hop> departure = routes.path(turn, target.switchId());
     var bound = new Match(ANY, Prefix.ANY, target.address(), ANY, ANY, ANY, ANY);
     int priority = TO_DESTINATION + target.address().length();
     for (int i = approach.isEmpty() ? 1 : 0; i <= departure.size(); i++) {
       SwitchId at = i == 0 ? turn : departure.get(i - 1).in().switchId();
-      policy.put(at, new Rule(priority, bound, step(departure, i, target)));
+      policy.putOnce(at, new Rule(priority, bound, step(departure, i, target)));
     }
     return approach.isEmpty() ? step(departure, 0, target) : onto(approach.getFirst());
   }

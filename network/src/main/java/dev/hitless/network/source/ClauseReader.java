@@ -1,4 +1,6 @@
 package dev.hitless.network.source;
+import dev.hitless.network.source.Network.Endpoint;
+import java.util.stream.Stream;
 
 import static dev.hitless.policy.Match.ANY;
 
@@ -12,16 +14,17 @@ import java.util.Set;
 
 /** Reads one allow or deny of a network file into a clause for each port and direction. */
 final class ClauseReader {
-  static final String EVERY_ENDPOINT = "any";
+  private final SelectionReader selections;
+private final List<String> warnings = new ArrayList<>();
+private Optional<SourceLocation> firstOfLevel6 = Optional.empty();
 
-  private final List<String> endpoints;
-  private final List<String> warnings = new ArrayList<>();
+ClauseReader(YamlValue file) { selections = new SelectionReader(file, this::onNeedOfLevel6); }
 
-  ClauseReader(List<String> endpoints) {
-    this.endpoints = endpoints;
-  }
+private void onNeedOfLevel6(YamlValue value) { firstOfLevel6 = firstOfLevel6.or(() -> Optional.of(value.line())); }
 
-  List<Clause> read(YamlValue item) {
+Optional<SourceLocation> firstOfLevel6() { return firstOfLevel6; }
+
+List<Clause> read(YamlValue item) {
     var verbs =
         new YamlValue("a rule", item.line(), item.node(), item.effort())
             .withKeys("allow", "deny")
@@ -30,33 +33,30 @@ final class ClauseReader {
       throw item.line().error("a rule is one allow or one deny. Start each with its own \"- \"");
     }
     YamlValue rule = verbs.values().iterator().next();
-    rule.withKeys("from", "to", "protocol", "ports", "replies");
+    rule.withKeys("from", "to", "protocol", "ports", "icmpTypes", "replies");
     boolean allow = rule.name().equals("allow");
-    Set<String> from = select(rule.require("from", EVERY_ENDPOINT));
-    Set<String> to = select(rule.require("to", EVERY_ENDPOINT));
-    List<Service> services = services(rule);
-    boolean replies =
-        rule.find("replies")
-            .filter(value -> hasReplies(value, allow, services.getFirst().protocol()))
-            .isPresent();
-    item.effort().spend((long) Effort.PER_ITEM * (services.size() + from.size() + to.size()));
-    var clauses = new ArrayList<Clause>();
-    for (Service service : services) {
-      clauses.add(new Clause(allow, from, to, service, false));
-      if (replies) {
-        clauses.add(new Clause(allow, to, from, service.replies(), true));
-      }
-    }
-    if (allow && replies) {
-      // A large packet may be a request or a reply, so a router on either side may have to say so.
-      clauses.add(new Clause(true, to, from, Service.FRAGMENTATION_NEEDED, true));
-      clauses.add(new Clause(true, from, to, Service.FRAGMENTATION_NEEDED, true));
-    }
-    return clauses;
-  }
+    Selection from = selections.read(rule.require("from", SelectionReader.ANY));
+Selection to = selections.read(rule.require("to", SelectionReader.ANY));
+List<Service> services = ServiceReader.read(rule);
+Service first = services.getFirst();
+if (services.stream().anyMatch(each -> each.morePorts() > 0) || (first.namesHeader() && first.protocol() != Match.TCP && first.protocol() != Match.UDP)) { onNeedOfLevel6(rule); }
+boolean replies = rule.find("replies").filter(value -> hasReplies(value, allow, first)).isPresent();
+item.effort().spend((long) Effort.PER_ITEM * services.size());
+SourceLocation line = item.line();
+var clauses = new ArrayList<Clause>();
+for (Service service : services) {
+  clauses.add(new Clause(allow, from, to, service, false, line));
+  if (replies) { service.replies().ifPresent(back -> clauses.add(new Clause(allow, to, from, back, true, line))); }
+}
+if (allow && replies) {
+  // A large packet may be a request or a reply, so a router on either side may have to say so.
+  clauses.add(new Clause(true, to, from, Service.FRAGMENTATION_NEEDED, true, line));
+  clauses.add(new Clause(true, from, to, Service.FRAGMENTATION_NEEDED, true, line));
+}
+return clauses; }
 
-  /** Rules keep no state, and only TCP's flags tell a reply from a request. */
-  private boolean hasReplies(YamlValue value, boolean allow, int protocol) {
+/** Rules keep no state, and only TCP's flags tell a reply from a request. */
+  private boolean hasReplies(YamlValue value, boolean allow, Service service) { int protocol = service.protocol();
     switch (value.keyword()) {
       case "false", "no" -> {
         return false;
@@ -70,7 +70,9 @@ final class ClauseReader {
                   protocol == ANY
                       ? "Add \"protocol: tcp\", or accept that with"
                       : "To accept that, write");
-        } else if (allow && protocol != Match.TCP) {
+        } else if (allow && protocol == Match.SCTP && service.namesHeader()) {
+ throw value.line().error("replies over SCTP can't be told from requests, so this would let the other side send to every port. To accept that, write \"replies: stateless\"");
+} else if (allow && protocol != Match.TCP && !service.namesHeader()) {
           warnings.add(
               value.line()
                   + ": replies lets all of this protocol back in, asked for or not. To say that you mean it, write \"replies: stateless\"");
@@ -87,60 +89,5 @@ final class ClauseReader {
     }
   }
 
-  List<String> warnings() {
-    return List.copyOf(warnings);
-  }
-
-  private Set<String> select(YamlValue list) {
-    var selected = new HashSet<String>();
-    for (YamlValue item : atLeastOne(list)) {
-      String pattern = item.text().equals(EVERY_ENDPOINT) ? "*" : item.text();
-      item.effort().spend(endpoints.size());
-      List<String> matching = endpoints.stream().filter(name -> matches(pattern, name)).toList();
-      if (matching.isEmpty()) {
-        throw item.line()
-            .error(
-                "there is no endpoint %s. %s",
-                item.text(),
-                Spelling.didYouMean(pattern, endpoints).orElse("Add it under endpoints"));
-      }
-      selected.addAll(matching);
-    }
-    return selected;
-  }
-
-  private static boolean matches(String pattern, String name) {
-    return pattern.endsWith("*")
-        ? name.startsWith(pattern.substring(0, pattern.length() - 1))
-        : name.equals(pattern);
-  }
-
-  private static List<Service> services(YamlValue rule) {
-    int protocol = rule.find("protocol").map(ClauseReader::protocol).orElse(ANY);
-    Optional<YamlValue> ports = rule.find("ports");
-    if (ports.isEmpty()) {
-      return List.of(new Service(protocol, ANY, ANY));
-    }
-    if (protocol != Match.TCP && protocol != Match.UDP) {
-      throw ports.get().line().error("ports need a protocol. Add \"protocol: tcp\" or udp");
-    }
-    return atLeastOne(ports.get()).stream()
-        .map(port -> new Service(protocol, ANY, port.number(0, 65_535)))
-        .toList();
-  }
-
-  private static int protocol(YamlValue value) {
-    return Service.protocolNamed(value.text())
-        .orElseThrow(
-            () ->
-                value.line().error("protocol is %s. Use tcp, udp, icmp or 0 to 255", value.text()));
-  }
-
-  // An empty list could as well mean "all" as "none", and a wrong guess would open the network.
-  private static List<YamlValue> atLeastOne(YamlValue list) {
-    if (list.items().isEmpty()) {
-      throw list.line().error("%s is empty. Give it a value, or remove the rule", list.name());
-    }
-    return list.items();
-  }
+  List<String> warnings(List<Endpoint> endpoints) { return Stream.concat(warnings.stream(), selections.warnings(endpoints).stream()).toList(); }
 }

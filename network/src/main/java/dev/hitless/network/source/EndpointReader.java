@@ -23,13 +23,12 @@ final class EndpointReader {
   }
 
   private static Endpoint endpoint(YamlValue value) {
-    if (value.name().equals(ClauseReader.EVERY_ENDPOINT)
-        || !value.name().matches("[A-Za-z0-9][A-Za-z0-9_.-]*")) {
-      throw value
+    if (!SelectionReader.isName(value.name())) {
+throw value
           .line()
           .error("an endpoint can't be called \"%s\". Use a name like web-1", value.name());
     }
-    value.withKeys("switch", "port", "vlan", "address", "mac");
+    value.withKeys("switch", "port", "vlan", "address", "mac", "groups");
     return new Endpoint(
         value.name(),
         value.require("switch", "leaf-1").as(SwitchId::new),

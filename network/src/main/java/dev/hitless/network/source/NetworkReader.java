@@ -1,4 +1,8 @@
 package dev.hitless.network.source;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Port;
+import java.util.HashMap;
+import java.util.Comparator;
 
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Network.Endpoint;
@@ -18,10 +22,10 @@ public final class NetworkReader {
    * @throws NetworkException at the first mistake
    */
   public static Network read(String file, String text) {
-    YamlValue root = YamlValue.parse(file, text).withKeys("tenant", "endpoints", "rules", "paths");
+    YamlValue root = YamlValue.parse(file, text).withKeys("tenant", "groups", "endpoints", "rules", "paths");
     TenantId tenant = root.require("tenant", "acme").as(TenantId::new);
     List<Endpoint> endpoints = EndpointReader.read(root);
-    var reader = new ClauseReader(endpoints.stream().map(Endpoint::name).toList());
+    var reader = new ClauseReader(root);
     List<Clause> clauses =
         root.find("rules").map(YamlValue::items).orElse(List.of()).stream()
             .flatMap(rule -> reader.read(rule).stream())
@@ -36,12 +40,20 @@ public final class NetworkReader {
         clauses,
         switches(paths.flatMap(NetworkReader::through)),
         switches(paths.flatMap(value -> value.find("avoid"))),
-        reader.warnings(),
-        root.line(),
+        reader.warnings(endpoints), root.line(), reader.firstOfLevel6().or(() -> nestedOnOnePort(endpoints)),
         true);
   }
 
-  /** Reads no further than the tenant's name, so it takes the files of any release. */
+  private static Optional<SourceLocation> nestedOnOnePort(List<Endpoint> endpoints) {
+ var lastOnPort = new HashMap<Port, Prefix>();
+ for (Endpoint each : endpoints.stream().sorted(Comparator.comparingLong(one -> Integer.toUnsignedLong(one.address().address()))).toList()) {
+   Prefix before = lastOnPort.put(new Port(each.switchId(), each.attachment().port()), each.address());
+   if (before != null && before.overlaps(each.address())) { return Optional.of(each.line()); }
+ }
+ return Optional.empty();
+}
+
+/** Reads no further than the tenant's name, so it takes the files of any release. */
   public static TenantId tenantOf(String file, String text) {
     return YamlValue.parse(file, text).require("tenant", "acme").as(TenantId::new);
   }

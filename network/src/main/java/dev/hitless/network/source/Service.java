@@ -1,28 +1,37 @@
 package dev.hitless.network.source;
+import java.util.List;
+import dev.hitless.policy.Match;
+import java.util.Optional;
+import java.util.Map;
+import java.util.ArrayList;
+import dev.hitless.policy.MatchField;
+import java.util.Locale;
+import java.util.OptionalInt;
+import dev.hitless.policy.Condition;
 
 import static dev.hitless.policy.Match.ANY;
-
-import dev.hitless.policy.Match;
-import java.util.Locale;
-import java.util.Map;
-import java.util.OptionalInt;
-
 /**
  * A kind of traffic. A field that is {@link Match#ANY} stands for every value.
  *
  * @param srcPort for ICMP, the type
  * @param dstPort for ICMP, the code
+ * @param morePorts how many ports after the one that is named belong to it too
  */
-public record Service(int protocol, int srcPort, int dstPort) {
+public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
   public static final Service ALL = new Service(ANY, ANY, ANY);
 
   /** What a router answers to a packet that is too large. Without it the sender hangs. */
   public static final Service FRAGMENTATION_NEEDED = new Service(Match.ICMP, 3, 4);
 
   private static final Map<String, Integer> PROTOCOLS =
-      Map.of("icmp", Match.ICMP, "tcp", Match.TCP, "udp", Match.UDP);
+      Map.of("icmp", Match.ICMP, "tcp", Match.TCP, "udp", Match.UDP, "sctp", Match.SCTP);
 
-  /** Reads icmp, tcp or udp in any case, or an IP protocol number. */
+  /** Echoes and time stamps. */
+  private static final Map<Integer, Integer> ICMP_REPLIES = Map.of(8, 0, 13, 14);
+
+  public Service(int protocol, int srcPort, int dstPort) { this(protocol, srcPort, dstPort, 0); }
+
+  /** Reads icmp, tcp, udp or sctp in any case, or an IP protocol number. */
   public static OptionalInt protocolNamed(String name) {
     Integer known = PROTOCOLS.get(name.toLowerCase(Locale.ROOT));
     if (known != null) {
@@ -33,13 +42,29 @@ public record Service(int protocol, int srcPort, int dstPort) {
         : OptionalInt.empty();
   }
 
+  /** The other must have no range. */
   public boolean covers(Service other) {
-    return (protocol == ANY || protocol == other.protocol)
-        && (srcPort == ANY || srcPort == other.srcPort)
-        && (dstPort == ANY || dstPort == other.dstPort);
+    return (protocol == ANY || protocol == other.protocol) && covers(srcPort, other.srcPort) && covers(dstPort, other.dstPort);
   }
 
-  Service replies() {
-    return new Service(protocol, dstPort, srcPort);
+  private boolean covers(int first, int port) { return first == ANY || (first <= port && port <= first + morePorts); }
+
+  /** Whether it looks into a header that later fragments lack. */
+  public boolean namesHeader() { return srcPort != ANY || dstPort != ANY; }
+
+  public List<Condition> conditions() {
+    var conditions = new ArrayList<Condition>();
+    boolean isIcmp = protocol == Match.ICMP;
+    if (protocol != ANY) { conditions.add(Condition.of(MatchField.IP_PROTO, protocol)); }
+    if (srcPort != ANY) { conditions.add(new Condition(isIcmp ? MatchField.ICMP_TYPE : MatchField.SRC_PORT, srcPort, srcPort + morePorts)); }
+    if (dstPort != ANY) { conditions.add(new Condition(isIcmp ? MatchField.ICMP_CODE : MatchField.DST_PORT, dstPort, dstPort + morePorts)); }
+    return conditions;
+  }
+
+  /** Empty for a type of ICMP that nothing answers. */
+  Optional<Service> replies() {
+    return protocol == Match.ICMP && srcPort != ANY
+        ? Optional.ofNullable(ICMP_REPLIES.get(srcPort)).map(type -> new Service(protocol, type, ANY))
+        : Optional.of(new Service(protocol, dstPort, srcPort, morePorts));
   }
 }
