@@ -1,0 +1,76 @@
+package dev.hitless.cli.agreement;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
+import java.util.stream.IntStream;
+import dev.hitless.policy.MatchField;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.Condition;
+import dev.hitless.policy.InvalidPolicyException;
+import java.util.List;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Fabric;
+
+/** A policy as somebody's own compiler might write it, with every field and action in any mixture. */
+final class RandomRules {
+  private static final int VLAN = 7;
+
+  private RandomRules() {}
+
+  /** Each rule has a priority of its own, so none is ambiguous. */
+  static Change of(Draw draw) {
+    var policy = new Change.Builder();
+    for (Fabric.Switch on : Judges.FABRIC.switches()) {
+      IntStream.rangeClosed(1, Judges.EDGE_PORTS).forEach(port -> policy.put(on.id(), new Attachment(port, VLAN, port)));
+      for (int priority = 1; priority <= 40; priority++) {
+        Match match = match(draw);
+        policy.put(on.id(), new Rule(priority, match, action(draw, on, match)));
+      }
+    }
+    return policy.build(true);
+  }
+
+  static Sending sending(Draw draw) {
+    return new Sending(new Port(new SwitchId(draw.of(Draw.LEAVES)), edgePort(draw)), VLAN, draw.packet(draw.of(Draw.PREFIXES), draw.of(Draw.PREFIXES)));
+  }
+
+  private static int edgePort(Draw draw) { return draw.random().nextInt(1, Judges.EDGE_PORTS + 1); }
+
+  private static Match match(Draw draw) {
+    Match match = Match.ALL;
+    for (MatchField field : MatchField.ALL) {
+      try {
+        match = draw.oneIn(field == MatchField.STAGE || field == MatchField.IP_PROTO ? 2 : 4) ? match.and(List.of(condition(draw, field))) : match;
+      } catch (InvalidPolicyException _) {
+        // It doesn't go with the fields so far.
+      }
+    }
+    return match;
+  }
+
+  private static Condition condition(Draw draw, MatchField field) {
+    return switch (field) {
+      case IN_PORT -> Condition.of(field, draw.of(List.of(1, 2, 49, 50)));
+      case IP_SRC, IP_DST -> Condition.of(field, draw.of(Draw.PREFIXES));
+      case IP_PROTO -> Condition.of(field, draw.of(Draw.PROTOCOLS));
+      case SRC_PORT, DST_PORT -> new Condition(field, draw.of(Draw.PORTS), draw.of(Draw.PORTS));
+      case ICMP_TYPE -> Condition.of(field, draw.of(Draw.ICMP_TYPES));
+      case ICMP_CODE -> Condition.of(field, draw.of(Draw.ICMP_CODES));
+      case STAGE -> Condition.of(field, draw.of(List.of(0, 0, 1, 2)));
+      case SRC_GROUP, DST_GROUP -> Condition.of(field, draw.of(List.of(0, 30)));
+      default -> Condition.of(field, draw.of(List.of(0, 1)));
+    };
+  }
+
+  private static Action action(Draw draw, Fabric.Switch on, Match match) {
+    if (match.stage() != Match.ANY && !draw.oneIn(3)) {
+      List<Integer> groups = List.of(Action.NextStage.KEEP, 0, 1, 1 << 30, Integer.MAX_VALUE);
+      return new Action.NextStage(match.stage() + draw.of(List.of(1, 1, 2)), draw.of(groups), draw.of(groups));
+    }
+    int dscp = draw.of(List.of(Action.Output.KEEP_DSCP, 0, 1));
+    Action output = draw.oneIn(2) ? new Action.Output(edgePort(draw), VLAN, dscp) : new Action.Output(draw.of(List.copyOf(on.links().keySet())), Action.Output.NO_VLAN, dscp);
+    return draw.oneIn(5) ? Action.DROP : output;
+  }
+}
