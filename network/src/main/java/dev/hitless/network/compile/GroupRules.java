@@ -49,7 +49,7 @@ private final Regions regions;
     BitSet own = heldBy(senders);
     for (Part part : plan.parts()) {
       effort.spend(part.steps().size() * (1L + own.length() / Long.SIZE / Byte.SIZE));
-      List<Step> met = part.steps().stream().filter(step -> regions.of(step.clause().from()).intersects(own) && !regions.of(step.clause().to()).isEmpty()).toList();
+      List<Step> met = part.steps().stream().filter(step -> regions.of(step.clause().from()).intersects(own) && regions.anyEndpointHas(step.clause().to())).toList();
       if (!met.isEmpty()) {
         parts.add(new Part(part.number(), part.judgesReplies(), part.sources(), part.targets(), met));
       }

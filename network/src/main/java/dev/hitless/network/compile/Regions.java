@@ -29,7 +29,7 @@ final class Regions {
   private final Map<String, List<Integer>> byEndpoint = new HashMap<>();
   private final Map<Integer, Endpoint> endpoints = new HashMap<>();
   private final Map<Selection, BitSet> selected = new HashMap<>();
-  private final Effort effort;
+  private final BitSet held = new BitSet(); private final Effort effort;
 
   Regions(Network network, Effort effort) {
     this.effort = effort;
@@ -45,7 +45,7 @@ final class Regions {
     network.endpoints().forEach(each -> endpoints.putIfAbsent(of(each.address()), each));
     for (int region = 0; region < holders.length; region++) {
       if (endpoints.containsKey(region)) { Arrays.fill(holders, region, endOf(prefix(region)), region); }
-      if (endpoints.get(holders[region]) instanceof Endpoint holder) {
+      if (endpoints.get(holders[region]) instanceof Endpoint holder) { held.set(region);
         byEndpoint.computeIfAbsent(holder.name(), _ -> new ArrayList<>()).add(region);
       }
     }
@@ -66,7 +66,9 @@ final class Regions {
 
   boolean isAnEndpoints(Prefix prefix) { return endpoints.containsKey(of(prefix)); }
 
-  /** The region must lie within some endpoint's addresses. */
+  boolean anyEndpointHas(Selection side) { return of(side).intersects(held); }
+
+/** The region must lie within some endpoint's addresses. */
   Endpoint holderOf(int region) { return Objects.requireNonNull(endpoints.get(holders[region])); }
 
   /** The regions of the endpoints' own prefixes that have any of those. */
