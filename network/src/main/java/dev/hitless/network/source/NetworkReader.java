@@ -22,7 +22,7 @@ public final class NetworkReader {
    * @throws NetworkException at the first mistake
    */
   public static Network read(String file, String text) {
-    YamlValue root = YamlValue.parse(file, text).withKeys("tenant", "groups", "endpoints", "rules", "paths");
+YamlValue root = YamlValue.parse(file, text).withKeys("tenant", "subnets", "groups", "endpoints", "rules", "paths");
     TenantId tenant = root.require("tenant", "acme").as(TenantId::new);
     List<Endpoint> endpoints = EndpointReader.read(root);
     var reader = new ClauseReader(root);

@@ -85,6 +85,8 @@ public final class Pipeline {
           inPort = port;
           packet.set(Field.IN_PORT, port);
         }
+        case FlowAction.Meter _, FlowAction.Note _ -> {}
+        case FlowAction.ReplyToArp(long mac) -> packet.replyToArp(mac);
         case FlowAction.OutputToLive _ -> throw new IllegalStateException("it is never accepted");
         case FlowAction.Resubmit(int next) -> {
           return ++resubmits > MAX_RESUBMITS ? FINISHED : next;
