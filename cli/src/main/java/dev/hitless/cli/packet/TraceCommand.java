@@ -1,15 +1,15 @@
 package dev.hitless.cli.packet;
-import dev.hitless.network.source.NetworkException;
-import dev.hitless.cli.change.VersionHistory;
-import dev.hitless.network.source.NetworkReader;
-import dev.hitless.network.trace.Packet;
-import dev.hitless.network.trace.DecidingLine;
 
+import dev.hitless.cli.change.VersionHistory;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.packet.PacketOptions.Sending;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.network.source.NetworkException;
+import dev.hitless.network.source.NetworkReader;
+import dev.hitless.network.trace.DecidingLine;
 import dev.hitless.network.trace.Handshake;
+import dev.hitless.network.trace.Packet;
 import dev.hitless.network.trace.PacketPath;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Fabric;
@@ -67,7 +67,8 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
                 delivered,
                 broken.orElseGet(() -> ending(journey)))
             .printAsForecast(this);
-    lineOfItsFile(stored, sending, journey).ifPresent((wantsJson() ? err() : out())::println); if (delivered) {
+    lineOfItsFile(stored, sending, journey).ifPresent((wantsJson() ? err() : out())::println);
+    if (delivered) {
       Handshake.whyNoConnection(fabric, policy, sending.vlan(), sending.packet(), journey)
           .ifPresent(err()::println);
     }
@@ -75,17 +76,27 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
   }
 
   /** A file of an earlier release may no longer be read. */
-private Optional<String> lineOfItsFile(TenantPolicy stored, Sending sending, PacketPath journey) {
- boolean isDelivered = journey.ending() == PacketPath.Ending.DELIVERED;
- String file = VersionHistory.fileOf(session(), stored).text();
- if (file.isEmpty() || sending.packet().part() == Packet.Part.LATER_FRAGMENT || !(isDelivered || journey.ending() == PacketPath.Ending.DROPPED_BY_RULE)) { return Optional.empty(); }
- try {
-   DecidingLine.Finding found = DecidingLine.of(NetworkReader.read(stored.getTenant(), file), sending.entry(), sending.packet());
-   return Optional.of(found.sentence() + (found.allows() == isDelivered ? "" : " But the policy differs from that file."));
- } catch (NetworkException _) { return Optional.empty(); }
-}
+  private Optional<String> lineOfItsFile(TenantPolicy stored, Sending sending, PacketPath journey) {
+    boolean isDelivered = journey.ending() == PacketPath.Ending.DELIVERED;
+    String file = VersionHistory.fileOf(session(), stored).text();
+    if (file.isEmpty()
+        || sending.packet().part() == Packet.Part.LATER_FRAGMENT
+        || !(isDelivered || journey.ending() == PacketPath.Ending.DROPPED_BY_RULE)) {
+      return Optional.empty();
+    }
+    try {
+      DecidingLine.Finding found =
+          DecidingLine.of(
+              NetworkReader.read(stored.getTenant(), file), sending.entry(), sending.packet());
+      return Optional.of(
+          found.sentence()
+              + (found.allows() == isDelivered ? "" : " But the policy differs from that file."));
+    } catch (NetworkException _) {
+      return Optional.empty();
+    }
+  }
 
-/** A port that is changed and works is only mentioned. */
+  /** A port that is changed and works is only mentioned. */
   private Optional<String> brokenWay(PacketPath journey, TenantPolicy stored) {
     Optional<String> atEntry = brokenPort(journey.stops().getFirst().in(), stored);
     Optional<String> broken = atEntry.or(() -> brokenLink(journey));

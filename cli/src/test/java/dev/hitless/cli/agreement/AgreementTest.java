@@ -1,24 +1,26 @@
 package dev.hitless.cli.agreement;
-import java.nio.file.Path;
-import dev.hitless.network.source.NetworkReader;
-import dev.hitless.network.trace.Packet;
-import dev.hitless.policy.Change;
-import dev.hitless.policy.Policy;
-import org.junit.jupiter.api.Test;
-import dev.hitless.network.trace.DecidingLine;
-import org.junit.jupiter.api.io.TempDir;
-import java.io.IOException;
-import dev.hitless.network.source.Network;
-import dev.hitless.network.compile.Compiler;
-import dev.hitless.policy.Match;
-import java.util.Random;
-import java.util.Optional;
-import java.util.SplittableRandom;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.source.Network;
+import dev.hitless.network.source.NetworkReader;
+import dev.hitless.network.trace.DecidingLine;
+import dev.hitless.network.trace.Packet;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Policy;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /**
- * For seeded random files, policies and packets, the checker's model, trace, the built-in switch and
- * Open vSwitch meet the same rules and deliver alike, and that is what the file means.
+ * For seeded random files, policies and packets, the checker's model, trace, the built-in switch
+ * and Open vSwitch meet the same rules and deliver alike, and that is what the file means.
  */
 class AgreementTest {
   private static final int FIRST_SEED = Integer.getInteger("agreement.firstSeed", 1);
@@ -27,10 +29,14 @@ class AgreementTest {
   @TempDir private Path folder;
 
   @Test
-  void onNetworkFiles() throws IOException { compareFiles(400, Optional.empty()); }
+  void onNetworkFiles() throws IOException {
+    compareFiles(400, Optional.empty());
+  }
 
   @Test
-  void onRules() throws IOException { compareRules(200, Optional.empty()); }
+  void onRules() throws IOException {
+    compareRules(200, Optional.empty());
+  }
 
   @Test
   void openVswitchAgreesToo() throws IOException {
@@ -73,7 +79,8 @@ class AgreementTest {
           assertAsMeant(file.meaningOf(sending), network, sending, exit);
           delivered += exit.isPresent() ? 1 : 0;
         } catch (AssertionError failure) {
-          throw new AssertionError("seed %d: %s%n%s".formatted(seed, sending, file.yaml()), failure);
+          throw new AssertionError(
+              "seed %d: %s%n%s".formatted(seed, sending, file.yaml()), failure);
         }
       }
     }
@@ -81,26 +88,38 @@ class AgreementTest {
   }
 
   /** Neighbouring seeds begin with nearly the same number. */
-  private static Draw drawFor(int seed) { return new Draw(new Random(new SplittableRandom(seed).nextLong())); }
+  private static Draw drawFor(int seed) {
+    return new Draw(new Random(new SplittableRandom(seed).nextLong()));
+  }
 
   private static void assertBothOftenHappen(int delivered, int seeds) {
     assertThat(100 * delivered / (seeds * PACKETS)).as("percent delivered").isBetween(10, 90);
   }
 
-  private static void assertAsMeant(RandomFile.Meaning meaning, Network network, Sending sending, Optional<Judges.Exit> exit) {
+  private static void assertAsMeant(
+      RandomFile.Meaning meaning, Network network, Sending sending, Optional<Judges.Exit> exit) {
     Packet packet = sending.packet();
-    Optional<Judges.Exit> meant = meaning.receiver().map(host -> new Judges.Exit(host.port(), host.vlan()));
+    Optional<Judges.Exit> meant =
+        meaning.receiver().map(host -> new Judges.Exit(host.port(), host.vlan()));
     boolean hasPorts = Match.hasPorts(packet.ipProto());
-    boolean asksForSmaller = packet.ipProto() == Match.ICMP && packet.srcPort() == 3 && packet.dstPort() == 4;
+    boolean asksForSmaller =
+        packet.ipProto() == Match.ICMP && packet.srcPort() == 3 && packet.dstPort() == 4;
     if (meaning.line() > 0) {
-      assertThat(DecidingLine.of(network, sending.entry(), packet).sentence()).startsWith("Line " + meaning.line() + " ").contains(meant.isPresent() ? "allows" : "denies");
+      assertThat(DecidingLine.of(network, sending.entry(), packet).sentence())
+          .startsWith("Line " + meaning.line() + " ")
+          .contains(meant.isPresent() ? "allows" : "denies");
     }
     switch (packet.part()) {
-      // It passes if its datagram does, and is of no use otherwise. No router sends so long an error.
-      case LATER_FRAGMENT -> meant.filter(_ -> !asksForSmaller).ifPresent(at -> assertThat(exit).contains(at));
+      // It passes if its datagram does, and is of no use otherwise. No router sends so long an
+      // error.
+      case LATER_FRAGMENT ->
+          meant.filter(_ -> !asksForSmaller).ifPresent(at -> assertThat(exit).contains(at));
       case SHORT_FIRST_FRAGMENT -> assertThat(exit.filter(_ -> hasPorts)).isEmpty();
       case FIRST_FRAGMENT, WHOLE -> {
-        boolean lacksPorts = packet.part() == Packet.Part.FIRST_FRAGMENT && hasPorts && packet.srcPort() + packet.dstPort() == 0;
+        boolean lacksPorts =
+            packet.part() == Packet.Part.FIRST_FRAGMENT
+                && hasPorts
+                && packet.srcPort() + packet.dstPort() == 0;
         // Rules for pairs leave that error out where nothing else can pass.
         if (!(asksForSmaller && exit.isEmpty() && network.needOfStages().isEmpty())) {
           assertThat(exit).isEqualTo(meant.filter(_ -> !lacksPorts));

@@ -1,10 +1,11 @@
 package dev.hitless.cli.agreement;
+
 import dev.hitless.network.trace.Packet;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Prefix;
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Seeded choices, among so few values that rules and packets often meet. */
@@ -16,17 +17,43 @@ record Draw(Random random) {
   static final List<String> LEAVES = List.of("west", "east");
 
   /** Some nest, and some are the two halves of another. */
-  static final List<Prefix> PREFIXES = Stream.of("0.0.0.0/0", "10.0.0.0/8", "10.1.0.0/16", "10.1.1.0/24", "10.1.1.0/25", "10.1.1.128/25", "10.1.1.4/30",
-     "10.1.1.4", "10.1.1.5", "10.1.1.6", "10.1.1.7", "10.2.0.1", "128.0.0.0/1", "255.255.255.255").map(Prefix::parse).toList();
+  static final List<Prefix> PREFIXES =
+      Stream.of(
+              "0.0.0.0/0",
+              "10.0.0.0/8",
+              "10.1.0.0/16",
+              "10.1.1.0/24",
+              "10.1.1.0/25",
+              "10.1.1.128/25",
+              "10.1.1.4/30",
+              "10.1.1.4",
+              "10.1.1.5",
+              "10.1.1.6",
+              "10.1.1.7",
+              "10.2.0.1",
+              "128.0.0.0/1",
+              "255.255.255.255")
+          .map(Prefix::parse)
+          .toList();
 
-  <T> T of(List<T> choices) { return choices.get(random.nextInt(choices.size())); }
+  <T> T of(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
 
-  boolean oneIn(int count) { return random.nextInt(count) == 0; }
+  boolean oneIn(int count) {
+    return random.nextInt(count) == 0;
+  }
 
-  <T> List<T> several(int least, int most, Supplier<T> one) { return Stream.generate(one).limit(random.nextInt(least, most + 1)).toList(); }
+  <T> List<T> several(int least, int most, Supplier<T> one) {
+    return Stream.generate(one).limit(random.nextInt(least, most + 1)).toList();
+  }
 
   int addressIn(Prefix prefix) {
-    Prefix inner = of(PREFIXES.stream().filter(each -> each.length() >= prefix.length() && each.overlaps(prefix)).toList());
+    Prefix inner =
+        of(
+            PREFIXES.stream()
+                .filter(each -> each.length() >= prefix.length() && each.overlaps(prefix))
+                .toList());
     Prefix chosen = oneIn(2) ? prefix : inner;
     return chosen.address() | (of(List.of(0, -1, random.nextInt())) & ~chosen.mask());
   }
@@ -34,7 +61,14 @@ record Draw(Random random) {
   Packet packet(Prefix from, Prefix to) {
     int protocol = of(PROTOCOLS);
     boolean isIcmp = protocol == Match.ICMP;
-    return new Packet(addressIn(from), addressIn(to), protocol, of(isIcmp ? ICMP_TYPES : PORTS), of(isIcmp ? ICMP_CODES : PORTS), 0,
-        oneIn(3) ? of(List.of(Packet.Part.values())) : Packet.Part.WHOLE, protocol == Match.TCP && oneIn(2));
+    return new Packet(
+        addressIn(from),
+        addressIn(to),
+        protocol,
+        of(isIcmp ? ICMP_TYPES : PORTS),
+        of(isIcmp ? ICMP_CODES : PORTS),
+        0,
+        oneIn(3) ? of(List.of(Packet.Part.values())) : Packet.Part.WHOLE,
+        protocol == Match.TCP && oneIn(2));
   }
 }

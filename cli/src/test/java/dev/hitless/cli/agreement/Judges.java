@@ -1,54 +1,56 @@
 package dev.hitless.cli.agreement;
-import com.google.protobuf.util.JsonFormat;
-import java.util.Objects;
-import dev.hitless.agent.core.pipeline.PlacedSlice;
-import dev.hitless.openflow.frame.Headers;
-import dev.hitless.policy.Version;
-import dev.hitless.policy.LiveSlice;
-import dev.hitless.policy.Action;
-import java.util.stream.Stream;
-import dev.hitless.agent.core.pipeline.BaseFlows;
-import dev.hitless.policy.DigestKey;
-import dev.hitless.wire.api.Items;
-import dev.hitless.openflow.flow.Flow;
-import dev.hitless.network.trace.Packet;
-import dev.hitless.policy.Change;
-import dev.hitless.wire.api.CommitRequest;
-import java.util.List;
-import dev.hitless.softswitch.pipeline.Pipeline;
-import java.util.stream.IntStream;
-import dev.hitless.protocol.FabricSpecs;
-import java.util.Map;
-import dev.hitless.policy.Policy;
-import java.util.SortedSet;
-import java.util.ArrayList;
-import dev.hitless.protocol.PolicyReader;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.agent.core.pipeline.SliceFlows;
-import dev.hitless.openflow.flow.Field;
-import dev.hitless.policy.Rule;
-import java.io.IOException;
-import java.util.TreeSet;
-import dev.hitless.protocol.PolicyWriter;
-import dev.hitless.openflow.flow.FlowMod;
-import dev.hitless.softswitch.table.FlowTables;
-import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Match;
-import dev.hitless.policy.Port;
-import dev.hitless.policy.TenantNumber;
-import java.util.Optional;
-import dev.hitless.agent.core.pipeline.PipelineLayout;
-import java.util.HashMap;
-import dev.hitless.network.trace.PacketPath;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.hitless.softswitch.pipeline.Verdict;
+
+import com.google.protobuf.util.JsonFormat;
+import dev.hitless.agent.core.pipeline.BaseFlows;
+import dev.hitless.agent.core.pipeline.PipelineLayout;
+import dev.hitless.agent.core.pipeline.PlacedSlice;
+import dev.hitless.agent.core.pipeline.SliceFlows;
 import dev.hitless.checker.model.Json;
 import dev.hitless.checker.model.Validity;
 import dev.hitless.checker.model.Walk;
 import dev.hitless.checker.model.Walker;
-import dev.hitless.policy.Validation;
+import dev.hitless.network.trace.Packet;
+import dev.hitless.network.trace.PacketPath;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.DigestKey;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Validation;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.PolicyReader;
+import dev.hitless.protocol.PolicyWriter;
+import dev.hitless.softswitch.pipeline.Pipeline;
+import dev.hitless.softswitch.pipeline.Verdict;
+import dev.hitless.softswitch.table.FlowTables;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.Items;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** All that can say what a policy does with a packet. Each reads the policy in its own form. */
 final class Judges {
   static final int EDGE_PORTS = 3;
@@ -82,7 +84,9 @@ final class Judges {
     checker = new Walker(fabric, model);
     List<Policy> live = List.of(policy, policy.after(other, new Version(2)));
     for (Fabric.Switch each : FABRIC.switches()) {
-      assertThat(policy.sliceOn(each.id()).asFlows().ruleCount()).as("table space").isEqualTo(space.getOrDefault(each.id().value(), 0));
+      assertThat(policy.sliceOn(each.id()).asFlows().ruleCount())
+          .as("table space")
+          .isEqualTo(space.getOrDefault(each.id().value(), 0));
       load(each, LiveSlice.of(each.id(), live, policy));
     }
   }
@@ -92,7 +96,9 @@ final class Judges {
     var fabric = new Fabric.Builder().add(spine, 100_000, false);
     for (String name : Draw.LEAVES) {
       var leaf = new SwitchId(name);
-      fabric.add(leaf, 100_000, false).link(new Port(leaf, 49), new Port(spine, 49 + Draw.LEAVES.indexOf(name)), false);
+      fabric
+          .add(leaf, 100_000, false)
+          .link(new Port(leaf, 49), new Port(spine, 49 + Draw.LEAVES.indexOf(name)), false);
     }
     return fabric.build();
   }
@@ -104,7 +110,10 @@ final class Judges {
   }
 
   private void load(Fabric.Switch on, LiveSlice slice) {
-    var flows = new ArrayList<>(BaseFlows.withSctp(BaseFlows.of(new TreeSet<>(on.links().keySet()), portsOf(on), true)));
+    var flows =
+        new ArrayList<>(
+            BaseFlows.withSctp(
+                BaseFlows.of(new TreeSet<>(on.links().keySet()), portsOf(on), true)));
     flows.addAll(SliceFlows.of(TENANT, PlacedSlice.ABSENT.next(slice, new DigestKey(1, 2))));
     var tables = new FlowTables(on.capacity());
     tables.setFragmentMode(PipelineLayout.FRAGMENT_MODE);
@@ -115,7 +124,8 @@ final class Judges {
 
   /** Fails unless all agree. */
   Way wayOf(Sending sending) throws IOException {
-    PacketPath traced = PacketPath.of(FABRIC, policy, sending.entry(), sending.vlan(), sending.packet());
+    PacketPath traced =
+        PacketPath.of(FABRIC, policy, sending.entry(), sending.vlan(), sending.packet());
     Way way = wayOf(traced, traced.stops().size());
     Way checked = byTheChecker(sending);
     if (traced.ending() == PacketPath.Ending.LOOP) {
@@ -123,16 +133,26 @@ final class Judges {
     } else {
       assertThat(checked).as("the checker, beside trace").isEqualTo(way);
     }
-    assertThat(bySwitches(sending)).as("the built-in switch, beside trace").isEqualTo(wayOf(traced, HOPS_COMPARED));
+    assertThat(bySwitches(sending))
+        .as("the built-in switch, beside trace")
+        .isEqualTo(wayOf(traced, HOPS_COMPARED));
     return way;
   }
 
   private static Way wayOf(PacketPath traced, int hops) {
     PacketPath.Stop last = traced.stops().getLast();
     return new Way(
-        traced.stops().stream().limit(hops).flatMap(stop -> Stream.concat(stop.earlier().stream(), stop.rule().stream())).map(Rule::priority).toList(),
-        last.rule().filter(_ -> traced.ending() == PacketPath.Ending.DELIVERED && traced.stops().size() <= hops)
-            .map(rule -> (Action.Output) rule.action()).map(to -> new Exit(new Port(last.in().switchId(), to.port()), to.vlan())));
+        traced.stops().stream()
+            .limit(hops)
+            .flatMap(stop -> Stream.concat(stop.earlier().stream(), stop.rule().stream()))
+            .map(Rule::priority)
+            .toList(),
+        last.rule()
+            .filter(
+                _ ->
+                    traced.ending() == PacketPath.Ending.DELIVERED && traced.stops().size() <= hops)
+            .map(rule -> (Action.Output) rule.action())
+            .map(to -> new Exit(new Port(last.in().switchId(), to.port()), to.vlan())));
   }
 
   private Way byTheChecker(Sending sending) {
@@ -141,32 +161,63 @@ final class Judges {
     int srcPort = lacksPorts ? 0 : packet.srcPort();
     int dstPort = lacksPorts ? 0 : packet.dstPort();
     // The lab sends no first fragment whose ports read as zeros, so the checker doesn't know them.
-    if (Match.hasPorts(packet.ipProto()) && srcPort + dstPort == 0 && (lacksPorts || packet.part() == Packet.Part.FIRST_FRAGMENT)) {
+    if (Match.hasPorts(packet.ipProto())
+        && srcPort + dstPort == 0
+        && (lacksPorts || packet.part() == Packet.Part.FIRST_FRAGMENT)) {
       return new Way(List.of(), Optional.empty());
     }
-    Walk walk = checker.walk(
-        new dev.hitless.checker.model.Attachment(sending.entry().switchId().value(), sending.entry().number(), sending.vlan()),
-        new dev.hitless.checker.model.Packet(packet.ipSrc(), packet.ipDst(), packet.ipProto(), srcPort, dstPort, packet.part() == Packet.Part.LATER_FRAGMENT, packet.syn()), 1);
-    return new Way(walk.steps().stream().map(step -> step.getFirst().priority()).toList(),
-        Optional.ofNullable(walk.exit()).map(at -> new Exit(new Port(new SwitchId(at.switchId()), at.port()), at.vlan())));
+    Walk walk =
+        checker.walk(
+            new dev.hitless.checker.model.Attachment(
+                sending.entry().switchId().value(), sending.entry().number(), sending.vlan()),
+            new dev.hitless.checker.model.Packet(
+                packet.ipSrc(),
+                packet.ipDst(),
+                packet.ipProto(),
+                srcPort,
+                dstPort,
+                packet.part() == Packet.Part.LATER_FRAGMENT,
+                packet.syn()),
+            1);
+    return new Way(
+        walk.steps().stream().map(step -> step.getFirst().priority()).toList(),
+        Optional.ofNullable(walk.exit())
+            .map(at -> new Exit(new Port(new SwitchId(at.switchId()), at.port()), at.vlan())));
   }
 
   private Way bySwitches(Sending sending) throws IOException {
     Packet packet = sending.packet();
-    byte[] frame = new Probe(0, 0, sending.vlan(), packet.ipSrc(), packet.ipDst(), packet.ipProto(), packet.srcPort(), packet.dstPort(), packet.syn())
-        .toFrame(Probe.Part.valueOf(packet.part().name()));
+    byte[] frame =
+        new Probe(
+                0,
+                0,
+                sending.vlan(),
+                packet.ipSrc(),
+                packet.ipDst(),
+                packet.ipProto(),
+                packet.srcPort(),
+                packet.dstPort(),
+                packet.syn())
+            .toFrame(Probe.Part.valueOf(packet.part().name()));
     var priorities = new ArrayList<Integer>();
     Port in = sending.entry();
     for (int hop = 0; hop < HOPS_COMPARED; hop++) {
-      Verdict verdict = Pipeline.process(Objects.requireNonNull(builtIn.get(in.switchId())), in.number(), frame);
-      if (ovs.isPresent()) { ovs.get().assertAgreesWith(verdict, in, frame); }
+      Verdict verdict =
+          Pipeline.process(Objects.requireNonNull(builtIn.get(in.switchId())), in.number(), frame);
+      if (ovs.isPresent()) {
+        ovs.get().assertAgreesWith(verdict, in, frame);
+      }
       priorities.addAll(prioritiesIn(verdict));
-      if (verdict.departures().isEmpty()) { break; }
+      if (verdict.departures().isEmpty()) {
+        break;
+      }
       Verdict.Departure left = verdict.departures().getFirst();
       frame = left.frame();
-      if (!(FABRIC.require(in.switchId()).links().get(left.port()) instanceof Fabric.LinkEnd link)) {
+      if (!(FABRIC.require(in.switchId()).links().get(left.port())
+          instanceof Fabric.LinkEnd link)) {
         int vlan = (int) Headers.of(frame).get(Field.VLAN_VID) & ~Field.VLAN_PRESENT;
-        return new Way(priorities, Optional.of(new Exit(new Port(in.switchId(), left.port()), vlan)));
+        return new Way(
+            priorities, Optional.of(new Exit(new Port(in.switchId(), left.port()), vlan)));
       }
       in = link.peer();
     }
@@ -174,6 +225,9 @@ final class Judges {
   }
 
   static List<Integer> prioritiesIn(Verdict verdict) {
-    return verdict.hits().stream().filter(flow -> flow.table() == PipelineLayout.RULES).map(Flow::priority).toList();
+    return verdict.hits().stream()
+        .filter(flow -> flow.table() == PipelineLayout.RULES)
+        .map(Flow::priority)
+        .toList();
   }
 }

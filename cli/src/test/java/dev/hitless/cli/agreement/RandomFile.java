@@ -1,18 +1,19 @@
 package dev.hitless.cli.agreement;
-import java.util.Set;
-import java.util.stream.Collectors;
+
 import dev.hitless.network.trace.Packet;
-import dev.hitless.policy.Prefix;
-import java.util.List;
-import java.util.ArrayList;
-import dev.hitless.policy.SwitchId;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.function.Predicate;
 import dev.hitless.policy.Match;
-import java.util.function.Supplier;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.SwitchId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** A network file drawn from a seed, and what it means, worked out with no code of the compiler. */
 record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
@@ -22,48 +23,76 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
 
   record Host(String name, Port port, int vlan, Prefix address, List<String> groups) {
     String yaml() {
-      return "  %s: {switch: %s, port: %d, vlan: %d, mac: 02:00:00:00:00:0%<d, address: %s, groups: %s}\n".formatted(name, port.switchId(), port.number(), vlan, address, groups);
+      return "  %s: {switch: %s, port: %d, vlan: %d, mac: 02:00:00:00:00:0%<d, address: %s, groups: %s}\n"
+          .formatted(name, port.switchId(), port.number(), vlan, address, groups);
     }
 
     boolean isNamedBy(String item, int used) {
-      if (Character.isDigit(item.charAt(0))) { return Prefix.parse(item).contains(used); }
-      return item.equals("any") || groups.contains(item) || (item.equals("blue") && OFFICE.contains(used))
+      if (Character.isDigit(item.charAt(0))) {
+        return Prefix.parse(item).contains(used);
+      }
+      return item.equals("any")
+          || groups.contains(item)
+          || (item.equals("blue") && OFFICE.contains(used))
           || (item.endsWith("*") ? name.startsWith(item.replace("*", "")) : name.equals(item));
     }
   }
 
   record Side(List<String> in, List<String> except) {
     boolean has(Host host, int address) {
-      return in.stream().anyMatch(item -> host.isNamedBy(item, address)) && except.stream().noneMatch(item -> host.isNamedBy(item, address));
+      return in.stream().anyMatch(item -> host.isNamedBy(item, address))
+          && except.stream().noneMatch(item -> host.isNamedBy(item, address));
     }
 
     @Override
-    public String toString() { return except.isEmpty() ? in.toString() : "{in: " + in + ", except: " + except + "}"; }
+    public String toString() {
+      return except.isEmpty() ? in.toString() : "{in: " + in + ", except: " + except + "}";
+    }
   }
 
   /**
    * @param first a port, or an ICMP type
    * @param second the last port, or an ICMP code
    */
-  record Line(boolean allow, Side from, Side to, int protocol, int first, int second, boolean replies) {
+  record Line(
+      boolean allow, Side from, Side to, int protocol, int first, int second, boolean replies) {
     String yaml() {
-      String detail = protocol == Match.ICMP ? ", icmpTypes: " + first + (second == ANY ? "" : "/" + second) : ", ports: " + first + "-" + second;
-      return "- %s: {from: %s, to: %s, replies: %s%s%s}\n".formatted(allow ? "allow" : "deny", from, to, replies ? "stateless" : "false",
-          protocol == ANY ? "" : ", protocol: " + protocol, first == ANY ? "" : detail);
+      String detail =
+          protocol == Match.ICMP
+              ? ", icmpTypes: " + first + (second == ANY ? "" : "/" + second)
+              : ", ports: " + first + "-" + second;
+      return "- %s: {from: %s, to: %s, replies: %s%s%s}\n"
+          .formatted(
+              allow ? "allow" : "deny",
+              from,
+              to,
+              replies ? "stateless" : "false",
+              protocol == ANY ? "" : ", protocol: " + protocol,
+              first == ANY ? "" : detail);
     }
 
     boolean namesRequest(Packet packet) {
-      if (protocol != packet.ipProto() || first == ANY) { return protocol == ANY || protocol == packet.ipProto(); }
-      return protocol == Match.ICMP ? first == packet.srcPort() && (second == ANY || second == packet.dstPort()) : first <= packet.dstPort() && packet.dstPort() <= second;
+      if (protocol != packet.ipProto() || first == ANY) {
+        return protocol == ANY || protocol == packet.ipProto();
+      }
+      return protocol == Match.ICMP
+          ? first == packet.srcPort() && (second == ANY || second == packet.dstPort())
+          : first <= packet.dstPort() && packet.dstPort() <= second;
     }
 
     boolean namesReply(Packet packet) {
-      if (protocol != packet.ipProto() || first == ANY) { return namesRequest(packet); }
-      return protocol == Match.ICMP ? first == 8 && packet.srcPort() == 0 : first <= packet.srcPort() && packet.srcPort() <= second;
+      if (protocol != packet.ipProto() || first == ANY) {
+        return namesRequest(packet);
+      }
+      return protocol == Match.ICMP
+          ? first == 8 && packet.srcPort() == 0
+          : first <= packet.srcPort() && packet.srcPort() <= second;
     }
   }
 
-  /** @param line 0 if no rule decides */
+  /**
+   * @param line 0 if no rule decides
+   */
   record Meaning(Optional<Host> receiver, int line) {}
 
   /** Some name too many sets for one round of stages, and some nothing that needs stages. */
@@ -72,27 +101,49 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
     Collections.shuffle(prefixes, draw.random());
     var hosts = new ArrayList<Host>();
     for (Prefix address : prefixes.subList(0, draw.random().nextInt(2, prefixes.size()))) {
-      var port = new Port(new SwitchId(draw.of(Draw.LEAVES)), draw.random().nextInt(1, Judges.EDGE_PORTS + 1));
-      Set<Integer> vlans = hosts.stream().filter(other -> other.port().equals(port) && other.address().overlaps(address)).map(Host::vlan).collect(Collectors.toSet());
+      var port =
+          new Port(
+              new SwitchId(draw.of(Draw.LEAVES)), draw.random().nextInt(1, Judges.EDGE_PORTS + 1));
+      Set<Integer> vlans =
+          hosts.stream()
+              .filter(other -> other.port().equals(port) && other.address().overlaps(address))
+              .map(Host::vlan)
+              .collect(Collectors.toSet());
       if (vlans.size() <= 1) {
         int vlan = vlans.isEmpty() ? draw.of(List.of(7, 8)) : vlans.iterator().next();
-        hosts.add(new Host(draw.of(List.of("a", "b")) + hosts.size(), port, vlan, address, draw.several(0, 3, () -> draw.of(GROUPS))));
+        hosts.add(
+            new Host(
+                draw.of(List.of("a", "b")) + hosts.size(),
+                port,
+                vlan,
+                address,
+                draw.several(0, 3, () -> draw.of(GROUPS))));
       }
     }
     boolean isPlain = draw.oneIn(5);
     boolean isLong = !isPlain && draw.oneIn(3);
     var items = new ArrayList<>(hosts.stream().map(Host::name).toList());
-    if (!isLong) { items.addAll(List.of("any", "a*", "b*")); }
+    if (!isLong) {
+      items.addAll(List.of("any", "a*", "b*"));
+    }
     if (!isPlain) {
       items.addAll(isLong ? List.of("empty", "none*") : List.of("empty", "red", "green", "blue"));
-      Draw.PREFIXES.stream().filter(each -> isLong ? each.length() > 24 : draw.oneIn(3)).forEach(each -> items.add(each.toString()));
+      Draw.PREFIXES.stream()
+          .filter(each -> isLong ? each.length() > 24 : draw.oneIn(3))
+          .forEach(each -> items.add(each.toString()));
     }
-    return new RandomFile(hosts, draw.several(1, isLong ? 120 : 12, () -> line(draw, items, isPlain)), draw.oneIn(4));
+    return new RandomFile(
+        hosts, draw.several(1, isLong ? 120 : 12, () -> line(draw, items, isPlain)), draw.oneIn(4));
   }
 
   private static Line line(Draw draw, List<String> items, boolean isPlain) {
-    Supplier<Side> side = () -> new Side(draw.several(1, 3, () -> draw.of(items)), draw.several(0, isPlain ? 0 : 1, () -> draw.of(items)));
-    int protocol = draw.oneIn(4) ? ANY : draw.of(isPlain ? List.of(Match.TCP, Match.UDP) : Draw.PROTOCOLS);
+    Supplier<Side> side =
+        () ->
+            new Side(
+                draw.several(1, 3, () -> draw.of(items)),
+                draw.several(0, isPlain ? 0 : 1, () -> draw.of(items)));
+    int protocol =
+        draw.oneIn(4) ? ANY : draw.of(isPlain ? List.of(Match.TCP, Match.UDP) : Draw.PROTOCOLS);
     int first = ANY;
     int second = ANY;
     if (protocol == Match.ICMP && !draw.oneIn(3)) {
@@ -106,13 +157,22 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
   }
 
   String yaml() {
-    return "tenant: acme\ngroups: {empty: [], red: [], green: [], blue: %s}\nendpoints:\n%srules:\n%s%s".formatted(OFFICE,
-       hosts.stream().map(Host::yaml).collect(Collectors.joining()), lines.stream().map(Line::yaml).collect(Collectors.joining()), throughSpine ? "paths: {through: spine}" : "");
+    return "tenant: acme\ngroups: {empty: [], red: [], green: [], blue: %s}\nendpoints:\n%srules:\n%s%s"
+        .formatted(
+            OFFICE,
+            hosts.stream().map(Host::yaml).collect(Collectors.joining()),
+            lines.stream().map(Line::yaml).collect(Collectors.joining()),
+            throughSpine ? "paths: {through: spine}" : "");
   }
 
   Sending sending(Draw draw) {
     Host sender = draw.of(hosts);
-    return new Sending(sender.port(), sender.vlan(), draw.packet(draw.oneIn(8) ? Prefix.ANY : sender.address(), draw.oneIn(8) ? Prefix.ANY : draw.of(hosts).address()));
+    return new Sending(
+        sender.port(),
+        sender.vlan(),
+        draw.packet(
+            draw.oneIn(8) ? Prefix.ANY : sender.address(),
+            draw.oneIn(8) ? Prefix.ANY : draw.of(hosts).address()));
   }
 
   /** Of the whole datagram. */
@@ -120,17 +180,36 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
     Packet packet = sending.packet();
     Host source = holderOf(packet.ipSrc()).orElse(null);
     Host target = holderOf(packet.ipDst()).orElse(null);
-    if (source == null || target == null || source.equals(target) || !source.port().equals(sending.entry()) || source.vlan() != sending.vlan()) {
+    if (source == null
+        || target == null
+        || source.equals(target)
+        || !source.port().equals(sending.entry())
+        || source.vlan() != sending.vlan()) {
       return new Meaning(Optional.empty(), 0);
     }
-    Predicate<Line> isOut = line -> line.from().has(source, packet.ipSrc()) && line.to().has(target, packet.ipDst());
-    Predicate<Line> isBack = line -> line.to().has(source, packet.ipSrc()) && line.from().has(target, packet.ipDst());
-    boolean mayBeReply = !packet.syn() && lines.stream().noneMatch(line -> !line.allow() && line.protocol() != Match.ICMP && line.first() != ANY && line.namesRequest(packet) && isOut.test(line));
-    boolean asksForSmaller = packet.ipProto() == Match.ICMP && packet.srcPort() == 3 && packet.dstPort() == 4;
+    Predicate<Line> isOut =
+        line -> line.from().has(source, packet.ipSrc()) && line.to().has(target, packet.ipDst());
+    Predicate<Line> isBack =
+        line -> line.to().has(source, packet.ipSrc()) && line.from().has(target, packet.ipDst());
+    boolean mayBeReply =
+        !packet.syn()
+            && lines.stream()
+                .noneMatch(
+                    line ->
+                        !line.allow()
+                            && line.protocol() != Match.ICMP
+                            && line.first() != ANY
+                            && line.namesRequest(packet)
+                            && isOut.test(line));
+    boolean asksForSmaller =
+        packet.ipProto() == Match.ICMP && packet.srcPort() == 3 && packet.dstPort() == 4;
     for (int index = 0; index < lines.size(); index++) {
       Line line = lines.get(index);
       if ((line.namesRequest(packet) && isOut.test(line))
-          || (line.replies() && (mayBeReply || !line.allow()) && line.namesReply(packet) && isBack.test(line))
+          || (line.replies()
+              && (mayBeReply || !line.allow())
+              && line.namesReply(packet)
+              && isBack.test(line))
           || (line.replies() && line.allow() && asksForSmaller && isOut.or(isBack).test(line))) {
         return new Meaning(Optional.of(target).filter(_ -> line.allow()), hosts.size() + 5 + index);
       }
@@ -139,6 +218,8 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
   }
 
   private Optional<Host> holderOf(int address) {
-    return hosts.stream().filter(host -> host.address().contains(address)).max(Comparator.comparingInt(host -> host.address().length()));
+    return hosts.stream()
+        .filter(host -> host.address().contains(address))
+        .max(Comparator.comparingInt(host -> host.address().length()));
   }
 }

@@ -1,19 +1,22 @@
 package dev.hitless.cli.agreement;
-import dev.hitless.policy.Match;
+
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Condition;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
-import java.util.stream.IntStream;
-import dev.hitless.policy.MatchField;
-import dev.hitless.policy.Action;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.Condition;
-import dev.hitless.policy.InvalidPolicyException;
 import java.util.List;
-import dev.hitless.policy.Attachment;
-import dev.hitless.policy.Fabric;
+import java.util.stream.IntStream;
 
-/** A policy as somebody's own compiler might write it, with every field and action in any mixture. */
+/**
+ * A policy as somebody's own compiler might write it, with every field and action in any mixture.
+ */
 final class RandomRules {
   private static final int VLAN = 7;
 
@@ -23,7 +26,8 @@ final class RandomRules {
   static Change of(Draw draw) {
     var policy = new Change.Builder();
     for (Fabric.Switch on : Judges.FABRIC.switches()) {
-      IntStream.rangeClosed(1, Judges.EDGE_PORTS).forEach(port -> policy.put(on.id(), new Attachment(port, VLAN, port)));
+      IntStream.rangeClosed(1, Judges.EDGE_PORTS)
+          .forEach(port -> policy.put(on.id(), new Attachment(port, VLAN, port)));
       for (int priority = 1; priority <= 40; priority++) {
         Match match = match(draw);
         policy.put(on.id(), new Rule(priority, match, action(draw, on, match)));
@@ -33,16 +37,24 @@ final class RandomRules {
   }
 
   static Sending sending(Draw draw) {
-    return new Sending(new Port(new SwitchId(draw.of(Draw.LEAVES)), edgePort(draw)), VLAN, draw.packet(draw.of(Draw.PREFIXES), draw.of(Draw.PREFIXES)));
+    return new Sending(
+        new Port(new SwitchId(draw.of(Draw.LEAVES)), edgePort(draw)),
+        VLAN,
+        draw.packet(draw.of(Draw.PREFIXES), draw.of(Draw.PREFIXES)));
   }
 
-  private static int edgePort(Draw draw) { return draw.random().nextInt(1, Judges.EDGE_PORTS + 1); }
+  private static int edgePort(Draw draw) {
+    return draw.random().nextInt(1, Judges.EDGE_PORTS + 1);
+  }
 
   private static Match match(Draw draw) {
     Match match = Match.ALL;
     for (MatchField field : MatchField.ALL) {
       try {
-        match = draw.oneIn(field == MatchField.STAGE || field == MatchField.IP_PROTO ? 2 : 4) ? match.and(List.of(condition(draw, field))) : match;
+        match =
+            draw.oneIn(field == MatchField.STAGE || field == MatchField.IP_PROTO ? 2 : 4)
+                ? match.and(List.of(condition(draw, field)))
+                : match;
       } catch (InvalidPolicyException _) {
         // It doesn't go with the fields so far.
       }
@@ -67,10 +79,15 @@ final class RandomRules {
   private static Action action(Draw draw, Fabric.Switch on, Match match) {
     if (match.stage() != Match.ANY && !draw.oneIn(3)) {
       List<Integer> groups = List.of(Action.NextStage.KEEP, 0, 1, 1 << 30, Integer.MAX_VALUE);
-      return new Action.NextStage(match.stage() + draw.of(List.of(1, 1, 2)), draw.of(groups), draw.of(groups));
+      return new Action.NextStage(
+          match.stage() + draw.of(List.of(1, 1, 2)), draw.of(groups), draw.of(groups));
     }
     int dscp = draw.of(List.of(Action.Output.KEEP_DSCP, 0, 1));
-    Action output = draw.oneIn(2) ? new Action.Output(edgePort(draw), VLAN, dscp) : new Action.Output(draw.of(List.copyOf(on.links().keySet())), Action.Output.NO_VLAN, dscp);
+    Action output =
+        draw.oneIn(2)
+            ? new Action.Output(edgePort(draw), VLAN, dscp)
+            : new Action.Output(
+                draw.of(List.copyOf(on.links().keySet())), Action.Output.NO_VLAN, dscp);
     return draw.oneIn(5) ? Action.DROP : output;
   }
 }

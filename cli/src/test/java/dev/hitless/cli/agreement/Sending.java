@@ -1,4 +1,5 @@
 package dev.hitless.cli.agreement;
+
 import dev.hitless.network.trace.Packet;
 import dev.hitless.policy.Port;
 

@@ -1,32 +1,35 @@
 package dev.hitless.cli.agreement;
-import java.util.Objects;
-import dev.hitless.openflow.frame.Headers;
-import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
-import java.util.Set;
-import java.util.HashSet;
-import dev.hitless.openflow.flow.Flow;
-import dev.hitless.openflow.flow.FlowFilter;
-import java.util.List;
-import java.util.Map;
-import dev.hitless.openflow.connection.SwitchClient;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.openflow.ovs.PrivateOvs;
-import java.util.regex.Pattern;
-import java.io.IOException;
-import dev.hitless.openflow.flow.Field;
-import dev.hitless.openflow.flow.FlowMod;
-import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Port;
-import java.util.HexFormat;
-import dev.hitless.openflow.flow.Bits;
-import dev.hitless.agent.core.pipeline.PipelineLayout;
-import java.util.HashMap;
-import io.netty.channel.EventLoopGroup;
-import dev.hitless.openflow.connection.Endpoint;
-import dev.hitless.softswitch.pipeline.Verdict;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.agent.core.pipeline.PipelineLayout;
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.Bits;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction;
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.softswitch.pipeline.Verdict;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+
 /** An Open vSwitch for each switch of the fabric, which is asked by {@code ofproto/trace}. */
 final class TracedOvs implements AutoCloseable {
   private static final Pattern RULE = Pattern.compile("(?m)^ *5\\. .*priority (\\d+)");
@@ -36,6 +39,8 @@ final class TracedOvs implements AutoCloseable {
   private final EventLoopGroup loops = Endpoint.newLoops(1, "traced");
   private final Map<SwitchId, PrivateOvs> switches = new HashMap<>();
   private final Map<SwitchId, SwitchClient> clients = new HashMap<>();
+
+  private final Set<String> meters = new HashSet<>();
 
   void start(Path folder) throws IOException {
     for (Fabric.Switch each : Judges.FABRIC.switches()) {
@@ -52,6 +57,14 @@ final class TracedOvs implements AutoCloseable {
   void load(SwitchId id, List<Flow> flows) {
     SwitchClient client = Objects.requireNonNull(clients.get(id));
     client.send(FlowMod.delete(FlowFilter.ALL)).join();
+    flows.stream()
+        .flatMap(flow -> flow.actions().stream())
+        .forEach(
+            action -> {
+              if (action instanceof FlowAction.Meter(int meter) && meters.add(id + " " + meter)) {
+                client.addMeter(meter, 100, 100).join();
+              }
+            });
     client.commit(flows.stream().<FlowMod>map(FlowMod::add).toList()).join();
     var read = new HashSet<Flow>();
     client.dump(FlowFilter.ALL, (flow, _) -> read.add(flow)).join();
@@ -59,16 +72,26 @@ final class TracedOvs implements AutoCloseable {
   }
 
   void assertAgreesWith(Verdict builtIn, Port in, byte[] frame) throws IOException {
-    String trace = Objects.requireNonNull(switches.get(in.switchId())).appctl("ofproto/trace", PrivateOvs.BRIDGE, "in_port=" + in.number(), HexFormat.of().formatHex(frame));
+    String trace =
+        Objects.requireNonNull(switches.get(in.switchId()))
+            .appctl(
+                "ofproto/trace",
+                PrivateOvs.BRIDGE,
+                "in_port=" + in.number(),
+                HexFormat.of().formatHex(frame));
     assertThat(numbers(RULE, trace)).as(trace).isEqualTo(Judges.prioritiesIn(builtIn));
-    assertThat(numbers(OUTPUT, trace)).as(trace).isEqualTo(builtIn.departures().stream().map(Verdict.Departure::port).toList());
+    assertThat(numbers(OUTPUT, trace))
+        .as(trace)
+        .isEqualTo(builtIn.departures().stream().map(Verdict.Departure::port).toList());
     for (Verdict.Departure left : builtIn.departures()) {
       Bits headers = Headers.of(left.frame());
       long vlan = headers.get(Field.VLAN_VID) & ~Field.VLAN_PRESENT;
-      assertThat(FINAL_FLOW.matcher(trace).results().toList().getLast().group(1).split(",", -1)).as(trace).contains(
-          vlan == 0 ? "vlan_tci=0x0000" : "dl_vlan=" + vlan,
-          "dl_dst=" + HexFormat.ofDelimiter(":").formatHex(left.frame(), 0, 6),
-          "nw_tos=" + 4 * headers.get(Field.IP_DSCP));
+      assertThat(FINAL_FLOW.matcher(trace).results().toList().getLast().group(1).split(",", -1))
+          .as(trace)
+          .contains(
+              vlan == 0 ? "vlan_tci=0x0000" : "dl_vlan=" + vlan,
+              "dl_dst=" + HexFormat.ofDelimiter(":").formatHex(left.frame(), 0, 6),
+              "nw_tos=" + 4 * headers.get(Field.IP_DSCP));
     }
   }
 

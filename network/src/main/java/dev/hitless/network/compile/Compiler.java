@@ -1,5 +1,4 @@
 package dev.hitless.network.compile;
-import java.util.Optional;
 
 import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network;
@@ -10,6 +9,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import java.util.Optional;
 
 /**
  * Compiles a network. A packet is judged once, at the port where it enters; after that it is only
@@ -53,9 +53,15 @@ public final class Compiler {
     var policy = new Entries(effort);
     Attachments.addTo(policy, network);
     var forwarding = new Forwarding(placement, policy);
-Optional<StagePlan> stages = network.isLevel6() && !PairRules.suit(network) ? StagePlan.of(network, effort) : Optional.empty();
-if (stages.isPresent()) { GroupRules.add(network, stages.get(), forwarding, policy, effort); }
-else { new PairRules(network, forwarding, policy, effort).add(); }
+    Optional<StagePlan> stages =
+        network.isLevel6() && !PairRules.suit(network)
+            ? StagePlan.of(network, effort)
+            : Optional.empty();
+    if (stages.isPresent()) {
+      GroupRules.add(network, stages.get(), forwarding, policy, effort);
+    } else {
+      new PairRules(network, forwarding, policy, effort).add();
+    }
     return policy.asWholePolicy();
   }
 }

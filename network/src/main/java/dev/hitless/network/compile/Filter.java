@@ -39,8 +39,7 @@ record Filter(List<Verdict> verdicts) {
     for (Service kind : kindsOfTraffic(clauses, effort)) {
       effort.spend((long) STEPS_PER_KIND + clauses.size() + verdicts.size());
       List<Clause> covering = clauses.stream().filter(each -> each.service().covers(kind)).toList();
-      boolean portDenied =
-          covering.stream().anyMatch(Clause::deniesPort);
+      boolean portDenied = covering.stream().anyMatch(Clause::deniesPort);
       addIfNeeded(verdicts, new Verdict(kind, false, decide(covering, portDenied)));
       if (kind.protocol() == Match.TCP) {
         addIfNeeded(verdicts, new Verdict(kind, true, decide(covering, true)));

@@ -1,29 +1,31 @@
 package dev.hitless.network.compile;
-import dev.hitless.network.source.Network.Clause;
-import java.util.TreeMap;
-import dev.hitless.network.source.Network;
-import dev.hitless.policy.Condition;
-import java.util.List;
-import java.util.stream.Collectors;
-import dev.hitless.policy.Prefix;
-import dev.hitless.network.source.Effort;
-import java.util.ArrayList;
-import dev.hitless.network.source.Service;
-import dev.hitless.policy.Match;
-import dev.hitless.policy.Rule;
-import java.util.Map;
-import dev.hitless.network.source.Network.Endpoint;
-import java.util.Set;
-import dev.hitless.policy.MatchField;
-import dev.hitless.policy.Action;
-import java.util.BitSet;
 
 import static dev.hitless.policy.Action.NextStage.KEEP;
 import static dev.hitless.policy.Match.ANY;
+
 import dev.hitless.network.compile.StagePlan.Outcome;
 import dev.hitless.network.compile.StagePlan.Part;
 import dev.hitless.network.compile.StagePlan.Step;
+import dev.hitless.network.source.Effort;
+import dev.hitless.network.source.Network;
+import dev.hitless.network.source.Network.Clause;
+import dev.hitless.network.source.Network.Endpoint;
+import dev.hitless.network.source.Service;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Action.NextStage;
+import dev.hitless.policy.Condition;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
 /**
  * Judges packets where they enter, in stages, with rules for each member of a group and for each
  * clause, but none for each pair. A switch gets only what its own endpoints' packets can meet.
@@ -31,7 +33,7 @@ import dev.hitless.policy.Action.NextStage;
 final class GroupRules {
   private static final int STEPS_PER_TARGET = 100;
 
-private final Regions regions;
+  private final Regions regions;
   private final Entries policy;
   private final Effort effort;
   private final List<Endpoint> senders;
@@ -49,45 +51,73 @@ private final Regions regions;
     BitSet own = heldBy(senders);
     for (Part part : plan.parts()) {
       effort.spend(part.steps().size() * (1L + own.length() / Long.SIZE / Byte.SIZE));
-      List<Step> met = part.steps().stream().filter(step -> regions.of(step.clause().from()).intersects(own) && regions.anyEndpointHas(step.clause().to())).toList();
+      List<Step> met =
+          part.steps().stream()
+              .filter(
+                  step ->
+                      regions.of(step.clause().from()).intersects(own)
+                          && regions.anyEndpointHas(step.clause().to()))
+              .toList();
       if (!met.isEmpty()) {
-        parts.add(new Part(part.number(), part.judgesReplies(), part.sources(), part.targets(), met));
+        parts.add(
+            new Part(part.number(), part.judgesReplies(), part.sources(), part.targets(), met));
       }
     }
-    while (!parts.isEmpty() && allowedBy(List.of(parts.getLast())).isEmpty()) { parts.removeLast(); }
+    while (!parts.isEmpty() && allowedBy(List.of(parts.getLast())).isEmpty()) {
+      parts.removeLast();
+    }
   }
 
-  static void add(Network network, StagePlan plan, Forwarding forwarding, Entries policy, Effort effort) {
+  static void add(
+      Network network, StagePlan plan, Forwarding forwarding, Entries policy, Effort effort) {
     Regions regions = plan.regions();
     var onBothSides = new BitSet();
-    allowedBy(plan.parts()).stream().map(clause -> List.of(clause.from(), clause.to())).distinct().forEach(sides -> {
-      BitSet both = regions.holdersOf(regions.of(sides.getFirst()));
-      both.and(regions.holdersOf(regions.of(sides.getLast())));
-      onBothSides.or(both);
-    });
-    for (List<Endpoint> senders : network.endpoints().stream().collect(Collectors.groupingBy(Endpoint::switchId, TreeMap::new, Collectors.toList())).values()) {
+    allowedBy(plan.parts()).stream()
+        .map(clause -> List.of(clause.from(), clause.to()))
+        .distinct()
+        .forEach(
+            sides -> {
+              BitSet both = regions.holdersOf(regions.of(sides.getFirst()));
+              both.and(regions.holdersOf(regions.of(sides.getLast())));
+              onBothSides.or(both);
+            });
+    for (List<Endpoint> senders :
+        network.endpoints().stream()
+            .collect(Collectors.groupingBy(Endpoint::switchId, TreeMap::new, Collectors.toList()))
+            .values()) {
       var edge = new GroupRules(plan, senders, policy, effort);
-      edge.byPort.keySet().forEach(port -> edge.put(Priorities.DENY_THE_REST, Forwarding.from(port), Action.DROP));
-      for (int index = 0; index < edge.parts.size(); index++) { edge.addPart(index); }
+      edge.byPort
+          .keySet()
+          .forEach(port -> edge.put(Priorities.DENY_THE_REST, Forwarding.from(port), Action.DROP));
+      for (int index = 0; index < edge.parts.size(); index++) {
+        edge.addPart(index);
+      }
       edge.sendOn(forwarding, onBothSides);
     }
   }
 
   private static List<Clause> allowedBy(List<Part> parts) {
-    return parts.stream().flatMap(part -> part.steps().stream()).map(Step::clause).filter(Clause::allow).toList();
+    return parts.stream()
+        .flatMap(part -> part.steps().stream())
+        .map(Step::clause)
+        .filter(Clause::allow)
+        .toList();
   }
 
   /** Their prefixes, with the regions of other endpoints inside. */
   private BitSet within(List<Endpoint> endpoints) {
     var within = new BitSet();
-    endpoints.forEach(each -> within.set(regions.of(each.address()), regions.endOf(each.address())));
+    endpoints.forEach(
+        each -> within.set(regions.of(each.address()), regions.endOf(each.address())));
     return within;
   }
 
   private BitSet heldBy(List<Endpoint> endpoints) {
     Set<Prefix> addresses = endpoints.stream().map(Endpoint::address).collect(Collectors.toSet());
     var held = new BitSet();
-    within(endpoints).stream().filter(region -> addresses.contains(regions.holderOf(region).address())).forEach(held::set);
+    within(endpoints).stream()
+        .filter(region -> addresses.contains(regions.holderOf(region).address()))
+        .forEach(held::set);
     return held;
   }
 
@@ -95,10 +125,16 @@ private final Regions regions;
     Part part = parts.get(index);
     int clausesStage = clausesStageOf(part);
     if (!sharesGroups(index)) {
-      int targets = parts.stream().filter(each -> each.targets() == part.targets()).flatMap(each -> each.steps().stream())
-          .mapToInt(step -> part.targets().maskOf(step.clause().to())).reduce(0, (one, other) -> one | other);
+      int targets =
+          parts.stream()
+              .filter(each -> each.targets() == part.targets())
+              .flatMap(each -> each.steps().stream())
+              .mapToInt(step -> part.targets().maskOf(step.clause().to()))
+              .reduce(0, (one, other) -> one | other);
       groupSources(part, firstStageOf(index), targets == 0 ? clausesStage : clausesStage - 1);
-      if (targets != 0) { groupTargets(part, targets, clausesStage - 1); }
+      if (targets != 0) {
+        groupTargets(part, targets, clausesStage - 1);
+      }
     }
     // Steps in a row with one outcome share a priority, and no two outcomes ever do.
     int priority = Priorities.CLAUSES;
@@ -107,7 +143,10 @@ private final Regions regions;
       judge(part, step.clause(), priority, actionOf(step.outcome()));
     }
     if (part.judgesReplies()) {
-      var opening = List.of(Condition.of(MatchField.IP_PROTO, Match.TCP), Condition.of(MatchField.OPENS_CONNECTION, 1));
+      var opening =
+          List.of(
+              Condition.of(MatchField.IP_PROTO, Match.TCP),
+              Condition.of(MatchField.OPENS_CONNECTION, 1));
       put(Priorities.NO_REPLY, at(clausesStage, Match.of(opening)), Action.DROP);
     }
     if (index + 1 < parts.size()) {
@@ -115,92 +154,157 @@ private final Regions regions;
     }
   }
 
-  private boolean sharesGroups(int index) { return index > 0 && parts.get(index).sources() == parts.get(index - 1).sources(); }
+  private boolean sharesGroups(int index) {
+    return index > 0 && parts.get(index).sources() == parts.get(index - 1).sources();
+  }
 
-  private static int clausesStageOf(Part part) { return (part.number() + 1) * StagePlan.STAGES_PER_PART - 1; }
+  private static int clausesStageOf(Part part) {
+    return (part.number() + 1) * StagePlan.STAGES_PER_PART - 1;
+  }
 
   private int firstStageOf(int index) {
-    if (index == 0) { return 0; }
+    if (index == 0) {
+      return 0;
+    }
     Part part = parts.get(index);
     return sharesGroups(index) ? clausesStageOf(part) : part.number() * StagePlan.STAGES_PER_PART;
   }
 
-  private Action onTo(int index) { return index < parts.size() ? new NextStage(firstStageOf(index), KEEP, KEEP) : Action.DROP; }
+  private Action onTo(int index) {
+    return index < parts.size() ? new NextStage(firstStageOf(index), KEEP, KEEP) : Action.DROP;
+  }
 
   private Action actionOf(Outcome outcome) {
     return switch (outcome) {
       case ALLOW -> new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP);
       case DROP -> Action.DROP;
-      case JUDGE_AS_REPLY -> onTo((int) parts.stream().filter(part -> !part.judgesReplies()).count());
+      case JUDGE_AS_REPLY ->
+          onTo((int) parts.stream().filter(part -> !part.judgesReplies()).count());
     };
   }
 
   /** A gateway's wide prefix doesn't include the endpoints inside it that are on other ports. */
   private void groupSources(Part part, int stage, int nextStage) {
-    byPort.forEach((port, endpoints) -> {
-      BitSet held = heldBy(endpoints);
-      var table = new PrefixTable<Action>();
-      within(endpoints).stream().forEach(region ->
-          table.put(regions.prefix(region), held.get(region) ? new NextStage(nextStage, part.sources().of(region), KEEP) : Action.DROP));
-      table.joinHalves(_ -> true).forEachNeeded(action -> action, Action.DROP,
-          (source, action) -> put(Priorities.SOURCE_GROUPS + source.length(), at(stage, between(port, source, Prefix.ANY)), action));
-    });
+    byPort.forEach(
+        (port, endpoints) -> {
+          BitSet held = heldBy(endpoints);
+          var table = new PrefixTable<Action>();
+          within(endpoints).stream()
+              .forEach(
+                  region ->
+                      table.put(
+                          regions.prefix(region),
+                          held.get(region)
+                              ? new NextStage(nextStage, part.sources().of(region), KEEP)
+                              : Action.DROP));
+          table
+              .joinHalves(_ -> true)
+              .forEachNeeded(
+                  action -> action,
+                  Action.DROP,
+                  (source, action) ->
+                      put(
+                          Priorities.SOURCE_GROUPS + source.length(),
+                          at(stage, between(port, source, Prefix.ANY)),
+                          action));
+        });
   }
 
   /** An entry sets all of an address's groups, so it stays as it is when this switch needs more. */
   private void groupTargets(Part part, int needed, int stage) {
     effort.spend(regions.count());
-    part.targets().table().forEachNeeded(groups -> groups & needed, KEEP,
-        (target, groups) -> put(Priorities.DESTINATION_GROUPS + target.length(), at(stage, between(ANY, Prefix.ANY, target)), new NextStage(stage + 1, KEEP, groups)));
+    part.targets()
+        .table()
+        .forEachNeeded(
+            groups -> groups & needed,
+            KEEP,
+            (target, groups) ->
+                put(
+                    Priorities.DESTINATION_GROUPS + target.length(),
+                    at(stage, between(ANY, Prefix.ANY, target)),
+                    new NextStage(stage + 1, KEEP, groups)));
   }
 
   /** Later fragments have no ports. The first decides, since no datagram is complete without it. */
   private void judge(Part part, Clause clause, int priority, Action action) {
-    Match sides = Match.of(List.of(
-        Condition.of(MatchField.STAGE, clausesStageOf(part)),
-        part.sources().conditionFor(clause.from(), MatchField.SRC_GROUP, MatchField.IP_SRC),
-        part.targets().conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST)));
+    Match sides =
+        Match.of(
+            List.of(
+                Condition.of(MatchField.STAGE, clausesStageOf(part)),
+                part.sources().conditionFor(clause.from(), MatchField.SRC_GROUP, MatchField.IP_SRC),
+                part.targets().conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST)));
     Service service = clause.service();
     put(priority, sides.and(service.conditions()), action);
     if (clause.allow() && service.namesHeader() && !service.equals(Service.FRAGMENTATION_NEEDED)) {
-      var later = List.of(Condition.of(MatchField.IP_PROTO, service.protocol()), Condition.of(MatchField.LATER_FRAGMENT, Match.LATER));
+      var later =
+          List.of(
+              Condition.of(MatchField.IP_PROTO, service.protocol()),
+              Condition.of(MatchField.LATER_FRAGMENT, Match.LATER));
       put(priority, sides.and(later), action);
     }
   }
 
   private void sendOn(Forwarding forwarding, BitSet onBothSides) {
     var reached = new BitSet();
-    allowedBy(parts).stream().map(Clause::to).distinct().forEach(side -> reached.or(regions.of(side)));
+    allowedBy(parts).stream()
+        .map(Clause::to)
+        .distinct()
+        .forEach(side -> reached.or(regions.of(side)));
     BitSet targets = regions.holdersOf(reached);
     var table = new PrefixTable<Action>();
-    targets.stream().mapToObj(regions::holderOf).forEach(target -> {
-      effort.spend(STEPS_PER_TARGET);
-      table.put(target.address(), forwarding.connect(senders.getFirst(), target)); });
-    table.joinHalves(whole -> !regions.isAnEndpoints(whole)).forEach(
-        (target, action) -> put(allowedPriority(target), at(StagePlan.LAST_STAGE, between(ANY, Prefix.ANY, target)), action));
+    targets.stream()
+        .mapToObj(regions::holderOf)
+        .forEach(
+            target -> {
+              effort.spend(STEPS_PER_TARGET);
+              table.put(target.address(), forwarding.connect(senders.getFirst(), target));
+            });
+    table
+        .joinHalves(whole -> !regions.isAnEndpoints(whole))
+        .forEach(
+            (target, action) ->
+                put(
+                    allowedPriority(target),
+                    at(StagePlan.LAST_STAGE, between(ANY, Prefix.ANY, target)),
+                    action));
     for (Endpoint each : senders) {
       int region = regions.of(each.address());
-      if (onBothSides.get(region) && targets.get(region)) { dropItsOwn(each, forwarding.connect(each, each)); }
+      if (onBothSides.get(region) && targets.get(region)) {
+        dropItsOwn(each, forwarding.connect(each, each));
+      }
     }
   }
 
-  /** No endpoint gets its own packets back, though it does get those of one inside it on its port. */
+  /**
+   * No endpoint gets its own packets back, though it does get those of one inside it on its port.
+   */
   private void dropItsOwn(Endpoint endpoint, Action delivery) {
     int port = endpoint.attachment().port();
     Prefix own = endpoint.address();
     put(allowedPriority(own) + 1, at(StagePlan.LAST_STAGE, between(port, own, own)), Action.DROP);
     for (Endpoint inner : byPort.getOrDefault(port, List.of())) {
       if (inner.address().length() > own.length() && inner.address().overlaps(own)) {
-        put(allowedPriority(own) + 2, at(StagePlan.LAST_STAGE, between(port, inner.address(), own)), delivery);
+        put(
+            allowedPriority(own) + 2,
+            at(StagePlan.LAST_STAGE, between(port, inner.address(), own)),
+            delivery);
       }
     }
   }
 
-  private static int allowedPriority(Prefix target) { return Priorities.ALLOWED + 3 * target.length(); }
+  private static int allowedPriority(Prefix target) {
+    return Priorities.ALLOWED + 3 * target.length();
+  }
 
-  private static Match between(int port, Prefix source, Prefix target) { return new Match(port, source, target, ANY, ANY, ANY, ANY); }
+  private static Match between(int port, Prefix source, Prefix target) {
+    return new Match(port, source, target, ANY, ANY, ANY, ANY);
+  }
 
-  private static Match at(int stage, Match match) { return match.and(List.of(Condition.of(MatchField.STAGE, stage))); }
+  private static Match at(int stage, Match match) {
+    return match.and(List.of(Condition.of(MatchField.STAGE, stage)));
+  }
 
-  private void put(int priority, Match match, Action action) { policy.put(senders.getFirst().switchId(), new Rule(priority, match, action)); }
+  private void put(int priority, Match match, Action action) {
+    policy.put(senders.getFirst().switchId(), new Rule(priority, match, action));
+  }
 }

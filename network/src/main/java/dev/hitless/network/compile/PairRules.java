@@ -22,18 +22,28 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Judges packets where they enter, with rules for each pair of endpoints. It takes only what format level 5 knows, and gives the rules that earlier releases did. */
+/**
+ * Judges packets where they enter, with rules for each pair of endpoints. It takes only what format
+ * level 5 knows, and gives the rules that earlier releases did.
+ */
 record PairRules(Network network, Forwarding forwarding, Entries policy, Effort effort) {
   private static final int FEW_ENDPOINTS = 200;
-private static final int FEW_PAIRS = 500;
+  private static final int FEW_PAIRS = 500;
 
-/** Whether it is so small that stages would save little, and aren't worth rewriting its rules. */
-static boolean suit(Network network) {
- return network.needOfStages().isEmpty() && network.endpoints().size() <= FEW_ENDPOINTS
-   && network.clauses().stream().mapToLong(each -> (long) each.from().included().endpoints().size() * each.to().included().endpoints().size()).sum() <= FEW_PAIRS;
-}
+  /** Whether it is so small that stages would save little, and aren't worth rewriting its rules. */
+  static boolean suit(Network network) {
+    return network.needOfStages().isEmpty()
+        && network.endpoints().size() <= FEW_ENDPOINTS
+        && network.clauses().stream()
+                .mapToLong(
+                    each ->
+                        (long) each.from().included().endpoints().size()
+                            * each.to().included().endpoints().size())
+                .sum()
+            <= FEW_PAIRS;
+  }
 
-void add() {
+  void add() {
     network.endpoints().forEach(this::admit);
   }
 
@@ -72,7 +82,9 @@ void add() {
 
   private Map<Endpoint, Filter> filtersFrom(Endpoint source) {
     List<Clause> clauses =
-        network.clauses().stream().filter(each -> each.from().included().endpoints().contains(source.name())).toList();
+        network.clauses().stream()
+            .filter(each -> each.from().included().endpoints().contains(source.name()))
+            .toList();
     effort.spend(network.clauses().size() + (long) clauses.size() * network.endpoints().size());
     var filters = new LinkedHashMap<Endpoint, Filter>();
     for (Endpoint target : network.endpoints()) {
@@ -80,7 +92,10 @@ void add() {
           target,
           Filter.of(
               clauses.stream()
-                  .filter(each -> !target.equals(source) && each.to().included().endpoints().contains(target.name()))
+                  .filter(
+                      each ->
+                          !target.equals(source)
+                              && each.to().included().endpoints().contains(target.name()))
                   .toList(),
               effort));
     }

@@ -1,35 +1,47 @@
 package dev.hitless.network.compile;
+
 import dev.hitless.policy.Prefix;
-import java.util.List;
-import java.util.function.Function;
-import java.util.function.BiConsumer;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Comparator;
-import java.util.function.Predicate;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Values by prefix, of which the longest that holds an address counts. */
 final class PrefixTable<V> {
   /** A prefix comes just before all that lie inside it. */
-  static final Comparator<Prefix> OUTER_FIRST = Comparator.comparingLong(each -> Integer.toUnsignedLong(each.address()) << Byte.SIZE | each.length());
+  static final Comparator<Prefix> OUTER_FIRST =
+      Comparator.comparingLong(
+          each -> Integer.toUnsignedLong(each.address()) << Byte.SIZE | each.length());
 
   private final NavigableMap<Prefix, V> values = new TreeMap<>(OUTER_FIRST);
 
-  void put(Prefix prefix, V value) { values.put(prefix, value); }
+  void put(Prefix prefix, V value) {
+    values.put(prefix, value);
+  }
 
-  void forEach(BiConsumer<Prefix, V> entries) { values.forEach(entries); }
+  void forEach(BiConsumer<Prefix, V> entries) {
+    values.forEach(entries);
+  }
 
-/** Joins two halves that have one value, again and again, into the prefixes that pass the test. */
+  /**
+   * Joins two halves that have one value, again and again, into the prefixes that pass the test.
+   */
   PrefixTable<V> joinHalves(Predicate<Prefix> mayResult) {
-    List<Prefix> longestFirst = values.keySet().stream().sorted(Comparator.comparingInt(each -> -each.length())).toList();
+    List<Prefix> longestFirst =
+        values.keySet().stream().sorted(Comparator.comparingInt(each -> -each.length())).toList();
     for (Prefix first : longestFirst) {
       for (Prefix half = first; half.length() > 0 && values.get(half) instanceof V value; ) {
         int bit = Integer.lowestOneBit(half.mask());
         var other = new Prefix(half.address() ^ bit, half.length());
         var whole = new Prefix(half.address() & ~bit, half.length() - 1);
-        if (!value.equals(values.get(other)) || !mayResult.test(whole)) { break; }
+        if (!value.equals(values.get(other)) || !mayResult.test(whole)) {
+          break;
+        }
         values.remove(half);
         values.remove(other);
         values.put(whole, value);
@@ -47,8 +59,11 @@ final class PrefixTable<V> {
   void forEachNeeded(Function<V, Object> part, Object otherwise, BiConsumer<Prefix, V> entries) {
     var around = new ArrayDeque<Map.Entry<Prefix, V>>();
     for (Map.Entry<Prefix, V> each : values.entrySet()) {
-      while (!around.isEmpty() && !around.getLast().getKey().overlaps(each.getKey())) { around.removeLast(); }
-      if (!part.apply(each.getValue()).equals(around.isEmpty() ? otherwise : part.apply(around.getLast().getValue()))) {
+      while (!around.isEmpty() && !around.getLast().getKey().overlaps(each.getKey())) {
+        around.removeLast();
+      }
+      if (!part.apply(each.getValue())
+          .equals(around.isEmpty() ? otherwise : part.apply(around.getLast().getValue()))) {
         entries.accept(each.getKey(), each.getValue());
         around.add(each);
       }

@@ -6,15 +6,16 @@ final class Priorities {
   static final int TO_WAYPOINT = 500;
   static final int DENY_THE_REST = 900;
   static final int FILTER = 1000;
-  
-// Stages share the band of FILTER. Each kind has its own part, which spares the ambiguity check.
-static final int SOURCE_GROUPS = FILTER;
-static final int DESTINATION_GROUPS = 1040;
-static final int ALLOWED = 1080;
-static final int UNDECIDED = 1199;
-static final int CLAUSES = 1200; static final int NO_REPLY = 1999;
 
-static final int FORGED_SOURCE = 2000;
+  // Stages share the band of FILTER. Each kind has its own part, which spares the ambiguity check.
+  static final int SOURCE_GROUPS = FILTER;
+  static final int DESTINATION_GROUPS = 1040;
+  static final int ALLOWED = 1080;
+  static final int UNDECIDED = 1199;
+  static final int CLAUSES = 1200;
+  static final int NO_REPLY = 1999;
+
+  static final int FORGED_SOURCE = 2000;
 
   private Priorities() {}
 }

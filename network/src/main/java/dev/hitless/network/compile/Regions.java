@@ -1,24 +1,26 @@
 package dev.hitless.network.compile;
-import java.util.Optional;
-import dev.hitless.network.source.Network;
-import java.util.Arrays;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.TreeSet;
-import java.util.Collections;
-import dev.hitless.policy.Prefix;
+
 import dev.hitless.network.source.Effort;
-import java.util.HashMap;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.Map;
+import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.Selection;
+import dev.hitless.policy.Prefix;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
- * Divides the addresses so that no rule tells two of one region apart. A region is a prefix that the
- * file names, less those that it names inside. Regions are numbered, and a set of them is a BitSet.
+ * Divides the addresses so that no rule tells two of one region apart. A region is a prefix that
+ * the file names, less those that it names inside. Regions are numbered, and a set of them is a
+ * BitSet.
  */
 final class Regions {
   private final List<Prefix> prefixes;
@@ -29,34 +31,48 @@ final class Regions {
   private final Map<String, List<Integer>> byEndpoint = new HashMap<>();
   private final Map<Integer, Endpoint> endpoints = new HashMap<>();
   private final Map<Selection, BitSet> selected = new HashMap<>();
-  private final BitSet held = new BitSet(); private final Effort effort;
+  private final BitSet held = new BitSet();
+  private final Effort effort;
 
   Regions(Network network, Effort effort) {
     this.effort = effort;
     var named = new TreeSet<>(PrefixTable.OUTER_FIRST);
     network.endpoints().forEach(each -> named.add(each.address()));
-    network.clauses().stream().flatMap(each -> Stream.of(each.from(), each.to())).distinct().forEach(side -> {
-      named.addAll(side.included().prefixes());
-      named.addAll(side.excepted().prefixes());
-    });
+    network.clauses().stream()
+        .flatMap(each -> Stream.of(each.from(), each.to()))
+        .distinct()
+        .forEach(
+            side -> {
+              named.addAll(side.included().prefixes());
+              named.addAll(side.excepted().prefixes());
+            });
     prefixes = List.copyOf(named);
     holders = new int[prefixes.size()];
     Arrays.fill(holders, -1);
     network.endpoints().forEach(each -> endpoints.putIfAbsent(of(each.address()), each));
     for (int region = 0; region < holders.length; region++) {
-      if (endpoints.containsKey(region)) { Arrays.fill(holders, region, endOf(prefix(region)), region); }
-      if (endpoints.get(holders[region]) instanceof Endpoint holder) { held.set(region);
+      if (endpoints.containsKey(region)) {
+        Arrays.fill(holders, region, endOf(prefix(region)), region);
+      }
+      if (endpoints.get(holders[region]) instanceof Endpoint holder) {
+        held.set(region);
         byEndpoint.computeIfAbsent(holder.name(), _ -> new ArrayList<>()).add(region);
       }
     }
   }
 
-  int count() { return prefixes.size(); }
+  int count() {
+    return prefixes.size();
+  }
 
-  Prefix prefix(int region) { return prefixes.get(region); }
+  Prefix prefix(int region) {
+    return prefixes.get(region);
+  }
 
   /** Negative if the file doesn't name it. */
-  int of(Prefix prefix) { return Collections.binarySearch(prefixes, prefix, PrefixTable.OUTER_FIRST); }
+  int of(Prefix prefix) {
+    return Collections.binarySearch(prefixes, prefix, PrefixTable.OUTER_FIRST);
+  }
 
   /** The first region after those that make up that prefix. */
   int endOf(Prefix prefix) {
@@ -64,45 +80,65 @@ final class Regions {
     return last < 0 ? -1 - last : last + 1;
   }
 
-  boolean isAnEndpoints(Prefix prefix) { return endpoints.containsKey(of(prefix)); }
+  boolean isAnEndpoints(Prefix prefix) {
+    return endpoints.containsKey(of(prefix));
+  }
 
-  boolean anyEndpointHas(Selection side) { return of(side).intersects(held); }
+  boolean anyEndpointHas(Selection side) {
+    return of(side).intersects(held);
+  }
 
-/** The region must lie within some endpoint's addresses. */
-  Endpoint holderOf(int region) { return Objects.requireNonNull(endpoints.get(holders[region])); }
+  /** The region must lie within some endpoint's addresses. */
+  Endpoint holderOf(int region) {
+    return Objects.requireNonNull(endpoints.get(holders[region]));
+  }
 
   /** The regions of the endpoints' own prefixes that have any of those. */
   BitSet holdersOf(BitSet regions) {
     var found = new BitSet();
     effort.spend(regions.cardinality());
-    regions.stream().map(region -> holders[region]).filter(holder -> holder >= 0).forEach(found::set);
+    regions.stream()
+        .map(region -> holders[region])
+        .filter(holder -> holder >= 0)
+        .forEach(found::set);
     return found;
   }
 
   /** The caller must not change it. */
   BitSet of(Selection side) {
-    return selected.computeIfAbsent(side, _ -> {
-      effort.spend(count());
-      BitSet regions = of(side.included());
-      regions.andNot(of(side.excepted()));
-      return regions;
-    });
+    return selected.computeIfAbsent(
+        side,
+        _ -> {
+          effort.spend(count());
+          BitSet regions = of(side.included());
+          regions.andNot(of(side.excepted()));
+          return regions;
+        });
   }
 
   private BitSet of(Selection.Members members) {
     var regions = new BitSet();
-    members.endpoints().forEach(name -> byEndpoint.getOrDefault(name, List.of()).forEach(regions::set));
+    members
+        .endpoints()
+        .forEach(name -> byEndpoint.getOrDefault(name, List.of()).forEach(regions::set));
     members.prefixes().forEach(prefix -> regions.set(of(prefix), endOf(prefix)));
     return regions;
   }
 
-  /** The prefix that a rule can match in place of a group, if the side is written as one and has no holes. */
+  /**
+   * The prefix that a rule can match in place of a group, if the side is written as one and has no
+   * holes.
+   */
   Optional<Prefix> asOnePrefix(Selection side) {
     if (side.form() != Selection.Form.ONE_ENDPOINT_OR_PREFIX) {
       return side.form() == Selection.Form.ANY ? Optional.of(Prefix.ANY) : Optional.empty();
     }
     BitSet regions = of(side);
     int first = regions.nextSetBit(0);
-    return first >= 0 && regions.nextClearBit(first) == regions.length() && regions.length() == endOf(prefix(first)) ? Optional.of(prefix(first)) : Optional.empty();
+    return first >= 0
+            && regions.nextClearBit(first) == regions.length()
+            && regions.length() == endOf(prefix(first))
+        ? Optional.of(prefix(first))
+        : Optional.empty();
   }
 }

@@ -1,22 +1,25 @@
 package dev.hitless.network.compile;
-import dev.hitless.network.source.Network.Clause;
-import java.util.List;
+
 import dev.hitless.network.source.Effort;
-import java.util.Optional;
 import dev.hitless.network.source.Network;
-import java.util.ArrayList;
-import java.util.stream.Stream;
+import dev.hitless.network.source.Network.Clause;
 import dev.hitless.policy.Action;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * Lays a file's clauses out in parts, which a packet goes through until one decides. The plan is the
- * same for all switches, and doesn't depend on who is in a group.
+ * Lays a file's clauses out in parts, which a packet goes through until one decides. The plan is
+ * the same for all switches, and doesn't depend on who is in a group.
  *
- * <p>The first parts have all clauses but those that allow replies. The others judge what is left as
- * a reply: never the opening of a connection, and never to a port that is denied by number.
+ * <p>The first parts have all clauses but those that allow replies. The others judge what is left
+ * as a reply: never the opening of a connection, and never to a port that is denied by number.
  */
 final class StagePlan {
-  /** Each has a stage for the source's groups, one for the destination's, and one for its clauses. */
+  /**
+   * Each has a stage for the source's groups, one for the destination's, and one for its clauses.
+   */
   static final int STAGES_PER_PART = 3;
 
   /** Where allowed packets are sent on their way. */
@@ -27,41 +30,60 @@ final class StagePlan {
   /** Each takes up to two priorities. */
   private static final int MAX_RUNS = 350;
 
-  enum Outcome { ALLOW, DROP, JUDGE_AS_REPLY }
+  enum Outcome {
+    ALLOW,
+    DROP,
+    JUDGE_AS_REPLY
+  }
 
   record Step(Clause clause, Outcome outcome) {}
 
   /** As many steps as the bits for groups, and the priorities, have room for. */
-  record Part(int number, boolean judgesReplies, GroupBits sources, GroupBits targets, List<Step> steps) {}
+  record Part(
+      int number, boolean judgesReplies, GroupBits sources, GroupBits targets, List<Step> steps) {}
 
   private final Regions regions;
   private final Effort effort;
   private final List<Part> parts = new ArrayList<>();
 
-  private StagePlan(Regions regions, Effort effort) { this.regions = regions; this.effort = effort; }
+  private StagePlan(Regions regions, Effort effort) {
+    this.regions = regions;
+    this.effort = effort;
+  }
 
   /** Empty if there are too few stages for a file that can do without. */
   static Optional<StagePlan> of(Network network, Effort effort) {
     var plan = new StagePlan(new Regions(network, effort), effort);
     plan.add(requests(network.clauses()), false);
-if (plan.parts.size() == 1) {
-  // Every packet then comes to the replies with the same groups, which need no second lookup.
-  Part only = plan.parts.getFirst();
-  plan.parts.add(new Part(1, true, only.sources(), only.targets(), new ArrayList<>()));
-}
-plan.add(replies(network.clauses()), true);
-if (plan.parts.size() <= MAX_PARTS) {
+    if (plan.parts.size() == 1) {
+      // Every packet then comes to the replies with the same groups, which need no second lookup.
+      Part only = plan.parts.getFirst();
+      plan.parts.add(new Part(1, true, only.sources(), only.targets(), new ArrayList<>()));
+    }
+    plan.add(replies(network.clauses()), true);
+    if (plan.parts.size() <= MAX_PARTS) {
       return Optional.of(plan);
     } else if (network.needOfStages().isEmpty()) {
       return Optional.empty();
     }
-    throw plan.parts.get(MAX_PARTS).steps().getFirst().clause().line().error(
-        "the rules name too many different groups and lists: there is room for %d sets of %d, in the order of the rules, and replies count again. Put rules about the same groups next to each other, or split the tenant", MAX_PARTS, Action.NextStage.GROUPS);
+    throw plan.parts
+        .get(MAX_PARTS)
+        .steps()
+        .getFirst()
+        .clause()
+        .line()
+        .error(
+            "the rules name too many different groups and lists: there is room for %d sets of %d, in the order of the rules, and replies count again. Put rules about the same groups next to each other, or split the tenant",
+            MAX_PARTS, Action.NextStage.GROUPS);
   }
 
-  Regions regions() { return regions; }
+  Regions regions() {
+    return regions;
+  }
 
-  List<Part> parts() { return parts; }
+  List<Part> parts() {
+    return parts;
+  }
 
   private static List<Step> requests(List<Clause> clauses) {
     var steps = new ArrayList<Step>();
@@ -78,28 +100,45 @@ if (plan.parts.size() <= MAX_PARTS) {
   }
 
   private static List<Step> replies(List<Clause> clauses) {
-    Stream<Clause> inOrder = clauses.stream().filter(each -> each.allow() ? each.reply() : !each.deniesPort());
-    return withoutLastDenials(Stream.concat(clauses.stream().filter(Clause::deniesPort), inOrder).map(StagePlan::decisive).toList());
+    Stream<Clause> inOrder =
+        clauses.stream().filter(each -> each.allow() ? each.reply() : !each.deniesPort());
+    return withoutLastDenials(
+        Stream.concat(clauses.stream().filter(Clause::deniesPort), inOrder)
+            .map(StagePlan::decisive)
+            .toList());
   }
 
-  private static Step decisive(Clause clause) { return new Step(clause, clause.allow() ? Outcome.ALLOW : Outcome.DROP); }
+  private static Step decisive(Clause clause) {
+    return new Step(clause, clause.allow() ? Outcome.ALLOW : Outcome.DROP);
+  }
 
   /** What no step allows is denied anyway. */
   private static List<Step> withoutLastDenials(List<Step> steps) {
-    return steps.reversed().stream().dropWhile(step -> step.outcome() != Outcome.ALLOW).toList().reversed();
+    return steps.reversed().stream()
+        .dropWhile(step -> step.outcome() != Outcome.ALLOW)
+        .toList()
+        .reversed();
   }
 
-  
-private void add(List<Step> steps, boolean judgesReplies) {
+  private void add(List<Step> steps, boolean judgesReplies) {
     int runs = 0;
     Outcome last = null;
     for (Step step : steps) {
       Clause clause = step.clause();
       runs += step.outcome() == last ? 0 : 1;
       last = step.outcome();
-      if (parts.isEmpty() || runs > MAX_RUNS || parts.getLast().judgesReplies() != judgesReplies
-          || !parts.getLast().sources().hasRoomFor(clause.from()) || !parts.getLast().targets().hasRoomFor(clause.to())) {
-        parts.add(new Part(parts.size(), judgesReplies, new GroupBits(regions, effort), new GroupBits(regions, effort), new ArrayList<>()));
+      if (parts.isEmpty()
+          || runs > MAX_RUNS
+          || parts.getLast().judgesReplies() != judgesReplies
+          || !parts.getLast().sources().hasRoomFor(clause.from())
+          || !parts.getLast().targets().hasRoomFor(clause.to())) {
+        parts.add(
+            new Part(
+                parts.size(),
+                judgesReplies,
+                new GroupBits(regions, effort),
+                new GroupBits(regions, effort),
+                new ArrayList<>()));
         runs = 1;
       }
       parts.getLast().sources().add(clause.from());

@@ -27,7 +27,7 @@ final class EndpointReader {
   /** One for each of its addresses. */
   private static List<Endpoint> endpoints(YamlValue value, SubnetReader subnets) {
     if (!SelectionReader.isName(value.name())) {
-throw value
+      throw value
           .line()
           .error("an endpoint can't be called \"%s\". Use a name like web-1", value.name());
     }

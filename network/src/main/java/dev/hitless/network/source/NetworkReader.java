@@ -1,14 +1,14 @@
 package dev.hitless.network.source;
-import dev.hitless.policy.Prefix;
-import dev.hitless.policy.Port;
-import java.util.HashMap;
-import java.util.Comparator;
 
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.Network.NamedSwitch;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,7 +22,9 @@ public final class NetworkReader {
    * @throws NetworkException at the first mistake
    */
   public static Network read(String file, String text) {
-YamlValue root = YamlValue.parse(file, text).withKeys("tenant", "subnets", "groups", "endpoints", "rules", "paths");
+    YamlValue root =
+        YamlValue.parse(file, text)
+            .withKeys("tenant", "subnets", "groups", "endpoints", "rules", "paths");
     TenantId tenant = root.require("tenant", "acme").as(TenantId::new);
     List<Endpoint> endpoints = EndpointReader.read(root);
     var reader = new ClauseReader(root);
@@ -40,20 +42,29 @@ YamlValue root = YamlValue.parse(file, text).withKeys("tenant", "subnets", "grou
         clauses,
         switches(paths.flatMap(NetworkReader::through)),
         switches(paths.flatMap(value -> value.find("avoid"))),
-        reader.warnings(endpoints), root.line(), reader.firstOfLevel6().or(() -> nestedOnOnePort(endpoints)),
+        reader.warnings(endpoints),
+        root.line(),
+        reader.firstOfLevel6().or(() -> nestedOnOnePort(endpoints)),
         true);
   }
 
   private static Optional<SourceLocation> nestedOnOnePort(List<Endpoint> endpoints) {
- var lastOnPort = new HashMap<Port, Prefix>();
- for (Endpoint each : endpoints.stream().sorted(Comparator.comparingLong(one -> Integer.toUnsignedLong(one.address().address()))).toList()) {
-   Prefix before = lastOnPort.put(new Port(each.switchId(), each.attachment().port()), each.address());
-   if (before != null && before.overlaps(each.address())) { return Optional.of(each.line()); }
- }
- return Optional.empty();
-}
+    var lastOnPort = new HashMap<Port, Prefix>();
+    for (Endpoint each :
+        endpoints.stream()
+            .sorted(
+                Comparator.comparingLong(one -> Integer.toUnsignedLong(one.address().address())))
+            .toList()) {
+      Prefix before =
+          lastOnPort.put(new Port(each.switchId(), each.attachment().port()), each.address());
+      if (before != null && before.overlaps(each.address())) {
+        return Optional.of(each.line());
+      }
+    }
+    return Optional.empty();
+  }
 
-/** Reads no further than the tenant's name, so it takes the files of any release. */
+  /** Reads no further than the tenant's name, so it takes the files of any release. */
   public static TenantId tenantOf(String file, String text) {
     return YamlValue.parse(file, text).require("tenant", "acme").as(TenantId::new);
   }

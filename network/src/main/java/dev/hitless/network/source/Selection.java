@@ -1,24 +1,34 @@
 package dev.hitless.network.source;
+
+import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.policy.Prefix;
 import java.util.LinkedHashSet;
-import dev.hitless.network.source.Network.Endpoint;
 import java.util.Set;
 
 /** The addresses that one side of a rule names. Two that are written alike are the same object. */
 public final class Selection {
   /** Endpoints by name, and prefixes, whichever endpoints have their addresses. */
   public record Members(Set<String> endpoints, Set<Prefix> prefixes) {
-    static Members none() { return new Members(new LinkedHashSet<>(), new LinkedHashSet<>()); }
+    static Members none() {
+      return new Members(new LinkedHashSet<>(), new LinkedHashSet<>());
+    }
 
-    int size() { return endpoints.size() + prefixes.size(); }
+    int size() {
+      return endpoints.size() + prefixes.size();
+    }
 
     private boolean has(Endpoint holder, int address) {
-      return endpoints.contains(holder.name()) || prefixes.stream().anyMatch(each -> each.contains(address));
+      return endpoints.contains(holder.name())
+          || prefixes.stream().anyMatch(each -> each.contains(address));
     }
   }
 
   /** How it is written, which stays while machines come and go. */
-  public enum Form { ANY, ONE_ENDPOINT_OR_PREFIX, SET }
+  public enum Form {
+    ANY,
+    ONE_ENDPOINT_OR_PREFIX,
+    SET
+  }
 
   private final String text;
   private final Form form;
@@ -26,14 +36,23 @@ public final class Selection {
   private final Members excepted;
 
   Selection(String text, Form form, Members included, Members excepted) {
-    this.text = text; this.form = form; this.included = included; this.excepted = excepted;
+    this.text = text;
+    this.form = form;
+    this.included = included;
+    this.excepted = excepted;
   }
 
-  public Form form() { return form; }
+  public Form form() {
+    return form;
+  }
 
-  public Members included() { return included; }
+  public Members included() {
+    return included;
+  }
 
-  public Members excepted() { return excepted; }
+  public Members excepted() {
+    return excepted;
+  }
 
   /** For an address, and the endpoint that has it. */
   public boolean has(Endpoint holder, int address) {
@@ -41,5 +60,7 @@ public final class Selection {
   }
 
   @Override
-  public String toString() { return text; }
+  public String toString() {
+    return text;
+  }
 }

@@ -1,32 +1,36 @@
 package dev.hitless.network.source;
-import java.util.NavigableSet;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.TreeSet;
-import dev.hitless.policy.Prefix;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.regex.Pattern;
-import dev.hitless.network.source.Network.Endpoint;
-import java.util.Set;
 
+import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.Selection.Form;
 import dev.hitless.network.source.Selection.Members;
+import dev.hitless.policy.Prefix;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
 /** Reads a network's groups, and the {@code from} and {@code to} of its rules. */
 final class SelectionReader {
   static final String ANY = "any";
 
-  private static final int MAX_WARNINGS = 10; private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
+  private static final int MAX_WARNINGS = 10;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
   private static final Pattern LIKE_AN_ADDRESS = Pattern.compile("[0-9]+\\.[0-9.]*|[^/:]*+[/:].*");
 
   private final NavigableSet<String> endpoints = new TreeSet<>();
   private final Map<String, Members> groups = new TreeMap<>();
   private final Map<String, Selection> byText = new HashMap<>();
-  private final Map<Prefix, SourceLocation> prefixes = new LinkedHashMap<>(); private final List<String> warnings = new ArrayList<>(); private final Consumer<YamlValue> needsLevel6;
+  private final Map<Prefix, SourceLocation> prefixes = new LinkedHashMap<>();
+  private final List<String> warnings = new ArrayList<>();
+  private final Consumer<YamlValue> needsLevel6;
 
   /**
    * @param needsLevel6 hears of each value that is more than names and patterns of endpoints
@@ -42,11 +46,14 @@ final class SelectionReader {
       }
     }
     file.find("groups").ifPresent(declared -> declare(declared, firstNamedAt));
-    firstNamedAt.forEach((name, at) -> {
-      if (endpoints.contains(name) && !group(name, at, firstNamedAt).endpoints().contains(name)) {
-        throw at.line().error("%s is both a group and an endpoint outside it. Rename one", name);
-      }
-    });
+    firstNamedAt.forEach(
+        (name, at) -> {
+          if (endpoints.contains(name)
+              && !group(name, at, firstNamedAt).endpoints().contains(name)) {
+            throw at.line()
+                .error("%s is both a group and an endpoint outside it. Rename one", name);
+          }
+        });
   }
 
   private void declare(YamlValue declared, Map<String, YamlValue> firstNamedAt) {
@@ -59,8 +66,13 @@ final class SelectionReader {
       boolean isEmptyMapping = each.isMapping() && each.entries().isEmpty();
       for (YamlValue member : isEmptyMapping ? List.<YamlValue>of() : each.items()) {
         if (!addUnlessUnknown(member, group) && !member.text().endsWith("*")) {
-          throw member.line().error("there is no endpoint %s. %s", member.text(),
-              Spelling.didYouMean(member.text(), endpoints).orElse("A group holds endpoints, patterns and prefixes, but no groups"));
+          throw member
+              .line()
+              .error(
+                  "there is no endpoint %s. %s",
+                  member.text(),
+                  Spelling.didYouMean(member.text(), endpoints)
+                      .orElse("A group holds endpoints, patterns and prefixes, but no groups"));
         }
       }
     }
@@ -75,24 +87,38 @@ final class SelectionReader {
     return groups.computeIfAbsent(name, _ -> Members.none());
   }
 
-  static boolean isName(String text) { return !text.equals(ANY) && NAME.matcher(text).matches(); }
+  static boolean isName(String text) {
+    return !text.equals(ANY) && NAME.matcher(text).matches();
+  }
 
   Selection read(YamlValue side) {
     if (!side.isMapping()) {
       return select(side.atLeastOneItem(), List.of());
     }
     needsLevel6.accept(side.withKeys("in", "except"));
-    return select(side.require("in", "10.0.0.0/8").atLeastOneItem(), side.find("except").map(YamlValue::items).orElse(List.of()));
+    return select(
+        side.require("in", "10.0.0.0/8").atLeastOneItem(),
+        side.find("except").map(YamlValue::items).orElse(List.of()));
   }
 
   private Selection select(List<YamlValue> included, List<YamlValue> excepted) {
     String text = textOf(included) + (excepted.isEmpty() ? "" : " except " + textOf(excepted));
-    return byText.computeIfAbsent(text, _ -> new Selection(text,
-        included.size() == 1 && excepted.isEmpty() ? formOf(included.getFirst().text()) : Form.SET, members(included), members(excepted)));
+    return byText.computeIfAbsent(
+        text,
+        _ ->
+            new Selection(
+                text,
+                included.size() == 1 && excepted.isEmpty()
+                    ? formOf(included.getFirst().text())
+                    : Form.SET,
+                members(included),
+                members(excepted)));
   }
 
   private Form formOf(String item) {
-    if (item.equals(ANY)) { return Form.ANY; }
+    if (item.equals(ANY)) {
+      return Form.ANY;
+    }
     return groups.containsKey(item) || item.endsWith("*") ? Form.SET : Form.ONE_ENDPOINT_OR_PREFIX;
   }
 
@@ -110,17 +136,23 @@ final class SelectionReader {
         all.endpoints().addAll(group.endpoints());
         all.prefixes().addAll(group.prefixes());
       } else if (item.text().equals(ANY) || item.text().endsWith("*")) {
-if (!addUnlessUnknown(item, all)) { warnings.add("%s: %s matches no endpoint".formatted(item.line(), item.text())); }
-} else if (!addUnlessUnknown(item, all)) {
+        if (!addUnlessUnknown(item, all)) {
+          warnings.add("%s: %s matches no endpoint".formatted(item.line(), item.text()));
+        }
+      } else if (!addUnlessUnknown(item, all)) {
         List<String> known = Stream.concat(groups.keySet().stream(), endpoints.stream()).toList();
-        throw item.line().error("there is no endpoint %s, and no such group. %s", item.text(),
-            Spelling.didYouMean(item.text(), known).orElse("Add it under endpoints, or under groups if it may be empty"));
+        throw item.line()
+            .error(
+                "there is no endpoint %s, and no such group. %s",
+                item.text(),
+                Spelling.didYouMean(item.text(), known)
+                    .orElse("Add it under endpoints, or under groups if it may be empty"));
       }
     }
     return all;
   }
 
-/** Adds an endpoint, a prefix or what a pattern matches, and says whether there was any. */
+  /** Adds an endpoint, a prefix or what a pattern matches, and says whether there was any. */
   private boolean addUnlessUnknown(YamlValue item, Members to) {
     String text = item.text().equals(ANY) ? "*" : item.text();
     if (endpoints.contains(text)) {
@@ -142,11 +174,18 @@ if (!addUnlessUnknown(item, all)) { warnings.add("%s: %s matches no endpoint".fo
     return true;
   }
 
-/** One for each pattern or prefix that no packet can come from or go to. */
-List<String> warnings(List<Endpoint> all) {
-  Stream<String> ofPrefixes = prefixes.entrySet().stream()
-     .filter(each -> all.stream().noneMatch(endpoint -> endpoint.address().overlaps(each.getKey())))
-     .limit(MAX_WARNINGS)
-     .map(each -> "%s: no endpoint has an address of %s, so it matches nothing. Add the gateway that it lies behind".formatted(each.getValue(), each.getKey())); return Stream.concat(warnings.stream(), ofPrefixes).toList();
-}
+  /** One for each pattern or prefix that no packet can come from or go to. */
+  List<String> warnings(List<Endpoint> all) {
+    Stream<String> ofPrefixes =
+        prefixes.entrySet().stream()
+            .filter(
+                each ->
+                    all.stream().noneMatch(endpoint -> endpoint.address().overlaps(each.getKey())))
+            .limit(MAX_WARNINGS)
+            .map(
+                each ->
+                    "%s: no endpoint has an address of %s, so it matches nothing. Add the gateway that it lies behind"
+                        .formatted(each.getValue(), each.getKey()));
+    return Stream.concat(warnings.stream(), ofPrefixes).toList();
+  }
 }

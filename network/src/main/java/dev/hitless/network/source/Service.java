@@ -1,15 +1,17 @@
 package dev.hitless.network.source;
-import java.util.List;
-import dev.hitless.policy.Match;
-import java.util.Optional;
-import java.util.Map;
-import java.util.ArrayList;
-import dev.hitless.policy.MatchField;
-import java.util.Locale;
-import java.util.OptionalInt;
-import dev.hitless.policy.Condition;
 
 import static dev.hitless.policy.Match.ANY;
+
+import dev.hitless.policy.Condition;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+
 /**
  * A kind of traffic. A field that is {@link Match#ANY} stands for every value.
  *
@@ -29,7 +31,9 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
   /** Echoes and time stamps. */
   private static final Map<Integer, Integer> ICMP_REPLIES = Map.of(8, 0, 13, 14);
 
-  public Service(int protocol, int srcPort, int dstPort) { this(protocol, srcPort, dstPort, 0); }
+  public Service(int protocol, int srcPort, int dstPort) {
+    this(protocol, srcPort, dstPort, 0);
+  }
 
   /** Reads icmp, tcp, udp or sctp in any case, or an IP protocol number. */
   public static OptionalInt protocolNamed(String name) {
@@ -44,27 +48,44 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
 
   /** The other must have no range. */
   public boolean covers(Service other) {
-    return (protocol == ANY || protocol == other.protocol) && covers(srcPort, other.srcPort) && covers(dstPort, other.dstPort);
+    return (protocol == ANY || protocol == other.protocol)
+        && covers(srcPort, other.srcPort)
+        && covers(dstPort, other.dstPort);
   }
 
-  private boolean covers(int first, int port) { return first == ANY || (first <= port && port <= first + morePorts); }
+  private boolean covers(int first, int port) {
+    return first == ANY || (first <= port && port <= first + morePorts);
+  }
 
   /** Whether it looks into a header that later fragments lack. */
-  public boolean namesHeader() { return srcPort != ANY || dstPort != ANY; }
+  public boolean namesHeader() {
+    return srcPort != ANY || dstPort != ANY;
+  }
 
   public List<Condition> conditions() {
     var conditions = new ArrayList<Condition>();
     boolean isIcmp = protocol == Match.ICMP;
-    if (protocol != ANY) { conditions.add(Condition.of(MatchField.IP_PROTO, protocol)); }
-    if (srcPort != ANY) { conditions.add(new Condition(isIcmp ? MatchField.ICMP_TYPE : MatchField.SRC_PORT, srcPort, srcPort + morePorts)); }
-    if (dstPort != ANY) { conditions.add(new Condition(isIcmp ? MatchField.ICMP_CODE : MatchField.DST_PORT, dstPort, dstPort + morePorts)); }
+    if (protocol != ANY) {
+      conditions.add(Condition.of(MatchField.IP_PROTO, protocol));
+    }
+    if (srcPort != ANY) {
+      conditions.add(
+          new Condition(
+              isIcmp ? MatchField.ICMP_TYPE : MatchField.SRC_PORT, srcPort, srcPort + morePorts));
+    }
+    if (dstPort != ANY) {
+      conditions.add(
+          new Condition(
+              isIcmp ? MatchField.ICMP_CODE : MatchField.DST_PORT, dstPort, dstPort + morePorts));
+    }
     return conditions;
   }
 
   /** Empty for a type of ICMP that nothing answers. */
   Optional<Service> replies() {
     return protocol == Match.ICMP && srcPort != ANY
-        ? Optional.ofNullable(ICMP_REPLIES.get(srcPort)).map(type -> new Service(protocol, type, ANY))
+        ? Optional.ofNullable(ICMP_REPLIES.get(srcPort))
+            .map(type -> new Service(protocol, type, ANY))
         : Optional.of(new Service(protocol, dstPort, srcPort, morePorts));
   }
 }

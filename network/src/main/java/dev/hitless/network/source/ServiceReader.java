@@ -1,15 +1,17 @@
 package dev.hitless.network.source;
-import java.util.List;
-import dev.hitless.policy.Match;
-import java.util.Optional;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.TreeMap;
-import dev.hitless.policy.MatchField;
-import java.util.SortedMap;
-import java.util.regex.Matcher;
 
 import static dev.hitless.policy.Match.ANY;
+
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** Reads the protocol of a rule, with its ports or ICMP types. */
 final class ServiceReader {
   private static final int LAST_PORT = 65_535;
@@ -18,9 +20,25 @@ final class ServiceReader {
   private static final Pattern PORTS = Pattern.compile("([0-9]{1,5})(?: *\\p{Pd} *([0-9]{1,5}))?");
 
   private static final Pattern TYPE_AND_CODE = Pattern.compile("([0-9]{1,3})(?:/([0-9]{1,3}))?");
-  private static final SortedMap<String, String> ICMP_TYPES = new TreeMap<>(Map.of(
-      "echo-reply", "0", "destination-unreachable", "3", "port-unreachable", "3/3", "fragmentation-needed", "3/4", "redirect", "5",
-      "echo-request", "8", "time-exceeded", "11", "parameter-problem", "12"));
+  private static final SortedMap<String, String> ICMP_TYPES =
+      new TreeMap<>(
+          Map.of(
+              "echo-reply",
+              "0",
+              "destination-unreachable",
+              "3",
+              "port-unreachable",
+              "3/3",
+              "fragmentation-needed",
+              "3/4",
+              "redirect",
+              "5",
+              "echo-request",
+              "8",
+              "time-exceeded",
+              "11",
+              "parameter-problem",
+              "12"));
 
   private ServiceReader() {}
 
@@ -33,13 +51,23 @@ final class ServiceReader {
     } else if (types.isPresent() && protocol != Match.ICMP) {
       throw types.get().line().error("icmpTypes go only with \"protocol: icmp\"");
     }
-    return ports.or(() -> types)
-        .map(list -> list.atLeastOneItem().stream().map(item -> protocol == Match.ICMP ? icmpType(item) : ports(protocol, item)).toList())
+    return ports
+        .or(() -> types)
+        .map(
+            list ->
+                list.atLeastOneItem().stream()
+                    .map(item -> protocol == Match.ICMP ? icmpType(item) : ports(protocol, item))
+                    .toList())
         .orElse(List.of(new Service(protocol, ANY, ANY)));
   }
 
   private static int protocol(YamlValue value) {
-    return Service.protocolNamed(value.text()).orElseThrow(() -> value.line().error("protocol is %s. Use tcp, udp, sctp, icmp or 0 to 255", value.text()));
+    return Service.protocolNamed(value.text())
+        .orElseThrow(
+            () ->
+                value
+                    .line()
+                    .error("protocol is %s. Use tcp, udp, sctp, icmp or 0 to 255", value.text()));
   }
 
   private static Service ports(int protocol, YamlValue item) {
@@ -51,7 +79,10 @@ final class ServiceReader {
         return new Service(protocol, ANY, first, last - first);
       }
     }
-    throw item.line().error("ports has %s. Write a number from 0 to %d, a rising range such as 30000-32767, or a list such as [80, 443]", item.text(), LAST_PORT);
+    throw item.line()
+        .error(
+            "ports has %s. Write a number from 0 to %d, a rising range such as 30000-32767, or a list such as [80, 443]",
+            item.text(), LAST_PORT);
   }
 
   private static Service icmpType(YamlValue item) {
@@ -63,6 +94,9 @@ final class ServiceReader {
         return new Service(Match.ICMP, type, code);
       }
     }
-    throw item.line().error("icmpTypes has %s. Write a type from 0 to 255, one with its code such as 3/4, or one of %s", item.text(), String.join(", ", ICMP_TYPES.keySet()));
+    throw item.line()
+        .error(
+            "icmpTypes has %s. Write a type from 0 to 255, one with its code such as 3/4, or one of %s",
+            item.text(), String.join(", ", ICMP_TYPES.keySet()));
   }
 }

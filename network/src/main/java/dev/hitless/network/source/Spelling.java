@@ -9,14 +9,19 @@ import java.util.Optional;
 public final class Spelling {
   private static final int MAX_EDITS = 2;
 
-/** Comparing two names takes the product of their lengths. */ private static final int LONGEST_NAME = 100;
+  /** Comparing two names takes the product of their lengths. */
+  private static final int LONGEST_NAME = 100;
 
   private Spelling() {}
 
   /** A question that offers the nearest known name, if one is near enough. */
   public static Optional<String> didYouMean(String wrong, Collection<String> known) {
     return known.stream()
-        .filter(name -> Math.abs(name.length() - wrong.length()) <= MAX_EDITS && name.length() <= LONGEST_NAME).filter(name -> edits(wrong, name) <= Math.min(MAX_EDITS, (name.length() + 1) / 2))
+        .filter(
+            name ->
+                Math.abs(name.length() - wrong.length()) <= MAX_EDITS
+                    && name.length() <= LONGEST_NAME)
+        .filter(name -> edits(wrong, name) <= Math.min(MAX_EDITS, (name.length() + 1) / 2))
         .min(Comparator.comparingInt(name -> edits(wrong, name)))
         .map(name -> "Did you mean " + name + "?");
   }

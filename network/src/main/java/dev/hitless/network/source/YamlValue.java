@@ -75,9 +75,11 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
     return node.getTag().equals(Tag.NULL);
   }
 
-  boolean isMapping() { return node instanceof MappingNode; }
+  boolean isMapping() {
+    return node instanceof MappingNode;
+  }
 
-boolean isList() {
+  boolean isList() {
     return node instanceof SequenceNode;
   }
 
@@ -112,10 +114,15 @@ boolean isList() {
   }
 
   /** An empty list could as well mean "all" as "none", and a wrong guess would open the network. */
-List<YamlValue> atLeastOneItem() { List<YamlValue> items = items();
- if (items.isEmpty()) { throw line.error("%s is empty. Give it a value, or remove the rule", name); } return items; }
+  List<YamlValue> atLeastOneItem() {
+    List<YamlValue> items = items();
+    if (items.isEmpty()) {
+      throw line.error("%s is empty. Give it a value, or remove the rule", name);
+    }
+    return items;
+  }
 
-/** A list's items. A lone value counts as a list of one, and no value as an empty list. */
+  /** A list's items. A lone value counts as a list of one, and no value as an empty list. */
   List<YamlValue> items() {
     if (node instanceof SequenceNode list) {
       return list.getValue().stream().map(item -> child(name, item, item)).toList();

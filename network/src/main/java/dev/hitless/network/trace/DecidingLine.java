@@ -1,13 +1,14 @@
 package dev.hitless.network.trace;
-import dev.hitless.policy.Prefix;
-import java.util.List;
-import dev.hitless.policy.Port;
-import java.util.Optional;
-import dev.hitless.network.source.Network.Endpoint;
-import java.util.Comparator;
+
 import dev.hitless.network.source.Network;
-import dev.hitless.network.source.Service;
 import dev.hitless.network.source.Network.Clause;
+import dev.hitless.network.source.Network.Endpoint;
+import dev.hitless.network.source.Service;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 
 /** Finds the rule of a network file that decides about a packet. */
 public final class DecidingLine {
@@ -21,27 +22,61 @@ public final class DecidingLine {
     Optional<Endpoint> sender = holderOf(network, packet.ipSrc());
     Optional<Endpoint> receiver = holderOf(network, packet.ipDst());
     if (sender.isEmpty() || receiver.isEmpty()) {
-      return denied("No endpoint of its network file has the address %s.", Prefix.dotted(sender.isEmpty() ? packet.ipSrc() : packet.ipDst()));
+      return denied(
+          "No endpoint of its network file has the address %s.",
+          Prefix.dotted(sender.isEmpty() ? packet.ipSrc() : packet.ipDst()));
     }
     Endpoint from = sender.get();
     Endpoint to = receiver.get();
-    if (network.endpoints().stream().noneMatch(each -> each.address().equals(from.address()) && entry.equals(new Port(each.switchId(), each.attachment().port())))) {
-      return denied("Its source belongs to %s, which line %d of its network file puts on another port.", from.name(), from.line().number());
+    if (network.endpoints().stream()
+        .noneMatch(
+            each ->
+                each.address().equals(from.address())
+                    && entry.equals(new Port(each.switchId(), each.attachment().port())))) {
+      return denied(
+          "Its source belongs to %s, which line %d of its network file puts on another port.",
+          from.name(), from.line().number());
     } else if (from.equals(to)) {
-      return denied("Both addresses belong to %s, on line %d of its network file.", from.name(), from.line().number());
+      return denied(
+          "Both addresses belong to %s, on line %d of its network file.",
+          from.name(), from.line().number());
     }
     var kind = new Service(packet.ipProto(), packet.srcPort(), packet.dstPort());
-    List<Clause> covering = network.clauses().stream()
-        .filter(each -> each.service().covers(kind) && each.from().has(from, packet.ipSrc()) && each.to().has(to, packet.ipDst())).toList();
+    List<Clause> covering =
+        network.clauses().stream()
+            .filter(
+                each ->
+                    each.service().covers(kind)
+                        && each.from().has(from, packet.ipSrc())
+                        && each.to().has(to, packet.ipDst()))
+            .toList();
     boolean isNoReply = packet.syn() || covering.stream().anyMatch(Clause::deniesPort);
-    return covering.stream().filter(each -> !(isNoReply && each.allowsReplies())).findFirst()
-        .map(clause -> new Finding(clause.allow(), "Line %d of its network file %s it%s.".formatted(clause.line().number(), clause.allow() ? "allows" : "denies", clause.reply() ? ", as a reply" : "")))
-        .orElseGet(() -> denied("No rule of its network file allows this from %s to %s.", from.name(), to.name()));
+    return covering.stream()
+        .filter(each -> !(isNoReply && each.allowsReplies()))
+        .findFirst()
+        .map(
+            clause ->
+                new Finding(
+                    clause.allow(),
+                    "Line %d of its network file %s it%s."
+                        .formatted(
+                            clause.line().number(),
+                            clause.allow() ? "allows" : "denies",
+                            clause.reply() ? ", as a reply" : "")))
+        .orElseGet(
+            () ->
+                denied(
+                    "No rule of its network file allows this from %s to %s.",
+                    from.name(), to.name()));
   }
 
-  private static Finding denied(String format, Object... arguments) { return new Finding(false, format.formatted(arguments)); }
+  private static Finding denied(String format, Object... arguments) {
+    return new Finding(false, format.formatted(arguments));
+  }
 
   private static Optional<Endpoint> holderOf(Network network, int address) {
-    return network.endpoints().stream().filter(each -> each.address().contains(address)).max(Comparator.comparingInt(each -> each.address().length()));
+    return network.endpoints().stream()
+        .filter(each -> each.address().contains(address))
+        .max(Comparator.comparingInt(each -> each.address().length()));
   }
 }
