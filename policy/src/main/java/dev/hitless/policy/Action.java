@@ -75,4 +75,44 @@ public sealed interface Action {
           + (delivers() ? " " + Attachment.describeVlan("vlan=", vlan) : "");
     }
   }
+
+/**
+   * Has the underlay carry the packet to another switch, by any path that works. No switch between
+   * applies the tenant's rules, and at the target it matches no rule that names an input port.
+   *
+   * @param label the target's, which a change is given when it is admitted
+   */
+  record Towards(SwitchId target, int label, int setDscp) implements Action {
+    public Towards {
+      ToLabel.requireValid(label, setDscp);
+    }
+
+    public Towards(SwitchId target, int setDscp) {
+      this(target, SwitchLabels.UNLABELLED, setDscp);
+    }
+
+    @Override
+    public String toString() {
+      return (setDscp == Output.KEEP_DSCP ? "" : "setDscp=" + setDscp + " ") + "towards=" + target;
+    }
+  }
+
+  /** {@link Towards} as a switch holds it, which knows no names. */
+  record ToLabel(int label, int setDscp) implements Action {
+    public ToLabel {
+      requireValid(label, setDscp);
+    }
+
+    @Override
+public String toString() {
+return (setDscp == Output.KEEP_DSCP ? "" : "setDscp=" + setDscp + " ") + "towards label " + label;
+}
+
+private static void requireValid(int label, int setDscp) {
+      InvalidPolicyException.requireRange("a label", label, 0, SwitchLabels.HIGHEST);
+      if (setDscp != Output.KEEP_DSCP) {
+        InvalidPolicyException.requireRange("setDscp", setDscp, 0, 63);
+      }
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package dev.hitless.policy;
 
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -21,18 +22,23 @@ public final class AffectedEdges {
   /** It runs on a deciding thread, for each live version, and every owner must give up alike. */
   private static final int MAX_ENTRIES_READ = 100_000;
 
-  /** Packets that arrive at a switch. */
+  /** An entry whose label alone is looked at is not unpacked. */
+private static final int SKIMMED_PER_READ = 16;
+
+/** Packets that arrive at a switch. */
   private record Arrival(SwitchId at, int inPort, Prefix ipSrc, Prefix ipDst) {}
 
   private final Policy before;
   private final Fabric fabric;
   private final Set<Arrival> found = new HashSet<>();
   private final Deque<Arrival> untraced = new ArrayDeque<>();
-  private long entriesRead;
+  private final boolean usesUnderlay;
+private long entriesRead;
 
   private AffectedEdges(Policy before, Fabric fabric) {
     this.before = before;
     this.fabric = fabric;
+usesUnderlay = before.usesUnderlay();
   }
 
   /**
@@ -74,6 +80,10 @@ public final class AffectedEdges {
   }
 
   private void traceBack(Arrival arrival) {
+if (usesUnderlay && arrival.inPort() == Match.ANY && mayRead(before.ruleCount() / SKIMMED_PER_READ)) {
+before.sendersTowards(arrival.at(), fabric).filter(from -> mayRead(before.sliceOn(from).size()))
+.forEach(from -> addSenders(arrival, from, action -> action instanceof Action.Towards to && to.target().equals(arrival.at())));
+}
     fabric
         .require(arrival.at())
         .links()
@@ -90,12 +100,15 @@ public final class AffectedEdges {
     if (!mayRead(slice.size()) || !slice.sendsTo(port -> port == from.number())) {
       return;
     }
-    for (Rule rule : slice.rules()) {
-      if (rule.action() instanceof Action.Output to && to.port() == from.number()) {
+    addSenders(arrival, from.switchId(), action -> action instanceof Action.Output to && to.port() == from.number());
+}
+
+private void addSenders(Arrival arrival, SwitchId from, Predicate<Action> leadsThere) {
+for (Rule rule : before.sliceOn(from).rules()) { if (leadsThere.test(rule.action())) {
         Optional<Prefix> ipSrc = common(arrival.ipSrc(), rule.match().ipSrc());
         Optional<Prefix> ipDst = common(arrival.ipDst(), rule.match().ipDst());
         if (ipSrc.isPresent() && ipDst.isPresent()) {
-          add(new Arrival(from.switchId(), rule.match().inPort(), ipSrc.get(), ipDst.get()));
+          add(new Arrival(from, rule.match().inPort(), ipSrc.get(), ipDst.get()));
         }
       }
     }

@@ -16,6 +16,8 @@ import java.util.List;
  * A rule that names no port has laterFragment + 1 in the place of the ports. One that matches only
  * what opens a connection has a number beyond the protocols in the place of TCP's.
  *
+ * <p>A label takes the place of the VLAN and of the low bits of an output that is beyond the ports.
+ *
  * <p>Every bit is used, and none may change its meaning. All else goes in an {@link Extension}.
  *
  * <p>Ordered by identity, attachments come first, then rules by rising priority.
@@ -25,6 +27,7 @@ final class EntryEncoding {
   private static final int ACTION_BITS = 35;
   private static final int LENGTHS = 33;
   private static final int TCP_OPENING = 256;
+private static final int FIRST_LABELLED_OUTPUT = 0xfff0;
   private static final long HIGH_HALF = -1L << 32;
 
   // Of a ternary's low word.
@@ -84,7 +87,9 @@ final class EntryEncoding {
   private static long actionOf(Action action) {
     return switch (action) {
       case Action.Drop _, Action.NextStage _ -> 0;
-      case Action.Output(int port, int vlan, int setDscp) ->
+      case Action.Towards to -> actionOf(new Action.ToLabel(to.label(), to.setDscp()));
+case Action.ToLabel(int label, int setDscp) -> (long) FIRST_LABELLED_OUTPUT << 19 | (long) label << 7 | (setDscp + 1);
+case Action.Output(int port, int vlan, int setDscp) ->
           (long) port << 19 | (long) vlan << 7 | (setDscp + 1);
     };
   }
@@ -113,6 +118,9 @@ final class EntryEncoding {
   }
 
   static Action unpackAction(long third) {
+if (hasLabel(third)) {
+return new Action.ToLabel((int) (third >>> 7) & 0xffff, (int) (third & 0x7f) - 1);
+}
     int output = outputOf(third);
     return output == 0
         ? Action.DROP
@@ -177,11 +185,20 @@ final class EntryEncoding {
 
   /** Those packets as they arrive at that port, after that action. */
   static Ternary forwarded(Ternary packets, Action.Output action, Port arrival) {
-    long written = IN_PORT_MASK | caredIf(action.setDscp() + 1, DSCP_MASK);
+return arriving(packets, action.setDscp(), arrival.number());
+}
+
+/** Those packets as the underlay hands them over, by a port that no rule names. */
+static Ternary carried(Ternary packets, int setDscp) {
+return arriving(packets, setDscp, 0);
+}
+
+private static Ternary arriving(Ternary packets, int setDscp, int inPort) {
+    long written = IN_PORT_MASK | caredIf(setDscp + 1, DSCP_MASK);
     return new Ternary(
         packets.index(),
         packets.high(),
-        (packets.low() & ~written) | (long) arrival.number() << 48 | orZero(action.setDscp()) << 2,
+        (packets.low() & ~written) | (long) inPort << 48 | orZero(setDscp) << 2,
         packets.highMask(),
         packets.lowMask() | written,
         packets.action());
@@ -239,7 +256,11 @@ final class EntryEncoding {
 
   /** The port that a rule sends to; 0 for a drop or an attachment. */
   static int outputOf(long third) {
-    return (int) (third >>> 19) & 0xffff;
+    return hasLabel(third) ? 0 : (int) (third >>> 19) & 0xffff;
+}
+
+static boolean hasLabel(long third) {
+return ((int) (third >>> 19) & 0xffff) >= FIRST_LABELLED_OUTPUT;
   }
 
   static int compareIdentity(long[] left, int l, long[] right, int r) {

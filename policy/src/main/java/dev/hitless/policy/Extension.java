@@ -1,5 +1,7 @@
 package dev.hitless.policy;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +32,10 @@ final class Extension {
     if (entry instanceof Attachment attachment && !attachment.addressing().isNone()) {
       return new Extension(attachment.addressing().toWords(), 0);
     }
-    if (!(entry instanceof Rule rule) || rule.match().wide().isEmpty()) {
+    if (entry instanceof Rule(int priority, Match match, Action.Towards to)) {
+return of(new Rule(priority, match, Action.DROP)).withName(to.target());
+}
+if (!(entry instanceof Rule rule) || rule.match().wide().isEmpty()) {
       return NONE;
     }
     int identityWords = WORDS_PER_CONDITION * rule.match().wide().size();
@@ -62,6 +67,9 @@ final class Extension {
 
   /** A rule that leads to a later stage sends nothing anywhere, so its three words say drop. */
   private Action extend(Action head) {
+if (head instanceof Action.ToLabel(int label, int setDscp) && words.length > identityWords) {
+return new Action.Towards(name(), label, setDscp);
+}
     if (!(head instanceof Action.Drop) || words.length != identityWords + NEXT_STAGE_WORDS) {
       return head;
     }
@@ -69,7 +77,22 @@ final class Extension {
     return new Action.NextStage((int) words[identityWords], (int) (groups >> 32), (int) groups);
   }
 
-  /** Whether some condition admits several values. */
+  /** The value words hold its letters, and then zeros. */
+private Extension withName(SwitchId target) {
+byte[] letters = target.value().getBytes(StandardCharsets.US_ASCII);
+int count = Math.ceilDiv(letters.length, Long.BYTES);
+long[] all = Arrays.copyOf(words, identityWords + count);
+ByteBuffer.wrap(Arrays.copyOf(letters, count * Long.BYTES)).asLongBuffer().get(all, identityWords, count);
+return new Extension(all, identityWords);
+}
+
+private SwitchId name() {
+var letters = ByteBuffer.allocate((words.length - identityWords) * Long.BYTES);
+letters.asLongBuffer().put(words, identityWords, words.length - identityWords);
+return new SwitchId(new String(letters.array(), StandardCharsets.US_ASCII).trim());
+}
+
+/** Whether some condition admits several values. */
   boolean hasRange() {
     for (int at = 0; at + WORDS_PER_CONDITION <= identityWords; at += WORDS_PER_CONDITION) {
       if (words[at + 1] != words[at + 2]) {

@@ -34,7 +34,10 @@ public final class Fabric {
 
   private final Map<SwitchId, Switch> switches;
 
-  private Fabric(Map<SwitchId, Switch> switches) {
+  private final SwitchLabels labels;
+
+private Fabric(Map<SwitchId, Switch> switches, SwitchLabels labels) {
+this.labels = labels;
     this.switches = switches;
   }
 
@@ -57,7 +60,17 @@ public final class Fabric {
                         + " is not in the fabric. See the switches with: hitless switch list"));
   }
 
-  /** The same switches and links, with none of them draining. */
+  /** Empty until the fabric has an underlay. */
+public SwitchLabels labels() {
+return labels;
+}
+
+/** With those labels, and new ones for the switches that they lack. */
+public Fabric labelled(SwitchLabels known) {
+return new Fabric(switches, known.covering(this));
+}
+
+/** The same switches and links, with none of them draining. */
   public Fabric undrained() {
     Builder result = toBuilder();
     for (Switch each : switches()) {
@@ -79,6 +92,7 @@ public final class Fabric {
   public Builder toBuilder() {
     var builder = new Builder();
     builder.switches.putAll(switches);
+builder.labels = labels;
     return builder;
   }
 
@@ -88,6 +102,8 @@ public final class Fabric {
     private final Map<SwitchId, Switch> switches = new LinkedHashMap<>();
     // Of the switches whose links have changed here. The others stay as they are.
     private final Map<SwitchId, SortedMap<Integer, LinkEnd>> changedLinks = new HashMap<>();
+
+private SwitchLabels labels = SwitchLabels.NONE;
 
     public Builder add(SwitchId id, int capacity, boolean draining) {
       return add(id, capacity, draining, DatapathId.NONE);
@@ -183,7 +199,8 @@ public final class Fabric {
       // What was built now has those maps, so a later change must copy them.
       switches.putAll(frozen);
       changedLinks.clear();
-      return new Fabric(Collections.unmodifiableMap(frozen));
+      var built = new Fabric(Collections.unmodifiableMap(frozen), labels);
+return labels.isEmpty() ? built : built.labelled(labels);
     }
   }
 }

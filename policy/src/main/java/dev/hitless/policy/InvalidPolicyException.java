@@ -13,7 +13,7 @@ public final class InvalidPolicyException extends RuntimeException {
     return String.valueOf(getMessage());
   }
 
-  static void requireRange(String what, long value, long least, long most) {
+  public static void requireRange(String what, long value, long least, long most) {
     if (value < least || value > most) {
       throw new InvalidPolicyException(
           "%s is %d, and must be from %d to %d".formatted(what, value, least, most));

@@ -1,5 +1,8 @@
 package dev.hitless.policy;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.function.Function;
 import static dev.hitless.policy.EntryEncoding.WORDS;
 
 import java.lang.ref.WeakReference;
@@ -163,7 +166,8 @@ public final class Slice implements Iterable<Entry> {
     if (flows == null) {
       List<Rule> ranged = rulesWithRanges().filter(rule -> !rule.match().isOneFlow()).toList();
       flows = edited(of(ranged), of(ranged.stream().flatMap(Rule::asFlows).toList()));
-      wide.asFlows = flows;
+      flows = flows.replacingTowards(to -> new Action.ToLabel(to.label(), to.setDscp()));
+wide.asFlows = flows;
     }
     return flows;
   }
@@ -319,6 +323,41 @@ public final class Slice implements Iterable<Entry> {
         port.accept(output);
       }
     }
+  }
+
+  /** Whether some rule hands packets to the underlay. */
+  public boolean usesUnderlay() {
+    for (int at = attachmentCount * WORDS; at < words.length; at += WORDS) {
+      if (EntryEncoding.hasLabel(words[at + 2])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Those of the switches that its rules send towards. */
+  public BitSet labels() {
+    var labels = new BitSet(0);
+    for (int at = attachmentCount * WORDS; at < words.length; at += WORDS) {
+      if (EntryEncoding.hasLabel(words[at + 2])) {
+        labels.set(((Action.ToLabel) EntryEncoding.unpackAction(words[at + 2])).label());
+      }
+    }
+    return labels;
+  }
+
+  Slice replacingTowards(Function<Action.Towards, Action> replacement) {
+    if (!usesUnderlay()) {
+      return this;
+    }
+    var replaced = new ArrayList<Rule>();
+    for (int index = attachmentCount; index < size(); index++) {
+      if (EntryEncoding.hasLabel(words[index * WORDS + 2])
+          && get(index) instanceof Rule(int priority, Match match, Action.Towards to)) {
+        replaced.add(new Rule(priority, match, replacement.apply(to)));
+      }
+    }
+    return with(of(replaced));
   }
 
   /** Gives the DSCP of each rule that sets one. */

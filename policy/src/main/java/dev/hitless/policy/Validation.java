@@ -38,7 +38,7 @@ public final class Validation {
                 fabric.require(id);
               }
             });
-    Change difference = before.differenceMadeBy(change);
+    Change difference = before.differenceMadeBy(fabric.labels().applyTo(change));
     if (difference.entryCount() > Change.MAX_ENTRIES) {
       throw new InvalidPolicyException(
           "this change adds and removes %,d rules and attachments, and the limit is %,d. Split it"
@@ -131,8 +131,7 @@ public final class Validation {
 
   /** Whether two fabrics agree in all that checking those exact edits reads of them. */
   public static boolean isAlike(Fabric one, Fabric other, Change difference) {
-    return difference.edits().keySet().stream()
-        .map(one::require)
+    return difference.edits().values().stream().noneMatch(edit -> edit.put().usesUnderlay()) && difference.edits().keySet().stream().map(one::require)
         .allMatch(
             on ->
                 other.find(on.id()).equals(Optional.of(on))
@@ -175,6 +174,7 @@ public final class Validation {
     }
     for (Rule rule : edit.put().rules()) {
       checkLink(on, rule);
+checkTarget(fabric, on, rule);
     }
     checkDraining(fabric, on, edit, policy);
     for (Rule rule : delivering(edit, result).rules()) {
@@ -189,7 +189,17 @@ public final class Validation {
     }
   }
 
-  private static void checkLink(Fabric.Switch on, Rule rule) {
+  private static void checkTarget(Fabric fabric, Fabric.Switch on, Rule rule) {
+if (rule.action() instanceof Action.Towards to) {
+if (to.target().equals(on.id())) {
+throw invalid(on, rule, "sends towards its own switch. Deliver the packet instead");
+} else if (fabric.find(to.target()).isEmpty()) {
+throw invalid(on, rule, "sends towards a switch that is not in the fabric");
+}
+}
+}
+
+private static void checkLink(Fabric.Switch on, Rule rule) {
     if (rule.action() instanceof Action.Output to
         && !to.delivers()
         && !on.links().containsKey(to.port())) {

@@ -100,7 +100,9 @@ public enum Feature {
   /** A commit's records name its caller, and its outcome is its entry in the audit trail. */
   AUDIT_IN_RECORDS(FormatLevel.THIRD_RELEASE),
 
-  /** The record that accepts a ledger also revokes its tokens. */
+  /** Rules can send towards a switch, over routes that all tenants share. */
+UNDERLAY(FormatLevel.THIRD_RELEASE),
+/** The record that accepts a ledger also revokes its tokens. */
   RESTORE_IN_ONE_RECORD(FormatLevel.THIRD_RELEASE);
 
   private final int since;

@@ -83,7 +83,11 @@ final class CablingChecks {
     nonces = new DigestKey(secret, secret);
   }
 
-  boolean passesFrames() {
+  Set<Integer> ports() {
+return byPort.keySet();
+}
+
+boolean passesFrames() {
     return nonces != null;
   }
 

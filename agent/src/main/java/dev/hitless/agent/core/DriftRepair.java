@@ -1,5 +1,7 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.RouteEntries;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.CacheKeyEntry;
@@ -61,6 +63,7 @@ final class DriftRepair {
   private final Identification identification;
   private final CablingChecks proofs;
   private final EdgePorts ports;
+private final InstalledRoutes routes;
   private final BitSet due = new BitSet();
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
@@ -99,6 +102,7 @@ final class DriftRepair {
       Identification identification,
       CablingChecks proofs) {
     this.proofs = proofs;
+routes = new InstalledRoutes(outbox, proofs);
     ports = new EdgePorts(outbox, streams, tables);
     this.identification = identification;
     this.outbox = outbox;
@@ -129,7 +133,11 @@ final class DriftRepair {
     return ports;
   }
 
-  int ruleLimit() {
+  InstalledRoutes routes() {
+return routes;
+}
+
+int ruleLimit() {
     return ruleLimit;
   }
 
@@ -160,6 +168,7 @@ final class DriftRepair {
   void keep(List<Flow> fixtures) {
     keptFixtures = SavedFlowsGuard.opened(fixtures);
     proofs.recall(fixtures);
+routes.set(RouteEntries.read(fixtures));
     ports.recall(fixtures);
     ports.follow(fixtures(), level);
   }
@@ -194,7 +203,7 @@ final class DriftRepair {
       fixtures = CacheKeyEntry.addTo(fixtures);
     }
     return identification.addTo(
-        MarkEntry.addTo(proofs.addTo(ports.addTo(fixtures)), tables.mark()));
+        MarkEntry.addTo(routes.addTo(proofs.addTo(ports.addTo(fixtures))), tables.mark()));
   }
 
   boolean isNews(SwitchSettings offered) {
@@ -224,7 +233,18 @@ final class DriftRepair {
                 }));
   }
 
-  /** For a change that the agent has decided on, and that is no drift. */
+  /** If the switch refuses, the routes stay as they were. */
+void setRoutes(RouteTable newer, Consumer<OpenFlowError> onRefusal) {
+RouteTable older = routes.table();
+routes.set(newer);
+reread(TablePartition.FIXTURES, _ -> {}, _ -> {}, (_, error) -> {
+routes.set(older);
+suspicion.add(TablePartition.FIXTURES);
+onRefusal.accept(error);
+});
+}
+
+/** For a change that the agent has decided on, and that is no drift. */
   void rewriteFixtures() {
     reread(
         TablePartition.FIXTURES,

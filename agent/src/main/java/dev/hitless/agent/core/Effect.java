@@ -114,7 +114,10 @@ public sealed interface Effect {
   /** Out of the switch's ports. They may be lost. */
   record SendFrames(List<PortFrame> frames) implements Effect {}
 
-  record EndStream(long stream, String why) implements Effect {}
+  /** Has a switch that can do so watch the links of these ports, and no others, by BFD. */
+record RunBfd(Set<Integer> ports) implements Effect {}
+
+record EndStream(long stream, String why) implements Effect {}
 
   /** For the log: the streams end because the switch or the disk has stopped. */
   record Stalled(String why) implements Effect {}

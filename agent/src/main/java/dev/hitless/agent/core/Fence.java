@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.policy.RouteTable;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.FlowMod;
@@ -91,6 +92,11 @@ final class Fence {
         upkeep.adopt(SwitchSettings.of(inbox.peek().getSurvey()), error -> decline(inbox, error));
         return;
       }
+Optional<RouteTable> routes = routesIn(inbox.peek());
+if (routes.isPresent()) {
+upkeep.setRoutes(routes.get(), error -> decline(inbox, error));
+return;
+}
     }
     run(fill(inboxes));
   }
@@ -125,7 +131,12 @@ final class Fence {
         && upkeep.isNews(SwitchSettings.of(order.getSurvey()));
   }
 
-  private void decline(OrderQueue inbox, OpenFlowError error) {
+  /** Empty unless the order passes the fence, and changes them. */
+private Optional<RouteTable> routesIn(Order order) {
+return order.hasSetRoutes() && order.getEpoch() == epoch.value() && upkeep.settings().isPresent() ? upkeep.routes().after(order.getSetRoutes()) : Optional.empty();
+}
+
+private void decline(OrderQueue inbox, OpenFlowError error) {
     streams.send(inbox, List.of(ReportBuilder.refused(error).setId(inbox.take().getId()).build()));
   }
 
@@ -141,7 +152,7 @@ final class Fence {
           && batch.hasRoomFor(inbox.peek())
           && !inbox.peek().hasRelease()
           && !raisesEpoch(inbox.peek())
-          && !bringsSettings(inbox.peek())) {
+          && !bringsSettings(inbox.peek()) && routesIn(inbox.peek()).isEmpty()) {
         batch.takeFrom(inbox);
       }
     }

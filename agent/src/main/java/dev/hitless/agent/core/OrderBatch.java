@@ -146,7 +146,8 @@ final class OrderBatch {
     }
     return switch (order.getKindCase()) {
       case ECHO -> echo(order.getEcho());
-      case SURVEY -> ReportBuilder.surveyed(order.getSurvey(), tables);
+      case SURVEY -> ReportBuilder.surveyed(order.getSurvey(), tables, upkeep.routes().table());
+case SET_ROUTES -> upkeep.routes().answer(order.getSetRoutes());
       case LIST_SLICES -> ReportBuilder.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite(), order.getMark());
       case RELEASE, ADMIT, TURN_AWAY, NEIGHBOUR, DRAIN, KIND_NOT_SET ->
@@ -164,6 +165,7 @@ final class OrderBatch {
             upkeep.settings().isEmpty());
     answer.getEchoedBuilder().setEpochSeal(epochSeal);
     if (echo.getWithLinks()) {
+answer.getEchoedBuilder().putAllRoutedTargets(upkeep.routes().targetsByPort());
       answer.getEchoedBuilder().getOpenLinksBuilder().addAllPorts(upkeep.linkPorts());
       upkeep.proofs().all().ifPresent(answer.getEchoedBuilder()::setCabling);
     }
@@ -180,7 +182,10 @@ final class OrderBatch {
       return ReportBuilder.declined(
           Declined.Cause.MISMATCH, "doesn't hold the slice that was expected");
     }
-    PlacedSlice placement = held.place(desired.get(), settings.key());
+    if (isPrepare(write) && upkeep.routes().lacksRouteFor(held.live(), desired.get())) {
+return ReportBuilder.declined(Declined.Cause.UNROUTED, "has no route yet to a switch that the change sends towards. See: hitless link list --down");
+}
+PlacedSlice placement = held.place(desired.get(), settings.key());
     InstalledSlice next = InstalledSlice.of(placement);
     Optional<Report.Builder> refusal = admit(tenant, next, settings.capacity());
     if (refusal.isPresent()) {
@@ -213,7 +218,12 @@ final class OrderBatch {
     return ReportBuilder.written();
   }
 
-  private Optional<Report.Builder> admit(TenantNumber tenant, InstalledSlice next, int capacity) {
+  /** What is committed is written whatever becomes of its packets. */
+private static boolean isPrepare(Write write) {
+return write.getRowsCount() > 0 && write.hasCommitted() && write.getRowsList().getLast().getVersion() > write.getCommitted().getVersion();
+}
+
+private Optional<Report.Builder> admit(TenantNumber tenant, InstalledSlice next, int capacity) {
     Optional<Attachment> contested = tables.contested(tenant, next);
     if (contested.isPresent()) {
       String detail = "still has another tenant on " + contested.get();

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.policy.RouteTable;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
@@ -84,14 +85,14 @@ final class ReportBuilder {
                 .setUnsurveyed(unsurveyed));
   }
 
-  static Report.Builder surveyed(Survey survey, InstalledTables tables) {
+  static Report.Builder surveyed(Survey survey, InstalledTables tables, RouteTable routes) {
     if (!SwitchSettings.isSensible(survey)) {
       return declined(
           Declined.Cause.FAILED, "a survey's shard count, key, capacity or port is out of range");
     }
     List<Long> digests =
         tables.shardDigests(survey.getShardCount(), DigestKeys.read(survey.getDigestKey()));
-    return Report.newBuilder().setSurveyed(Surveyed.newBuilder().addAllDigests(digests));
+    return Report.newBuilder().setSurveyed(Surveyed.newBuilder().addAllDigests(digests).setRoutesDigest(routes.digest()));
   }
 
   static Report.Builder listed(ListSlices request, InstalledTables tables) {

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import dev.hitless.controller.core.underlay.Underlay;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -75,6 +76,7 @@ public final class Controller {
   private final Reconciler reconciler;
   private final SuspectSliceRecorder doubtKeeper;
   private final RestoreDriver restorer;
+private final Underlay underlay;
   private final int restoreMargin;
   private final List<SurveyScheduler.Findings> findings = new ArrayList<>();
   private Epoch seenEpoch = Epoch.NONE;
@@ -100,7 +102,8 @@ public final class Controller {
     reconciler = new Reconciler(replica, switches, out, tuning, rollouts);
     doubtKeeper = new SuspectSliceRecorder(replica, switches, out);
     restorer = new RestoreDriver(replica, switches, out, tuning);
-    restoreMargin = tuning.restoreMargin();
+    underlay = new Underlay(replica, switches, workers, out);
+restoreMargin = tuning.restoreMargin();
   }
 
   public void on(Event event, long nowMs) {
@@ -157,7 +160,8 @@ public final class Controller {
       rollouts.flush();
     } while (post.hasLocal());
     // Background work goes last, so that it is behind the commits on every stream.
-    restorer.flush();
+    underlay.flush();
+restorer.flush();
     reconciler.flush();
     rollouts.flush();
     doubtKeeper.flush();
@@ -172,7 +176,8 @@ public final class Controller {
     replica.restore(store);
     administrator.onRestored();
     switches.onRestored();
-    restorer.stop();
+    underlay.onRestored();
+restorer.stop();
     claimants.onRestored();
     onApplied(new Applied.Reassigned());
     // Repairs went with the rollouts, and the ledger has no trace of them.
@@ -223,7 +228,8 @@ public final class Controller {
     claimants.onReport(stream, report);
     findings.forEach(reconciler::onFindings);
     findings.forEach(administrator::onFindings);
-    findings.clear();
+    findings.forEach(found -> underlay.onSurveyed(found.switchId(), found.routesDigest()));
+findings.clear();
   }
 
   private void onMessage(ControllerId from, PeerMessage message) {
@@ -381,7 +387,7 @@ public final class Controller {
         reconciler.queuedRepairs(),
         switches.reachableCount(),
         switches.unsurveyedCount()
-            + reconciler.differingSwitches()
+            + reconciler.differingSwitches() + (underlay.isBusy() ? 1 : 0)
             + (doubtKeeper.isProposing() ? 1 : 0),
         switches.quarantines().isHeld());
   }

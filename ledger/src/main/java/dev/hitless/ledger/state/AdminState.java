@@ -225,7 +225,8 @@ final class AdminState {
         case RESUME -> obstacle = resume();
         case ACCEPT_LEDGER -> accept(record.getAcceptLedger(), timeMs, random, level);
         case REPLACE_HARDWARE -> obstacle = replace(record.getReplaceHardware());
-        case KIND_NOT_SET -> {}
+        case START_UNDERLAY -> setFabric(fabric.labelled(fabric.labels()));
+case KIND_NOT_SET -> {}
       }
     } catch (InvalidPolicyException invalid) {
       obstacle = Optional.of(Blocker.lasting(Refusal.Reason.INVALID, invalid.reason()));
@@ -237,7 +238,14 @@ final class AdminState {
     return new Applied.Administered(obstacle.map(Blocker::refusal));
   }
 
-  private void save() {
+  private void setFabric(Fabric next) {
+if (next.labels() != fabric.labels()) {
+StoredFabric.save(store, next.labels());
+}
+fabric = next;
+}
+
+private void save() {
     var stored = StoredAdmin.newBuilder().setRevision(revision).setFabricRevision(fabricRevision);
     evicted.forEach(each -> stored.addEvicted(each.value()));
     evictedAtRaise.forEach(each -> stored.addEvictedAtRaise(each.value()));
@@ -400,7 +408,7 @@ final class AdminState {
         change.rewired().forEach((id, ports) -> unready.addPorts(id, ports, level));
         distrust(change.entered());
       }
-      fabric = change.after();
+      setFabric(change.after());
       bindings.follow(fabric);
       wrongSwitches.follow(fabric);
       fabricRevision++;

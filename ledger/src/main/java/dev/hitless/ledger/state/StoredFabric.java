@@ -1,5 +1,9 @@
 package dev.hitless.ledger.state;
 
+import java.util.List;
+import dev.hitless.wire.ledger.StoredLabels;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchLabels;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Fabric;
 import dev.hitless.protocol.FabricSpecs;
@@ -28,7 +32,15 @@ final class StoredFabric {
           spec.addLinks(Keys.parse(LinkSpec.parser(), value));
           return true;
         });
-    return FabricSpecs.read(spec.build());
+    Fabric fabric = FabricSpecs.read(spec.build());
+List<SwitchId> labelled = Keys.parse(StoredLabels.parser(), store.get(Keys.LABELS)).getSwitchesList().stream().map(SwitchId::new).toList();
+return labelled.isEmpty() ? fabric : fabric.labelled(new SwitchLabels(labelled));
+}
+
+static void save(Store store, SwitchLabels labels) {
+var stored = StoredLabels.newBuilder();
+labels.names().forEach(id -> stored.addSwitches(id.value()));
+store.put(Keys.LABELS, stored.build().toByteArray());
   }
 
   static void save(Store store, FabricPatch patch) {

@@ -228,7 +228,7 @@ public final class Tenant {
     }
     needed.addAll(touched);
     needed.removeIf(
-        each -> result.sliceOn(each).isEmpty() && !result.sendsTo(fabric.require(each)));
+        each -> result.sliceOn(each).isEmpty() && !result.sendsTo(fabric.require(each), fabric));
     return needed;
   }
 

@@ -129,7 +129,7 @@ final class TenantTransition {
   private boolean getsEmptyRow(Tenant tenant, SwitchId id) {
     Fabric.Switch on = ledger.fabric().require(id);
     return ledger.has(Feature.EMPTY_ROWS)
-        && tenant.committed().sendsTo(on)
+        && tenant.committed().sendsTo(on, ledger.fabric())
         && tenants.on(id).room.hasRowsFor(on, 2);
   }
 

@@ -1,5 +1,9 @@
 package dev.hitless.network.trace;
 
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
@@ -36,10 +40,16 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     FIRST_FRAGMENT_WITHOUT_PORTS,
     PROTOCOL_ZERO,
     NO_LINK,
+NO_ROUTE,
     LOOP
   }
 
   public static PacketPath of(Fabric fabric, Policy policy, Port entry, int vlan, Packet sent) {
+return of(fabric, Set.of(), policy, entry, vlan, sent);
+}
+
+/** The underlay goes around the links of those ports. The switches that it crosses are no stops. */
+public static PacketPath of(Fabric fabric, Set<Port> down, Policy policy, Port entry, int vlan, Packet sent) {
     if (sent.ipProto() == 0) {
       return new PacketPath(List.of(new Stop(entry, Optional.empty())), Ending.PROTOCOL_ZERO);
     }
@@ -59,7 +69,8 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     Packet packet = sent;
     Port in = entry;
     while (stops.size() < HOP_LIMIT) {
-      stops.add(visit(policy, in, packet));
+      boolean wasCarried = !stops.isEmpty() && stops.getLast().rule().orElseThrow().action() instanceof Action.Towards;
+stops.add(visit(policy, in, wasCarried, packet));
       Optional<Rule> rule = stops.getLast().rule();
       if (rule.isEmpty()) {
         return new PacketPath(stops, Ending.NO_RULE);
@@ -72,6 +83,16 @@ public record PacketPath(List<Stop> stops, Ending ending) {
           return new PacketPath(stops, Ending.DROPPED_BY_RULE);
         }
         case Action.Output to -> output = to;
+case Action.ToLabel _ -> throw new IllegalStateException("only a switch holds labels");
+case Action.Towards to -> {
+Optional<Port> arrival = arrival(fabric, down, in.switchId(), to.target());
+if (arrival.isEmpty()) {
+return new PacketPath(stops, Ending.NO_ROUTE);
+}
+in = arrival.get();
+packet = to.setDscp() == Action.Output.KEEP_DSCP ? packet : packet.withDscp(to.setDscp());
+continue;
+}
       }
       if (output.delivers()) {
         return new PacketPath(stops, Ending.DELIVERED);
@@ -90,10 +111,10 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     return new PacketPath(stops, Ending.LOOP);
   }
 
-  private static Stop visit(Policy policy, Port in, Packet packet) {
+  private static Stop visit(Policy policy, Port in, boolean wasCarried, Packet packet) {
     List<Rule> rules = List.copyOf(policy.sliceOn(in.switchId()).rules());
     var earlier = new ArrayList<Rule>();
-    Lookup lookup = Lookup.first(in.number());
+    Lookup lookup = Lookup.first(wasCarried ? 0 : in.number());
     Optional<Rule> rule = winner(rules, packet, lookup);
     while (rule.isPresent() && rule.get().action() instanceof Action.NextStage next) {
       earlier.add(rule.get());
@@ -108,4 +129,21 @@ public record PacketPath(List<Stop> stops, Ending ending) {
         .filter(rule -> packet.matches(rule.match(), lookup))
         .max(Comparator.comparingInt(Rule::priority));
   }
+
+/** The last port of one shortest path. */
+private static Optional<Port> arrival(Fabric fabric, Set<Port> down, SwitchId from, SwitchId to) {
+var seen = new HashSet<>(Set.of(from));
+for (var next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
+for (Fabric.LinkEnd link : fabric.find(next.remove()).map(on -> on.links().values()).orElse(List.of())) {
+Port peer = link.peer();
+if (!down.contains(peer) && seen.add(peer.switchId())) {
+if (peer.switchId().equals(to)) {
+return Optional.of(peer);
+}
+next.add(peer.switchId());
+}
+}
+}
+return Optional.empty();
+}
 }

@@ -126,7 +126,9 @@ final class ActionCodec {
         out.writeZero(UNUSED_BUNDLE_BYTES);
         ports.forEach(out::writeShort);
       }
-      case FlowAction.Meter(int id) -> out.writeInt(METER << 16).writeInt(id);
+      case FlowAction.Load load -> LoadCodec.write(out, load);
+case FlowAction.ChooseLive choice -> LoadCodec.write(out, choice);
+case FlowAction.Meter(int id) -> out.writeInt(METER << 16).writeInt(id);
       case FlowAction.Note note -> HostActionCodec.write(out, note);
       case FlowAction.ReplyToArp reply -> {
         HostActionCodec.write(out, reply);
@@ -173,7 +175,11 @@ final class ActionCodec {
   private static FlowAction readExtension(ByteBuf in) {
     OpenFlowError.BAD_ACTION.unless(in.readInt() == NICIRA && in.isReadable());
     int kind = in.readUnsignedShort();
-    if (kind == NICIRA_RESUBMIT) {
+    if (kind == LoadCodec.LOAD) {
+return LoadCodec.readLoad(in);
+} else if (kind == LoadCodec.BUNDLE_LOAD) {
+return LoadCodec.readChoice(in);
+} else if (kind == NICIRA_RESUBMIT) {
       OpenFlowError.BAD_ACTION.unless(in.readUnsignedShort() == SAME_IN_PORT);
       return new FlowAction.Resubmit(in.readUnsignedByte());
     }

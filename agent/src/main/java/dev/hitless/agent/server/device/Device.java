@@ -194,7 +194,11 @@ public final class Device implements AutoCloseable {
     }
   }
 
-  public void send(List<PortFrame> frames) {
+  public void runBfd(Set<Integer> ports) {
+vendor.runBfd(ports);
+}
+
+public void send(List<PortFrame> frames) {
     client.sendFrames(frames);
   }
 

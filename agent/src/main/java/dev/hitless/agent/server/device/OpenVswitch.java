@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.device;
 
+import java.util.Set;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.connection.Endpoint;
@@ -31,6 +32,7 @@ final class OpenVswitch implements Vendor {
   private final Revalidators revalidators;
   private final BridgeKeeper keeper;
   private final BridgeWatch watch;
+private final BfdSessions bfd;
 
   /** By table, the limit that the log last asked for. */
   private final Map<Integer, Integer> askedFor = new ConcurrentHashMap<>();
@@ -46,6 +48,7 @@ final class OpenVswitch implements Vendor {
     this.bridge = bridge;
     this.revalidators = revalidators;
     this.watch = watch;
+bfd = new BfdSessions(new BridgeInterfaces(bridge.database(), bridge.name(), id));
   }
 
   /**
@@ -103,10 +106,16 @@ final class OpenVswitch implements Vendor {
 
   @Override
   public CompletableFuture<Event.Reply> sync(Effect.SyncInterfaces request, SwitchClient client) {
+bfd.onInterfacesChanged();
     return new BridgeInterfaces(bridge.database(), bridge.name(), id).sync(request, client);
   }
 
   @Override
+public void runBfd(Set<Integer> ports) {
+bfd.runOn(ports);
+}
+
+@Override
   public boolean stallsForwarding() {
     return true;
   }

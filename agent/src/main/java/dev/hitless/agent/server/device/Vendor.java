@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.device;
 
+import java.util.Set;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.connection.SwitchClient;
@@ -36,6 +37,9 @@ interface Vendor extends AutoCloseable {
   /** Keeps the switch from choosing another datapath id by itself. Returns at once. */
   default void pin(DatapathId datapath) {}
 
-  @Override
+  /** Returns at once. */
+default void runBfd(Set<Integer> ports) {}
+
+@Override
   void close();
 }

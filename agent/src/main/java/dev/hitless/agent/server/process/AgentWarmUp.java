@@ -111,7 +111,7 @@ final class AgentWarmUp {
         case Effect.AwaitFlowCache _,
             Effect.Stalled _,
             Effect.EndStream _,
-            Effect.SendFrames _,
+            Effect.SendFrames _, Effect.RunBfd _,
             Effect.Unfit _ ->
             throw new IllegalStateException("" + effect);
       }

@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.process;
 
+import java.util.Set;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
@@ -243,7 +244,8 @@ final class SwitchSession {
       case Effect.AwaitFlowCache(long number) ->
           device.awaitFlowCache(number).whenCompleteAsync(this::finish, loop);
       case Effect.Send(long stream, List<Report> reports) -> links.send(stream, reports);
-      case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
+      case Effect.RunBfd(Set<Integer> ports) -> device.runBfd(ports);
+case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
       case Effect.EndStream(long stream, String why) -> {
         log.debug("{} ends a stream: {}", assignment.id(), why);
         links.end(stream);

@@ -80,7 +80,7 @@ final class Admission {
         obstacle
             .filter(each -> !each.passing())
             .map(Stop::new)
-            .or(() -> stopForUnreachable(tenant, edits))
+            .or(() -> stopForUnreachable(tenant, edits)).or(() -> stopForUnderlay(edits))
             .or(() -> obstacle.or(() -> obstacleOfPins(tenant)).map(Stop::new));
     if (stop.isPresent() && cannotFit(stop.get().obstacle())) {
       return stop.get();
@@ -214,7 +214,16 @@ final class Admission {
                 .formatted(tenant.id(), LiveSlice.MAX_ROWS, named(edges), edges.getFirst())));
   }
 
-  /** A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones. */
+  /** Its rules get their labels when it is worked out again, against the fabric that has them. */
+private Optional<Stop> stopForUnderlay(ResolvedChange.Edits edits) {
+if (!replica.ledger().fabric().labels().isEmpty() || edits.difference().edits().values().stream().noneMatch(edit -> edit.put().isWide() && edit.put().usesUnderlay())) {
+return Optional.empty();
+}
+sessions.setUnderlayWanted(true);
+return Optional.of(new Stop(Blocker.passing(Refusal.Reason.TIMED_OUT, "this is the first change that uses towards, and the underlay was not set up in time. Try again")));
+}
+
+/** A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones. */
   private Optional<Stop> stopForUnreachable(Tenant tenant, ResolvedChange.Edits edits) {
     List<SwitchId> switches = unreachable(tenant, edits.difference(), edits.result());
     return switches.isEmpty()

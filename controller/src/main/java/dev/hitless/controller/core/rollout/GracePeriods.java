@@ -156,9 +156,7 @@ final class GracePeriods {
             id,
             () -> draining == served,
             () -> Footprint.of(versions, fabric),
-            footprint ->
-                drain =
-                    sessions
+            footprint -> drain = footprint.equals(Footprint.UNBOUNDED) ? null : sessions
                         .drains()
                         .begin(
                             footprint,
@@ -182,7 +180,7 @@ final class GracePeriods {
   }
 
   private static boolean onlyDelivers(Policy version, Fabric.Switch on) {
-    return version.sliceOn(on.id()).attachmentCount() > 0
+    return version.sliceOn(on.id()).attachmentCount() > 0 && !version.usesUnderlay()
         && !version.sliceOn(on.id()).sendsTo(on.links()::containsKey);
   }
 

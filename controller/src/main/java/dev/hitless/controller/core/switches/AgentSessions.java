@@ -72,6 +72,7 @@ public final class AgentSessions {
   private int openLines;
   private long changes;
   private long lastOrderId;
+private boolean underlayWanted;
 
   public AgentSessions(
       LedgerReplica replica, Outbox out, Consumer<SurveyScheduler.Findings> onFindings) {
@@ -212,7 +213,16 @@ public final class AgentSessions {
         .toList();
   }
 
-  public LinkStates linkStates() {
+  /** Whether a commit has waited for the fabric to get one. */
+public boolean isUnderlayWanted() {
+return underlayWanted;
+}
+
+public void setUnderlayWanted(boolean wanted) {
+underlayWanted = wanted;
+}
+
+public LinkStates linkStates() {
     return linkStates;
   }
 

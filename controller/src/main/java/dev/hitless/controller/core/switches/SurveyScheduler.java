@@ -38,7 +38,7 @@ public final class SurveyScheduler {
   private static final long ROUTINE_GAP_MS = 10;
 
   /** A switch's digests by shard, as they were when it accepted a survey of that revision. */
-  public record Findings(SwitchId switchId, long revision, List<Long> digests) {}
+  public record Findings(SwitchId switchId, long revision, List<Long> digests, long routesDigest) {}
 
   interface Sender {
     void send(AgentSession line, Order.Builder order, Consumer<Optional<Report>> then);
@@ -170,7 +170,7 @@ public final class SurveyScheduler {
           if (answer.isPresent()
               && answer.get().getSurveyed().getDigestsCount() == survey.getShardCount()) {
             onFindings.accept(
-                new Findings(line.switchId, revision, answer.get().getSurveyed().getDigestsList()));
+                new Findings(line.switchId, revision, answer.get().getSurveyed().getDigestsList(), answer.get().getSurveyed().getRoutesDigest()));
           } else if (answer.isPresent()) {
             line.surveyedEpoch = Epoch.NONE;
             declined.add(line);

@@ -1,5 +1,6 @@
 package dev.hitless.simulation.check;
 
+import dev.hitless.simulation.reference.Intent;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
@@ -48,7 +49,7 @@ final class CollectionWatch {
       Check.NO_COMMITTED_FLOW_REMOVED.require(
           ranMicros.getOrDefault(on.id(), Long.MIN_VALUE) >= endedMicros
               || tenant.on(on.id()).wasEvictedWith(version)
-              || !mayPassOn(on, tenant.history().carriedBy(version).on(on.id())),
+              || !(isCarried(tenant.history().carriedBy(version)) || mayPassOn(on, tenant.history().carriedBy(version).on(on.id()))),
           () ->
               "%s's version %d went, and %s may still hold its packets"
                   .formatted(tenant.history(), version, on.id()));
@@ -64,4 +65,9 @@ final class CollectionWatch {
                         && rule.action() instanceof Action.Output to
                         && on.links().containsKey(to.port()));
   }
+
+/** Then its packets may be on any switch. */
+private static boolean isCarried(Intent version) {
+return version.rules().stream().anyMatch(item -> item.entry() instanceof Rule(_, _, Action.Towards _));
+}
 }

@@ -273,7 +273,8 @@ public final class AgentProcess {
         find(id).ifPresent(stream -> reports.forEach(each -> stream.report(each, decidedMicros)));
       }
       case Effect.AwaitFlowCache(long number) -> connection.awaitFlowCache(number);
-      case Effect.SendFrames(var frames) -> connection.sendFrames(frames);
+      case Effect.RunBfd _ -> {}
+case Effect.SendFrames(var frames) -> connection.sendFrames(frames);
       case Effect.EndStream(long id, _) -> find(id).ifPresent(this::end);
       case Effect.Replaced() -> {
         engine.reach(RarePath.AGENT_DEMOTED);

@@ -123,7 +123,7 @@ public final class SwitchNode {
   }
 
   public Verdict forward(int inPort, byte[] frame) {
-    return Pipeline.process(tables, inPort, frame);
+    return Pipeline.process(tables, this::hasCarrier, inPort, frame);
   }
 
   /** Oldest first. */

@@ -94,7 +94,7 @@ public final class Administrator {
     put(without(id), false);
   }
 
-  private void insistOn(FabricSpec wanted) {
+  public void insistOn(FabricSpec wanted) {
     FabricSpec normal = FabricSpecs.write(FabricSpecs.read(wanted));
     for (int attempt = 0; !isCurrent(normal); attempt++) {
       Check.SETTLES.require(attempt < 10, () -> "a healthy cluster doesn't take a fabric");

@@ -36,7 +36,11 @@ final class ActionLists {
 
   private static final int NOTED_WORD = -4;
 
-  /** Plus the field's ordinal. */
+  // These two are followed by words as a note is.
+private static final int LOAD = -20;
+private static final int CHOOSE_LIVE = -21;
+
+/** Plus the field's ordinal. */
   private static final int SET_FIELD = 9;
 
   // A cell is one long and four ints.
@@ -63,7 +67,9 @@ final class ActionLists {
             case FlowAction.Resubmit(int table) -> prepend(RESUBMIT, table, list);
             case FlowAction.Meter(int id) -> prepend(METER, id, list);
             case FlowAction.ReplyToArp(long mac) -> prepend(REPLY_TO_ARP, mac, list);
-            case FlowAction.Note(List<Long> words) -> prependNote(words, list);
+            case FlowAction.Note(List<Long> words) -> prependWords(NOTE, words, list);
+case FlowAction.Load(Field field, int offset, int bits, long value) -> prependWords(LOAD, List.of((long) field.ordinal() << 16 | (long) offset << 8 | bits, value), list);
+case FlowAction.ChooseLive(List<Integer> ports, int basis) -> prependWords(CHOOSE_LIVE, Stream.concat(Stream.of(basis), ports.stream()).map(Long::valueOf).toList(), list);
             case FlowAction.OutputToLive _ ->
                 throw new IllegalStateException("it is never accepted");
             case FlowAction.GotoTable(int table) -> prepend(GOTO_TABLE, table, list);
@@ -105,13 +111,17 @@ final class ActionLists {
     return kind(cell) != METADATA_MASK && kind(cell) != NOTED_WORD;
   }
 
-  private int prependNote(List<Long> words, int rest) {
+  private int prependWords(int kind, List<Long> words, int rest) {
     int list = rest;
     for (long word : words.reversed()) {
       list = prepend(NOTED_WORD, word, list);
     }
-    return prepend(NOTE, words.size(), list);
-  }
+    return prepend(kind, words.size(), list);
+}
+
+private Stream<Long> words(int cell) {
+return Stream.iterate(rest(cell), this::rest).limit(operand(cell)).map(this::operand);
+}
 
   private FlowAction action(int cell) {
     long operand = operand(cell);
@@ -125,7 +135,12 @@ final class ActionLists {
       case REPLY_TO_ARP -> new FlowAction.ReplyToArp(operand);
       case NOTE ->
           new FlowAction.Note(
-              Stream.iterate(rest(cell), this::rest).limit(operand).map(this::operand).toList());
+              words(cell).toList());
+case LOAD -> {
+int place = (int) operand(rest(cell));
+yield new FlowAction.Load(FIELDS[place >> 16], place >> 8 & 0xff, place & 0xff, operand(rest(rest(cell))));
+}
+case CHOOSE_LIVE -> new FlowAction.ChooseLive(words(cell).skip(1).map(Long::intValue).toList(), (int) operand(rest(cell)));
       case RESUBMIT -> new FlowAction.Resubmit((int) operand);
       case GOTO_TABLE -> new FlowAction.GotoTable((int) operand);
       case METADATA_VALUE -> new FlowAction.WriteMetadata(operand, operand(rest(cell)));

@@ -1,0 +1,123 @@
+package dev.hitless.agent.core;
+
+import java.util.ArrayList;
+import dev.hitless.agent.core.pipeline.BaseFlows;
+import java.util.BitSet;
+import dev.hitless.wire.agent.Cabling;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.agent.core.pipeline.LinkEntries;
+import dev.hitless.protocol.LinkFaults;
+import dev.hitless.wire.api.LinkStatus;
+import java.util.List;
+import dev.hitless.policy.LiveSlice;
+import java.util.Map;
+import java.util.Optional;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.agent.core.pipeline.RouteEntries;
+import dev.hitless.protocol.RouteOrders;
+import dev.hitless.policy.RouteTable;
+import dev.hitless.wire.agent.Routed;
+import java.util.Set;
+import dev.hitless.wire.agent.SetRoutes;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+/**
+ * The switch's part of the underlay. It is made of fixtures, so it is read back, watched and mended
+ * as they are.
+ */
+final class InstalledRoutes {
+  private final Outbox outbox;
+  private final CablingChecks links;
+  private RouteTable table = RouteTable.NONE;
+
+  /** As the entries were last made. */
+  private Set<Integer> doubted = Set.of();
+
+  private Optional<Cabling> seen = Optional.empty();
+  private Optional<Set<Integer>> watched = Optional.empty();
+
+  InstalledRoutes(Outbox outbox, CablingChecks links) {
+    this.outbox = outbox;
+    this.links = links;
+  }
+
+  RouteTable table() {
+    return table;
+  }
+
+  void set(RouteTable next) {
+    table = next;
+  }
+
+  /** Empty if that changes nothing, or makes no sense. */
+  Optional<RouteTable> after(SetRoutes order) {
+    try {
+      return Optional.of(RouteOrders.apply(order, table)).filter(next -> !next.equals(table));
+    } catch (InvalidPolicyException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** For an order that changes nothing any more. */
+  Report.Builder answer(SetRoutes order) {
+    if (!RouteOrders.apply(order, table).equals(table)) {
+      throw new InvalidPolicyException("routes before a survey");
+    }
+    return Report.newBuilder().setRouted(Routed.newBuilder().setDigest(table.digest()));
+  }
+
+  /** Those fixtures, whose links' entries must be up to date, with the routes as they should be. */
+  List<Flow> addTo(List<Flow> fixtures) {
+    var all = new ArrayList<>(fixtures);
+    all.removeIf(RouteEntries::isAt);
+    if (!table.isNone()) {
+      var open = new TreeSet<>(BaseFlows.linkPortsAmong(all));
+      open.removeAll(LinkEntries.wrongAmong(all).keySet());
+      all.addAll(RouteEntries.of(table, open, doubted));
+    }
+    return all;
+  }
+
+  /** Follows the links, and returns whether the caller must write the fixtures anew. */
+  boolean takeStale() {
+    if (table.isNone()) {
+      return false;
+    }
+    if (watched.filter(links.ports()::equals).isEmpty()) {
+      watched = Optional.of(new TreeSet<>(links.ports()));
+      outbox.emit(new Effect.RunBfd(watched.get()));
+    }
+    if (seen.equals(links.told())) {
+      return false;
+    }
+    seen = links.told();
+    SortedMap<Integer, LinkStatus.State> faults = LinkFaults.in(seen.orElse(Cabling.getDefaultInstance()).toBuilder().clearBfdDown().clearNoCarrier().build());
+    Set<Integer> before = doubted;
+    doubted = faults.keySet();
+    return !doubted.equals(before);
+  }
+
+  /**
+   * Whether the next slice begins to send towards a switch that has no route. A switch gets a route
+   * only once all after it on the way have theirs.
+   */
+  boolean lacksRouteFor(LiveSlice held, LiveSlice next) {
+    if (next.isAbsent() || (!held.isAbsent() && held.rows().getLast().slice().equals(next.rows().getLast().slice()))) {
+      return false;
+    }
+    BitSet labels = next.rows().getLast().slice().labels();
+    return !labels.isEmpty() && labels.stream()
+        .filter(label -> table.portsOf(label).isEmpty())
+        .anyMatch(label -> held.rows().stream().noneMatch(row -> row.slice().labels().get(label)));
+  }
+
+  Map<Integer, Integer> targetsByPort() {
+    var counts = new TreeMap<Integer, Integer>();
+    table.runs().stream()
+        .filter(run -> run.first() < RouteTable.KEYS_PER_LAYER)
+        .forEach(run -> run.ports().forEach(port -> counts.merge(port, run.size(), Integer::sum)));
+    return counts;
+  }
+}

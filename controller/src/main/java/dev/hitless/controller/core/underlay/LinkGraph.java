@@ -1,0 +1,58 @@
+package dev.hitless.controller.core.underlay;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import dev.hitless.policy.Fabric;
+import java.util.List;
+import java.util.Map;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
+/** A {@link Topology} in arrays. A node is a label, and an arc is one direction of a link that is up. */
+final class LinkGraph {
+  /** A node's arcs are those from its place here up to the next node's, in the order of their ports. */
+  final int[] firstArc;
+
+  final int[] head;
+  final int[] port;
+  final BitSet drainingArcs = new BitSet();
+  final BitSet flappingArcs = new BitSet();
+  final BitSet drainingNodes = new BitSet();
+  final BitSet unwritableNodes = new BitSet();
+  final BitSet targets = new BitSet();
+
+  LinkGraph(Topology topology) {
+    Fabric fabric = topology.fabric();
+    List<SwitchId> names = fabric.labels().names();
+    firstArc = new int[names.size() + 2];
+    head = new int[fabric.switches().stream().mapToInt(each -> each.links().size()).sum()];
+    port = new int[head.length];
+    int arc = 0;
+    for (int node = 1; node <= names.size(); node++) {
+      Fabric.Switch on = fabric.find(names.get(node - 1)).orElse(null);
+      if (on != null) {
+        drainingNodes.set(node, on.draining());
+        unwritableNodes.set(node, topology.unwritable().contains(on.id()));
+        for (Map.Entry<Integer, Fabric.LinkEnd> link : on.links().entrySet()) {
+          var own = new Port(on.id(), link.getKey());
+          Port peer = link.getValue().peer();
+          if (!topology.down().contains(own) && !topology.down().contains(peer) && !peer.switchId().equals(on.id())) {
+            drainingArcs.set(arc, link.getValue().draining());
+            flappingArcs.set(arc, topology.flapping().contains(own) || topology.flapping().contains(peer));
+            port[arc] = own.number();
+            head[arc++] = fabric.labels().of(peer.switchId());
+          }
+        }
+        targets.set(node, arc > firstArc[node] && !topology.unlabelled().contains(on.id()));
+      }
+      firstArc[node + 1] = arc;
+    }
+  }
+
+  int nodeCount() {
+    return firstArc.length - 1;
+  }
+
+  int[] neighboursOf(int node) {
+    return Arrays.stream(head, firstArc[node], firstArc[node + 1]).distinct().toArray();
+  }
+}

@@ -1,0 +1,207 @@
+package dev.hitless.controller.core.underlay;
+
+import dev.hitless.controller.core.switches.AgentSessions;
+import java.util.stream.Collectors;
+import dev.hitless.controller.core.event.CoreCounters;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.OptionalLong;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.protocol.RouteOrders;
+import dev.hitless.policy.RouteTable;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchLabels;
+import java.util.TreeMap;
+import java.util.TreeSet;
+/**
+ * Brings the switches to a {@link RoutePlan}, a round at a time. It begins again whenever the plan
+ * changes, or a switch turns out to hold something else than it last confirmed.
+ */
+final class RouteWriter {
+  /** Longer than an agent takes to restart. */
+  private static final long PATIENCE_MS = 3_000;
+
+  private static final long DECLINED_RETRY_MS = 30_000;
+  private static final long LOOK_EVERY_MS = 100;
+
+  /** What is known of one switch's routes. It outlasts the agent's stream, as they do. */
+  private static final class Target {
+    OptionalLong digest = OptionalLong.empty();
+
+    /** That of the planned routes which it is known to hold; 0 if none. */
+    long holds;
+
+    boolean isLabelled;
+    boolean isWriting;
+    long retryMs;
+  }
+
+  private final AgentSessions sessions;
+  private final Outbox out;
+  private final Map<SwitchId, Target> targets = new HashMap<>();
+  private final SortedSet<SwitchId> unwritable = new TreeSet<>();
+
+  /** Those that may not hold the plan. */
+  private final SortedMap<SwitchId, PlannedRoutes> behind = new TreeMap<>();
+
+  /** Those that have yet to confirm this round, and of them those that have yet to be sent it. */
+  private final Set<SwitchId> awaited = new HashSet<>();
+
+  private final SortedSet<SwitchId> unsent = new TreeSet<>();
+  private @Nullable RoutePlan plan;
+  private int round = RoutePlan.END;
+  private long roundNumber;
+  private long progressMs;
+  private long nextLookMs;
+  private boolean mustBeginAgain;
+
+  /** A predecessor is taken to have told those switches their labels. */
+  RouteWriter(AgentSessions sessions, Outbox out, List<SwitchId> labelled) {
+    this.sessions = sessions;
+    this.out = out;
+    labelled.forEach(id -> target(id).isLabelled = true);
+  }
+
+  Set<SwitchId> unwritable() {
+    return unwritable;
+  }
+
+  Set<SwitchId> unlabelled() {
+    return unwritable.stream().filter(id -> !target(id).isLabelled).collect(Collectors.toSet());
+  }
+
+  boolean isDone() {
+    return round == RoutePlan.END && !mustBeginAgain;
+  }
+
+  void follow(RoutePlan next) {
+    plan = next;
+    targets.keySet().retainAll(next.bySwitch().keySet());
+    unwritable.retainAll(next.bySwitch().keySet());
+    mustBeginAgain = true;
+  }
+
+  void onSurveyed(SwitchId id, long digest) {
+    Target target = target(id);
+    if (!target.digest.equals(OptionalLong.of(digest))) {
+      // One that has never been asked may since have taken an order of the last epoch.
+      mustBeginAgain |= target.digest.isPresent() && !unwritable.contains(id);
+      target.digest = OptionalLong.empty();
+      target.holds = 0;
+    }
+  }
+
+  void flush() {
+    if (plan == null) {
+      return;
+    }
+    if (mustBeginAgain) {
+      beginAgain(plan);
+    }
+    while (awaited.isEmpty() && round != RoutePlan.END) {
+      beginNextRound();
+    }
+    if (out.nowMs() >= nextLookMs) {
+      nextLookMs = out.nowMs() + LOOK_EVERY_MS;
+      SwitchLabels labels = plan.topology().fabric().labels();
+      unsent.stream().filter(this::isReady).toList().forEach(id -> sendRound(id, labels.of(id)));
+      unwritable.stream().filter(this::isReady).toList()
+          .forEach(id -> send(id, labels.of(id), List.of(), () -> unwritable.remove(id)));
+      if (out.nowMs() - progressMs > PATIENCE_MS) {
+        progressMs = out.nowMs();
+        unwritable.addAll(awaited);
+      }
+    }
+  }
+
+  /** The round before the first asks for the digests that are not known. */
+  private void beginAgain(RoutePlan wanted) {
+    mustBeginAgain = false;
+    behind.clear();
+    behind.putAll(wanted.bySwitch());
+    behind.keySet().removeAll(wanted.topology().unwritable());
+    begin(-1, behind.keySet().stream().filter(id -> target(id).digest.isEmpty()).toList());
+  }
+
+  private void beginNextRound() {
+    behind.entrySet().removeIf(
+            each -> {
+              Target target = target(each.getKey());
+              PlannedRoutes routes = each.getValue();
+              if (!target.isWriting && (routes.nextRound(round + 1) == RoutePlan.END || target.digest.equals(OptionalLong.of(routes.digest())))) {
+                target.holds = routes.digest();
+              }
+              return target.holds == routes.digest();
+            });
+    int next = behind.values().stream().mapToInt(routes -> routes.nextRound(round + 1)).min().orElse(RoutePlan.END);
+    begin(next, behind.entrySet().stream().filter(each -> each.getValue().nextRound(next) == next).map(Map.Entry::getKey).toList());
+  }
+
+  private void begin(int next, List<SwitchId> switches) {
+    round = next;
+    roundNumber++;
+    progressMs = out.nowMs();
+    nextLookMs = out.nowMs();
+    for (Set<SwitchId> each : List.of(awaited, unsent)) {
+      each.clear();
+      each.addAll(next == RoutePlan.END ? List.of() : switches);
+    }
+  }
+
+  private boolean isReady(SwitchId id) {
+    return !target(id).isWriting && out.nowMs() >= target(id).retryMs && sessions.reaches(id);
+  }
+
+  private void sendRound(SwitchId id, int label) {
+    unsent.remove(id);
+    long number = roundNumber;
+    List<RouteTable.Run> runs = round < 0 ? List.of() : Objects.requireNonNull(behind.get(id)).in(round);
+    send(id, label, runs,
+        () -> {
+          if (number == roundNumber) {
+            awaited.remove(id);
+            progressMs = out.nowMs();
+          }
+        });
+  }
+
+  private void send(SwitchId id, int label, List<RouteTable.Run> runs, Runnable onConfirmed) {
+    Target target = target(id);
+    target.isWriting = true;
+    target.holds = runs.isEmpty() ? target.holds : 0;
+    out.count(CoreCounters.Name.ROUTE_ORDERS);
+    sessions.send(id, Order.newBuilder().setSetRoutes(RouteOrders.write(label, runs)),
+        answer -> {
+          target.isWriting = false;
+          if (answer.filter(Report::hasRouted).isPresent()) {
+            var digest = OptionalLong.of(answer.get().getRouted().getDigest());
+            target.holds = digest.equals(target.digest) ? target.holds : 0;
+            target.digest = digest;
+            target.isLabelled = true;
+            onConfirmed.run();
+          } else {
+            // What it held may be gone too, and the next survey couldn't tell.
+            mustBeginAgain |= target.digest.isPresent() && !unwritable.contains(id);
+            target.digest = OptionalLong.empty();
+            target.holds = 0;
+            target.retryMs = out.nowMs() + (answer.isPresent() ? DECLINED_RETRY_MS : 0);
+          }
+          if (awaited.contains(id)) {
+            unsent.add(id);
+          }
+        });
+  }
+
+  private Target target(SwitchId id) {
+    return targets.computeIfAbsent(id, _ -> new Target());
+  }
+}

@@ -1,0 +1,156 @@
+package dev.hitless.controller.core.underlay;
+
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.controller.core.switches.AgentSessions;
+import dev.hitless.ledger.state.Applied;
+import dev.hitless.policy.Epoch;
+import dev.hitless.policy.Fabric;
+import dev.hitless.protocol.Feature;
+import java.util.HashSet;
+import dev.hitless.controller.core.work.JobScheduler;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.links.LinkStates;
+import org.jspecify.annotations.Nullable;
+import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.policy.Port;
+import java.util.Set;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+/**
+ * Keeps the routes true of the fabric and its links. The owner of shard 0 does this, and keeps
+ * nothing in the ledger: its successor works the same routes out again, and finds them in place. A
+ * fabric has no underlay until a commit needs one.
+ */
+public final class Underlay {
+  /** In the workers' turns. No token can have this name. */
+  private static final String WORKERS_TURN = "(underlay)";
+
+  private static final TenantId NO_TENANT = new TenantId("underlay");
+
+  /** The ends of a link, and the links of a switch, are reported at about the same time. */
+  private static final long SHORTEST_GAP_MS = 50;
+
+  private static final long LONGEST_GAP_MS = 1_600;
+
+  private final LedgerReplica replica;
+  private final AgentSessions sessions;
+  private final JobScheduler workers;
+  private final Outbox out;
+  private final LinkDamper damper = new LinkDamper();
+  private @Nullable RouteWriter writer;
+  private Epoch ownedSince = Epoch.NONE;
+  private @Nullable Topology planned;
+  private Set<Port> down = Set.of();
+  private Set<Port> flapping = Set.of();
+  private long seenLinkChanges = -1;
+  private long seenAdminRevision = -1;
+  private long nextLookMs;
+  private long plannedMs;
+  private long gapMs = SHORTEST_GAP_MS;
+  private boolean isPlanning;
+  private LedgerReplica.@Nullable Proposal start;
+
+  public Underlay(LedgerReplica replica, AgentSessions sessions, JobScheduler workers, Outbox out) {
+    this.replica = replica;
+    this.sessions = sessions;
+    this.workers = workers;
+    this.out = out;
+  }
+
+  public void onSurveyed(SwitchId id, long routesDigest) {
+    if (writer != null && planned != null) {
+      writer.onSurveyed(id, routesDigest);
+    }
+  }
+
+  /** A snapshot may hide that the record on its way has applied. */
+  public void onRestored() {
+    if (start != null) {
+      start.abandon();
+      start = null;
+    }
+  }
+
+  /** Whether this controller is changing routes, or is about to. */
+  public boolean isBusy() {
+    return writer != null && (isPlanning || !writer.isDone());
+  }
+
+  public void flush() {
+    Ledger ledger = replica.ledger();
+    followOwnership(ledger);
+    if (ledger.fabric().labels().isEmpty()) {
+      startIfWanted(ledger);
+      return;
+    }
+    if (out.nowMs() >= nextLookMs) {
+      nextLookMs = out.nowMs() + SHORTEST_GAP_MS;
+      followLinks(ledger);
+      if (writer != null && !isPlanning && out.nowMs() >= plannedMs + gapMs) {
+        planIfChanged(writer, ledger.fabric());
+      }
+    }
+    if (writer != null) {
+      writer.flush();
+    }
+  }
+
+  private void followOwnership(Ledger ledger) {
+    if (!replica.hasJoined() || !replica.owns(0) || sessions.quarantines().isHeld() || sessions.awaitsAgents()) {
+      writer = null;
+    } else if (writer == null || !ownedSince.equals(ledger.ownership().since(0))) {
+      ownedSince = ledger.ownership().since(0);
+      writer = new RouteWriter(sessions, out, ledger.fabric().labels().names());
+      planned = null;
+      isPlanning = false;
+    }
+  }
+
+  private void startIfWanted(Ledger ledger) {
+    if (sessions.isUnderlayWanted() && start == null && ledger.has(Feature.UNDERLAY) && out.nowMs() >= nextLookMs) {
+      nextLookMs = out.nowMs() + SHORTEST_GAP_MS;
+      var record = AdminRecord.newBuilder().setStartUnderlay(true).setReadRevision(ledger.adminRevision());
+      start = replica.propose(LedgerRecord.newBuilder().setAdmin(record),
+              applied -> {
+                start = null;
+                sessions.setUnderlayWanted(applied instanceof Applied.Stale);
+              });
+    }
+  }
+
+  /** Every controller does, so that a successor holds back the same links. */
+  private void followLinks(Ledger ledger) {
+    LinkStates links = sessions.linkStates();
+    if (seenLinkChanges != links.changes() || seenAdminRevision != ledger.adminRevision() || out.nowMs() >= damper.nextChangeMs()) {
+      seenLinkChanges = links.changes();
+      seenAdminRevision = ledger.adminRevision();
+      down = new HashSet<>(links.down().keySet());
+      flapping = damper.follow(down, out.nowMs());
+      for (SwitchId id : ledger.unready()) {
+        ledger.fabric().require(id).links().keySet().stream()
+            .filter(port -> ledger.isUnready(id, port))
+            .forEach(port -> down.add(new Port(id, port)));
+      }
+    }
+  }
+
+  private void planIfChanged(RouteWriter current, Fabric fabric) {
+    var now = new Topology(fabric, down, flapping, Set.copyOf(current.unwritable()), current.unlabelled());
+    if (now.equals(planned)) {
+      return;
+    }
+    boolean wasCalm = out.nowMs() - plannedMs > 2 * LONGEST_GAP_MS;
+    gapMs = wasCalm ? SHORTEST_GAP_MS : Math.min(2 * gapMs, LONGEST_GAP_MS);
+    planned = now;
+    isPlanning = true;
+    workers.submit(
+        new JobScheduler.Job<>(WORKERS_TURN, NO_TENANT, () -> writer == current, () -> RoutePlan.of(now),
+            plan -> {
+              isPlanning = false;
+              plannedMs = out.nowMs();
+              current.follow(plan);
+            }));
+  }
+}

@@ -1,0 +1,137 @@
+package dev.hitless.controller.core.underlay;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import dev.hitless.policy.DatapathId;
+import dev.hitless.policy.Fabric;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import dev.hitless.policy.Port;
+import java.util.Random;
+import dev.hitless.policy.RouteTable;
+import java.util.Set;
+import java.util.stream.Stream;
+import dev.hitless.policy.SwitchId;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Follows every choice that a hash could make. */
+class RoutePlanTest {
+  private record Network(Fabric fabric, Map<SwitchId, RouteTable> tables, Set<Port> dead) {
+    boolean delivers(SwitchId from, SwitchId to) {
+      return delivers(from, to, 0, 3 * tables.size());
+    }
+
+    private boolean delivers(SwitchId at, SwitchId to, int layer, int hopsLeft) {
+      assertThat(hopsLeft).as("hops left").isPositive();
+      if (at.equals(to) || layer == RouteTable.LAYERS) {
+        return at.equals(to);
+      }
+      List<SwitchId> next = nextHops(at, to, layer);
+      return next.isEmpty() ? delivers(at, to, layer + 1, hopsLeft) : next.stream().allMatch(hop -> delivers(hop, to, layer, hopsLeft - 1));
+    }
+
+    List<SwitchId> nextHops(SwitchId at, SwitchId to, int layer) {
+      return Objects.requireNonNull(tables.get(at)).portsOf(layer * RouteTable.KEYS_PER_LAYER + fabric.labels().of(to)).stream()
+          .map(port -> peer(fabric, new Port(at, port)))
+          .filter(peer -> !dead.contains(peer) && !dead.contains(peer(fabric, peer)))
+          .map(Port::switchId).distinct().toList();
+    }
+
+    long pairsDelivered() {
+      return tables.keySet().stream().mapToLong(from -> tables.keySet().stream().filter(to -> delivers(from, to)).count()).sum();
+    }
+  }
+
+  static Stream<Fabric> usualFabrics() {
+    return Stream.of(Topologies.clos(1, 2, 2, 0), Topologies.clos(1, 6, 3, 0), Topologies.clos(3, 2, 2, 1), Topologies.clos(3, 3, 3, 2), Topologies.ring(7), Topologies.ring(8), Topologies.torus(4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("usualFabrics")
+  void switchesGoAroundAnyOneLinkOrSwitchByThemselves(Fabric fabric) {
+    assertThat(failures(fabric)).allMatch(dead -> pairsLeftToTheControllers(fabric, dead) == 0);
+  }
+
+  @Test
+  void inAnIrregularFabricTheyLeaveLittleToTheControllers() {
+    long left = 0;
+    long failures = 0;
+    for (int seed = 0; seed < 20; seed++) {
+      Fabric fabric = Topologies.random(16, 10, seed);
+      left += failures(fabric).filter(dead -> pairsLeftToTheControllers(fabric, dead) > 0).count();
+      failures += failures(fabric).count();
+    }
+    System.out.println("LEFT " + left + " of " + failures);
+    assertThat(left).isLessThan(failures / 2);
+  }
+
+  @Test
+  void everyEqualPathIsUsedUnlessItDrains() {
+    Fabric fabric = Topologies.clos(1, 70, 3, 0);
+    var spine = new SwitchId("spine-1");
+    Fabric draining = fabric.toBuilder().put(spine, 1, true, DatapathId.NONE).build();
+    var from = new SwitchId("leaf-0");
+    var to = new SwitchId("leaf-9");
+
+    assertThat(network(fabric, Set.of()).nextHops(from, to, 0)).hasSize(3);
+    assertThat(network(draining, Set.of()).nextHops(from, to, 0)).hasSize(2).doesNotContain(spine);
+    assertThat(network(draining, Set.of()).pairsDelivered()).isEqualTo(73 * 73);
+  }
+
+  @Test
+  void everyFrameArrivesAfterEachSingleWriteOfAChangeEvenIfTheLastWasBrokenOff() {
+    for (int seed = 0; seed < 10; seed++) {
+      var random = new Random(seed);
+      Fabric fabric = Topologies.random(9, 6, seed);
+      Network network = network(fabric, Set.of());
+      for (int change = 0; change < 4; change++) {
+        // These links are only said to be down, so that old routes still work.
+        Set<Port> shunned = ports(fabric).filter(_ -> random.nextInt(8) == 0).collect(Collectors.toSet());
+        RoutePlan plan = RoutePlan.of(Topologies.without(shunned, fabric));
+        var order = new ArrayList<>(plan.bySwitch().entrySet());
+        for (int round = nextRound(plan, 0); round < RoutePlan.END && random.nextInt(25) > 0; round = nextRound(plan, round + 1)) {
+          Collections.shuffle(order, random);
+          for (var each : order) {
+            List<RouteTable.Run> runs = each.getValue().in(round);
+            network.tables().computeIfPresent(each.getKey(), (_, old) -> old.with(old.label(), runs));
+            assertThat(network.pairsDelivered()).isEqualTo(81);
+          }
+        }
+      }
+    }
+  }
+
+  private static int nextRound(RoutePlan plan, int from) {
+    return plan.bySwitch().values().stream().mapToInt(each -> each.nextRound(from)).min().orElseThrow();
+  }
+
+  private static long pairsLeftToTheControllers(Fabric fabric, Set<Port> dead) {
+    return network(fabric, dead).pairsDelivered() - new Network(fabric, network(fabric, Set.of()).tables(), dead).pairsDelivered();
+  }
+
+  private static Stream<Set<Port>> failures(Fabric fabric) {
+    return Stream.concat(
+        ports(fabric).filter(port -> port.compareTo(peer(fabric, port)) < 0).map(Set::of),
+        ports(fabric).collect(Collectors.groupingBy(Port::switchId, Collectors.toSet())).values().stream());
+  }
+
+  private static Stream<Port> ports(Fabric fabric) {
+    return fabric.switches().stream().flatMap(on -> on.links().keySet().stream().map(port -> new Port(on.id(), port)));
+  }
+
+  private static Port peer(Fabric fabric, Port port) {
+    return Objects.requireNonNull(fabric.require(port.switchId()).links().get(port.number())).peer();
+  }
+
+  private static Network network(Fabric fabric, Set<Port> down) {
+    var tables = new HashMap<SwitchId, RouteTable>();
+    RoutePlan.of(Topologies.without(down, fabric)).bySwitch().forEach((id, routes) -> tables.put(id, routes.table()));
+    return new Network(fabric, tables, down);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.hitless.openflow.wire;
+
+import io.netty.buffer.ByteBuf;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.OpenFlowError;
+import java.util.stream.Stream;
+import dev.hitless.openflow.flow.FlowAction.ChooseLive;
+import dev.hitless.openflow.flow.FlowAction.Load;
+
+/** Open vSwitch's actions that write a part of a field. */
+final class LoadCodec {
+  static final int LOAD = 7;
+  static final int BUNDLE_LOAD = 13;
+
+  // The headers of fields: class, number and bytes.
+  private static final int NXM_IN_PORT = 2;
+  private static final int NXM_ETH_DST = 1 << 9 | 6;
+  private static final int NXM_ETH_SRC = 2 << 9 | 6;
+  private static final int OXM_METADATA = 0x8000 << 16 | 2 << 9 | 8;
+
+  /** The highest random weight, of a hash of addresses and of TCP's, UDP's or SCTP's ports. */
+  private static final int HASH_OF_CONNECTION = 1 << 16 | 3;
+
+  private static final int CHOSEN_BITS = ChooseLive.OFFSET << 6 | (ChooseLive.BITS - 1);
+
+  private LoadCodec() {}
+
+  static void write(ByteBuf out, Load load) {
+    ActionCodec.beginExtension(out, LOAD).writeShort(load.offset() << 6 | (load.bits() - 1));
+    out.writeInt(switch (load.field()) {
+          case ETH_DST -> NXM_ETH_DST;
+          case ETH_SRC -> NXM_ETH_SRC;
+          default -> OXM_METADATA;
+        });
+    out.writeLong(load.value());
+  }
+
+  static void write(ByteBuf out, ChooseLive choice) {
+    ActionCodec.beginExtension(out, BUNDLE_LOAD).writeInt(HASH_OF_CONNECTION);
+    out.writeShort(choice.basis()).writeInt(NXM_IN_PORT).writeShort(choice.ports().size());
+    out.writeShort(CHOSEN_BITS).writeInt(OXM_METADATA).writeInt(0);
+    choice.ports().forEach(out::writeShort);
+  }
+
+  static Load readLoad(ByteBuf in) {
+    int place = in.readUnsignedShort();
+    Field field = switch (in.readInt()) {
+          case NXM_ETH_DST -> Field.ETH_DST;
+          case NXM_ETH_SRC -> Field.ETH_SRC;
+          case OXM_METADATA -> Field.METADATA;
+          default -> throw OpenFlowError.BAD_SET_FIELD.exception();
+        };
+    try {
+      return new Load(field, place >> 6, (place & 63) + 1, in.readLong());
+    } catch (IllegalArgumentException _) {
+      throw OpenFlowError.BAD_SET_VALUE.exception();
+    }
+  }
+
+  static ChooseLive readChoice(ByteBuf in) {
+    OpenFlowError.BAD_ACTION.unless(in.readInt() == HASH_OF_CONNECTION);
+    int basis = in.readUnsignedShort();
+    OpenFlowError.BAD_ACTION.unless(in.readInt() == NXM_IN_PORT);
+    int count = in.readUnsignedShort();
+    OpenFlowError.BAD_ACTION.unless(in.readShort() == CHOSEN_BITS && in.readInt() == OXM_METADATA && in.readInt() == 0);
+    return new ChooseLive(Stream.generate(in::readUnsignedShort).limit(count).toList(), basis);
+  }
+}

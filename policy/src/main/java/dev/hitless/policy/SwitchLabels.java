@@ -1,0 +1,86 @@
+package dev.hitless.policy;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+/**
+ * The numbers by which the underlay knows switches. Rules hold them, so a name keeps its label even
+ * while it is out of the fabric, until all others are used up. Immutable.
+ */
+public final class SwitchLabels {
+  public static final int BITS = 15;
+
+  /** All ones are those of a broadcast frame. */
+  public static final int HIGHEST = (1 << BITS) - 2;
+
+  public static final int UNLABELLED = 0;
+
+  /** Of a fabric that has no underlay. */
+  public static final SwitchLabels NONE = new SwitchLabels(List.of());
+
+  private final List<SwitchId> names;
+  private final Map<SwitchId, Integer> labels = new HashMap<>();
+
+  /** The first has the label 1. */
+  public SwitchLabels(List<SwitchId> names) {
+    this.names = List.copyOf(names);
+    names.forEach(name -> labels.put(name, labels.size() + 1));
+  }
+
+  public List<SwitchId> names() {
+    return names;
+  }
+
+  public boolean isEmpty() {
+    return names.isEmpty();
+  }
+
+  public int of(SwitchId id) {
+    return labels.getOrDefault(id, UNLABELLED);
+  }
+
+  /**
+   * With a label for every switch of that fabric. Switches with the same neighbours get consecutive
+   * ones, so that one route serves them all.
+   */
+  SwitchLabels covering(Fabric fabric) {
+    if (fabric.switches().size() > HIGHEST) {
+      throw new InvalidPolicyException("a fabric that is used with towards may have %,d switches".formatted(HIGHEST));
+    }
+    var fresh = new ArrayDeque<SwitchId>();
+    var byNeighbour = new TreeMap<SwitchId, List<SwitchId>>();
+    for (Fabric.Switch each : fabric.switches()) {
+      if (of(each.id()) == UNLABELLED) {
+        byNeighbour.computeIfAbsent(firstNeighbour(each), _ -> new ArrayList<>()).add(each.id());
+      }
+    }
+    byNeighbour.values().forEach(fresh::addAll);
+    if (fresh.isEmpty()) {
+      return this;
+    }
+    var next = new ArrayList<>(names);
+    while (!fresh.isEmpty() && next.size() < HIGHEST) {
+      next.add(fresh.remove());
+    }
+    next.replaceAll(name -> fresh.isEmpty() || fabric.find(name).isPresent() ? name : fresh.remove());
+    return new SwitchLabels(next);
+  }
+
+  private static SwitchId firstNeighbour(Fabric.Switch of) {
+    return of.links().values().stream().map(link -> link.peer().switchId()).min(Comparator.naturalOrder()).orElse(of.id());
+  }
+
+  /** The same change, in which each rule that is put has its target's label. */
+  Change applyTo(Change change) {
+    if (change.edits().values().stream().noneMatch(edit -> edit.put().usesUnderlay())) {
+      return change;
+    }
+    var edits = new TreeMap<>(change.edits());
+    edits.replaceAll((_, edit) -> new Edit(edit.delete(), edit.put().replacingTowards(to -> new Action.Towards(to.target(), of(to.target()), to.setDscp()))));
+    return new Change(edits, change.replace());
+  }
+}

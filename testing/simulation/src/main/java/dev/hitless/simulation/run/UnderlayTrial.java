@@ -1,0 +1,169 @@
+package dev.hitless.simulation.run;
+
+import dev.hitless.policy.Action;
+import dev.hitless.simulation.workload.Administrator;
+import dev.hitless.simulation.reference.Amendment;
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.workload.Conversation;
+import dev.hitless.simulation.engine.Dice;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.policy.Fabric;
+import dev.hitless.wire.api.FabricSpec;
+import dev.hitless.protocol.FabricSpecs;
+import java.util.HashSet;
+import dev.hitless.simulation.reference.Item;
+import java.util.List;
+import dev.hitless.policy.Match;
+import java.util.Objects;
+import dev.hitless.simulation.workload.Operators;
+import java.util.Optional;
+import dev.hitless.policy.Port;
+import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.check.RouteWalks;
+import dev.hitless.policy.Rule;
+import java.util.Set;
+import dev.hitless.wire.peer.Stage;
+import java.util.stream.Stream;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchLabels;
+import dev.hitless.simulation.check.TenantHistory;
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+/** Holds the underlay to its promises while nothing is broken that would excuse it. */
+record UnderlayTrial(Cluster cluster, Referee referee, Operators operators, Administrator administrator, Settling settling) {
+  /** A link that has failed often is held back for 64 s. */
+  private static final long LONGEST_HOLD_MICROS = 70 * SECOND;
+
+  /** The first commit that needs the underlay is not committed before its route works. */
+  void playFirstUse() {
+    settling.await("before the underlay's trial");
+    List<SwitchId> ends = dice().shuffled(cluster.scenario().switchIds());
+    SwitchId from = ends.getFirst();
+    SwitchId to = ends.getLast();
+    SwitchLabels labels = cabling().labelled(SwitchLabels.NONE).labels();
+    var rule = new Rule(2, Match.ALL, new Action.Towards(to, labels.of(to), Action.Output.KEEP_DSCP));
+    TenantHistory tenant = referee.histories().getFirst();
+    cluster.site(ends.get(1)).frozen().lastFor(dice().oneOf(0, 1) * SECOND);
+    Conversation commit = operators.submit(tenant, Amendment.putting(List.of(new Item(from, rule))), Stage.COMMITTED);
+    engine().runUntil(() -> commit.answer().isPresent(), 20 * SECOND);
+    require(commit.answer().filter(answer -> answer.hasCommitted()).isPresent(), "the first commit got " + commit.answer());
+    require(walks().walk(from, to).isPresent(), "a rule was committed before its route worked");
+    operators.submit(tenant, Amendment.replacingWith(List.of()), Stage.COLLECTED);
+    settling.await("after the first use of the underlay");
+  }
+
+  void playChanges() {
+    require(runUntil(() -> allPaths().allMatch(Optional::isPresent), 20 * SECOND), "some switch has no way to another after the storm");
+    engine().runFor(5 * SECOND);
+    switch (dice().between(0, 3)) {
+      case 0 -> cutALink();
+      case 1 -> flapALink();
+      default -> drainInTurn();
+    }
+    settling.await("after the underlay's trial");
+  }
+
+  /** Switches answer slowly, and controllers and agents restart, while every frame must arrive. */
+  private void drainInTurn() {
+    for (int turn = 0; turn < 3; turn++) {
+      FabricSpec.Builder next = FabricSpecs.write(cabling()).toBuilder();
+      next.getLinksBuilderList().forEach(link -> link.setDraining(dice().percent(30)));
+      next.getSwitchesBuilderList().forEach(each -> each.setDraining(dice().percent(15)));
+      administrator.insistOn(next.build());
+      cluster.sites().forEach(site -> site.frozen().lastFor(dice().between(0, 150) * MILLISECOND));
+      engine().after(dice().between(0, 200) * MILLISECOND, this::restartSomething);
+      long untilMicros = engine().nowMicros() + 1_500 * MILLISECOND;
+      while (engine().nowMicros() < untilMicros) {
+        require(allPaths().allMatch(Optional::isPresent), "a frame was lost in a drain");
+        engine().runFor(15 * MILLISECOND);
+      }
+      settling.await("after a drain");
+    }
+    administrator.putWholeFabric();
+  }
+
+  private void restartSomething() {
+    if (dice().percent(30)) {
+      ControllerNode controller = dice().oneOf(cluster.members());
+      controller.crash();
+      controller.start();
+    } else if (dice().percent(50)) {
+      dice().oneOf(cluster.sites()).killAgents();
+    }
+  }
+
+  private void cutALink() {
+    spareLink().ifPresent(end -> {
+          cluster.site(end.switchId()).unplugCable(end.number(), 6 * SECOND);
+          require(runUntil(() -> allPaths().allMatch(Optional::isPresent), 5 * SECOND), "no way was found around " + end);
+          engine().runFor(6 * SECOND);
+        });
+  }
+
+  /** Once it has failed a few times, it may go on doing so without any route leading over it. */
+  private void flapALink() {
+    spareLink().ifPresent(end -> {
+          Port peer = Objects.requireNonNull(cabling().require(end.switchId()).links().get(end.number())).peer();
+          engine().runFor(LONGEST_HOLD_MICROS);
+          for (int flap = 0; flap < 6; flap++) {
+            cluster.site(end.switchId()).unplugCable(end.number(), SECOND / 2);
+            engine().runFor(4 * SECOND);
+            require(flap < 3 || allPaths().allMatch(path -> path.filter(ports -> !ports.contains(end) && !ports.contains(peer)).isPresent()), "frames don't go around " + end + ", which flaps");
+          }
+        });
+  }
+
+  /** One without which the fabric is still in one piece. */
+  private Optional<Port> spareLink() {
+    List<Port> ends = FabricSpecs.write(cabling()).getLinksList().stream().map(link -> FabricSpecs.port(link.getA())).toList();
+    return dice().shuffled(ends).stream().filter(end -> isConnected(cabling().toBuilder().unlink(end).build())).findFirst();
+  }
+
+  private boolean isConnected(Fabric fabric) {
+    var seen = new HashSet<>(Set.of(cluster.scenario().switchIds().getFirst()));
+    for (var next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
+      fabric.require(next.remove()).links().values().stream().map(link -> link.peer().switchId()).filter(seen::add).forEach(next::add);
+    }
+    return seen.size() == fabric.switches().size();
+  }
+
+  private Stream<Optional<List<Port>>> allPaths() {
+    List<SwitchId> ids = cluster.scenario().switchIds();
+    return ids.stream().flatMap(from -> ids.stream().filter(to -> !to.equals(from)).map(to -> walks().walk(from, to)));
+  }
+
+  private boolean runUntil(BooleanSupplier condition, long limitMicros) {
+    for (long left = limitMicros; !condition.getAsBoolean(); left -= SECOND / 4) {
+      engine().runFor(SECOND / 4);
+      if (left <= SECOND / 4) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    Check.UNDERLAY_CARRIES.require(holds, () -> otherwise);
+  }
+
+  private RouteWalks walks() {
+    return new RouteWalks(cluster, referee.ledger().fabric().labels());
+  }
+
+  private Fabric cabling() {
+    return cluster.scenario().cabling();
+  }
+
+  private Engine engine() {
+    return cluster.engine();
+  }
+
+  private Dice dice() {
+    return engine().dice();
+  }
+}
