@@ -20,7 +20,7 @@ PORT_KINDS = ("api", "agent", "peer", "ledger")
 
 
 class Cluster:
-    def __init__(self, folder: Path, build: Path, cleanup: ExitStack) -> None:
+    def __init__(self, folder: Path, build: Path, cleanup: ExitStack, switches: tuple[str, ...] = plan.SWITCHES) -> None:
         self.certificates = folder / "pki"
         self._folder, self._build, self._cleanup = folder, build, cleanup
         self._ports = dict(zip(itertools.product(NAMES, PORT_KINDS), _free_ports(), strict=True))
@@ -30,7 +30,7 @@ class Cluster:
             "certs",
             f"--dir={self.certificates}",
             f"--controller={','.join(NAMES)}",
-            f"--agent={','.join(plan.SWITCHES)}",
+            f"--agent={','.join(switches)}",
             f"--host=127.0.0.1,{plan.HOST_ADDRESS}",
         )
         self._tls = ssl.create_default_context(cafile=self.certificates / "ca.pem")
@@ -86,11 +86,11 @@ class Cluster:
         self.command("fabric", "apply", "-f", str(file))
 
     def leader(self) -> str:
-        return str(self._ask("GET", "/v1/cluster")["leader"])
+        return str(self.ask("GET", "/v1/cluster")["leader"])
 
     def await_switches(self) -> None:
         def all_are_reachable() -> bool:
-            switches = self._ask("GET", "/v1/switches")["switches"]
+            switches = self.ask("GET", "/v1/switches")["switches"]
             return all(each.get("reachable") for each in switches)
 
         wait_until("all switches are reachable", all_are_reachable)
@@ -105,14 +105,14 @@ class Cluster:
         }
 
         def is_in_force() -> bool:
-            answer = self._ask("POST", f"/v1/tenants/{tenant.name}/commits", change)
+            answer = self.ask("POST", f"/v1/tenants/{tenant.name}/commits", change)
             if answer.get("state") not in ("COMMITTED", "IN_FORCE", "COLLECTED"):
                 raise RuntimeError(f"commit {number} of {tenant.name} was answered {answer}")
             return bool(answer["state"] != "COMMITTED")
 
         wait_until(f"commit {number} of {tenant.name} is in force", is_in_force)
 
-    def _ask(self, method: str, path: str, body: Json | None = None) -> Json:
+    def ask(self, method: str, path: str, body: Json | None = None) -> Json:
         """The answer of the first controller that is able to give one."""
         deadline = time.monotonic() + PATIENCE_S
         for name in itertools.cycle(NAMES):

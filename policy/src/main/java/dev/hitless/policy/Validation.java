@@ -195,6 +195,8 @@ if (to.target().equals(on.id())) {
 throw invalid(on, rule, "sends towards its own switch. Deliver the packet instead");
 } else if (fabric.find(to.target()).isEmpty()) {
 throw invalid(on, rule, "sends towards a switch that is not in the fabric");
+} else if (fabric.switches().size() > SwitchLabels.HIGHEST) {
+throw invalid(on, rule, "needs a fabric of at most " + SwitchLabels.HIGHEST + " switches");
 }
 }
 }

@@ -225,7 +225,7 @@ final class AdminState {
         case RESUME -> obstacle = resume();
         case ACCEPT_LEDGER -> accept(record.getAcceptLedger(), timeMs, random, level);
         case REPLACE_HARDWARE -> obstacle = replace(record.getReplaceHardware());
-        case START_UNDERLAY -> setFabric(fabric.labelled(fabric.labels()));
+        case ROUTE_TO -> routeTo(Tenant.idsOf(record.getRouteTo().getSwitchesList()));
 case KIND_NOT_SET -> {}
       }
     } catch (InvalidPolicyException invalid) {
@@ -238,7 +238,11 @@ case KIND_NOT_SET -> {}
     return new Applied.Administered(obstacle.map(Blocker::refusal));
   }
 
-  private void setFabric(Fabric next) {
+  private void routeTo(Set<SwitchId> targets) {
+setFabric(fabric.labelled(fabric.labelled(fabric.labels()).labels().targeting(targets, fabric)));
+}
+
+private void setFabric(Fabric next) {
 if (next.labels() != fabric.labels()) {
 StoredFabric.save(store, next.labels());
 }

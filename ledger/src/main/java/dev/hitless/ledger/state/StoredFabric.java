@@ -1,6 +1,8 @@
 package dev.hitless.ledger.state;
 
+import java.util.BitSet;
 import java.util.List;
+import com.google.protobuf.ByteString;
 import dev.hitless.wire.ledger.StoredLabels;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchLabels;
@@ -33,12 +35,13 @@ final class StoredFabric {
           return true;
         });
     Fabric fabric = FabricSpecs.read(spec.build());
-List<SwitchId> labelled = Keys.parse(StoredLabels.parser(), store.get(Keys.LABELS)).getSwitchesList().stream().map(SwitchId::new).toList();
-return labelled.isEmpty() ? fabric : fabric.labelled(new SwitchLabels(labelled));
+StoredLabels stored = Keys.parse(StoredLabels.parser(), store.get(Keys.LABELS));
+List<SwitchId> labelled = stored.getSwitchesList().stream().map(SwitchId::new).toList();
+return labelled.isEmpty() ? fabric : fabric.labelled(new SwitchLabels(labelled, BitSet.valueOf(stored.getTargets().toByteArray())));
 }
 
 static void save(Store store, SwitchLabels labels) {
-var stored = StoredLabels.newBuilder();
+var stored = StoredLabels.newBuilder().setTargets(ByteString.copyFrom(labels.targets().toByteArray()));
 labels.names().forEach(id -> stored.addSwitches(id.value()));
 store.put(Keys.LABELS, stored.build().toByteArray());
   }

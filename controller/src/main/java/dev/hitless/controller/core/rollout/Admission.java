@@ -1,5 +1,9 @@
 package dev.hitless.controller.core.rollout;
 
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchLabels;
+import java.util.TreeSet;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.switches.AgentSessions;
@@ -216,11 +220,21 @@ final class Admission {
 
   /** Its rules get their labels when it is worked out again, against the fabric that has them. */
 private Optional<Stop> stopForUnderlay(ResolvedChange.Edits edits) {
-if (!replica.ledger().fabric().labels().isEmpty() || edits.difference().edits().values().stream().noneMatch(edit -> edit.put().isWide() && edit.put().usesUnderlay())) {
+var unrouted = new TreeSet<SwitchId>();
+for (Edit edit : edits.difference().edits().values()) {
+if (edit.put().isWide() && edit.put().labels().get(SwitchLabels.UNLABELLED)) {
+for (Rule rule : edit.put().rules()) {
+if (rule.action() instanceof Action.Towards to && to.label() == SwitchLabels.UNLABELLED) {
+unrouted.add(to.target());
+}
+}
+}
+}
+if (unrouted.isEmpty()) {
 return Optional.empty();
 }
-sessions.setUnderlayWanted(true);
-return Optional.of(new Stop(Blocker.passing(Refusal.Reason.TIMED_OUT, "this is the first change that uses towards, and the underlay was not set up in time. Try again")));
+sessions.wantedTargets().addAll(unrouted);
+return Optional.of(new Stop(Blocker.passing(Refusal.Reason.TIMED_OUT, "the underlay got no routes to " + named(List.copyOf(unrouted)) + " in time. Try again")));
 }
 
 /** A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones. */

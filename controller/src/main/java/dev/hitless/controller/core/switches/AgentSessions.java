@@ -1,5 +1,7 @@
 package dev.hitless.controller.core.switches;
 
+import java.util.SortedSet;
+import java.util.TreeSet;
 import static dev.hitless.controller.core.switches.SwitchState.Condition.MISPLACED;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.BLOCKS_COMMITS;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.CONFIRMS_NOTHING;
@@ -72,7 +74,7 @@ public final class AgentSessions {
   private int openLines;
   private long changes;
   private long lastOrderId;
-private boolean underlayWanted;
+private final SortedSet<SwitchId> wantedTargets = new TreeSet<>();
 
   public AgentSessions(
       LedgerReplica replica, Outbox out, Consumer<SurveyScheduler.Findings> onFindings) {
@@ -213,13 +215,9 @@ private boolean underlayWanted;
         .toList();
   }
 
-  /** Whether a commit has waited for the fabric to get one. */
-public boolean isUnderlayWanted() {
-return underlayWanted;
-}
-
-public void setUnderlayWanted(boolean wanted) {
-underlayWanted = wanted;
+  /** The switches to which commits here are waiting for the underlay to lead. */
+public SortedSet<SwitchId> wantedTargets() {
+return wantedTargets;
 }
 
 public LinkStates linkStates() {

@@ -42,7 +42,7 @@ final class LinkGraph {
             head[arc++] = fabric.labels().of(peer.switchId());
           }
         }
-        targets.set(node, arc > firstArc[node] && !topology.unlabelled().contains(on.id()));
+        targets.set(node, arc > firstArc[node] && fabric.labels().isTarget(on.id()) && !topology.unlabelled().contains(on.id()));
       }
       firstArc[node + 1] = arc;
     }

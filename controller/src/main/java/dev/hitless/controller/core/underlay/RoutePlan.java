@@ -35,7 +35,10 @@ public record RoutePlan(Topology topology, SortedMap<SwitchId, PlannedRoutes> by
     Arrays.setAll(byLabel, PlannedRoutes::new);
     long[] onlyChoices = new long[graph.head.length];
     for (int base = 0; base < byLabel.length; base += Long.SIZE) {
-      Arrays.fill(onlyChoices, 0);
+      if (graph.targets.get(base, base + Long.SIZE).isEmpty()) {
+continue;
+}
+Arrays.fill(onlyChoices, 0);
       for (int layer = 0; layer < LAYERS; layer++) {
         int keys = layer * KEYS_PER_LAYER;
         int firstRound = layer == 0 ? FIRST_SHORTEST_ROUND : 0;
@@ -50,12 +53,13 @@ public record RoutePlan(Topology topology, SortedMap<SwitchId, PlannedRoutes> by
     var used = new BitSet();
     SwitchLabels labels = topology.fabric().labels();
     topology.fabric().switches().forEach(each -> used.set(labels.of(each.id())));
-    var bySwitch = new TreeMap<SwitchId, PlannedRoutes>();
+    used.and(labels.targets());
+var bySwitch = new TreeMap<SwitchId, PlannedRoutes>();
     for (Fabric.Switch each : topology.fabric().switches()) {
       int label = labels.of(each.id());
       used.clear(label);
       clearAllBut(used, byLabel[label]);
-      used.set(label);
+      used.set(label, labels.isTarget(each.id()));
       byLabel[label].finish();
       bySwitch.put(each.id(), byLabel[label]);
     }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.underlay;
 
+import java.util.SortedSet;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.ledger.state.Applied;
@@ -50,7 +51,7 @@ public final class Underlay {
   private long plannedMs;
   private long gapMs = SHORTEST_GAP_MS;
   private boolean isPlanning;
-  private LedgerReplica.@Nullable Proposal start;
+  private LedgerReplica.@Nullable Proposal proposal;
 
   public Underlay(LedgerReplica replica, AgentSessions sessions, JobScheduler workers, Outbox out) {
     this.replica = replica;
@@ -67,9 +68,9 @@ public final class Underlay {
 
   /** A snapshot may hide that the record on its way has applied. */
   public void onRestored() {
-    if (start != null) {
-      start.abandon();
-      start = null;
+    if (proposal != null) {
+      proposal.abandon();
+      proposal = null;
     }
   }
 
@@ -81,8 +82,8 @@ public final class Underlay {
   public void flush() {
     Ledger ledger = replica.ledger();
     followOwnership(ledger);
-    if (ledger.fabric().labels().isEmpty()) {
-      startIfWanted(ledger);
+    recordWantedTargets(ledger);
+if (ledger.fabric().labels().isEmpty()) {
       return;
     }
     if (out.nowMs() >= nextLookMs) {
@@ -108,17 +109,18 @@ public final class Underlay {
     }
   }
 
-  private void startIfWanted(Ledger ledger) {
-    if (sessions.isUnderlayWanted() && start == null && ledger.has(Feature.UNDERLAY) && out.nowMs() >= nextLookMs) {
-      nextLookMs = out.nowMs() + SHORTEST_GAP_MS;
-      var record = AdminRecord.newBuilder().setStartUnderlay(true).setReadRevision(ledger.adminRevision());
-      start = replica.propose(LedgerRecord.newBuilder().setAdmin(record),
-              applied -> {
-                start = null;
-                sessions.setUnderlayWanted(applied instanceof Applied.Stale);
-              });
-    }
-  }
+private void recordWantedTargets(Ledger ledger) {
+SortedSet<SwitchId> wanted = sessions.wantedTargets();
+if (proposal != null || wanted.isEmpty()) {
+return;
+}
+wanted.removeIf(id -> ledger.fabric().labels().isTarget(id) || ledger.fabric().find(id).isEmpty());
+if (!wanted.isEmpty() && ledger.has(Feature.UNDERLAY)) {
+var record = AdminRecord.newBuilder().setReadRevision(ledger.adminRevision());
+wanted.forEach(id -> record.getRouteToBuilder().addSwitches(id.value()));
+proposal = replica.propose(LedgerRecord.newBuilder().setAdmin(record), _ -> proposal = null);
+}
+}
 
   /** Every controller does, so that a successor holds back the same links. */
   private void followLinks(Ledger ledger) {

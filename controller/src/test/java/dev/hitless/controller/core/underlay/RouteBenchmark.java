@@ -1,5 +1,7 @@
 package dev.hitless.controller.core.underlay;
 
+import java.util.List;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Fabric;
 import java.util.stream.Stream;
 import java.lang.management.ManagementFactory;
@@ -10,7 +12,9 @@ public final class RouteBenchmark {
 
   public static void main(String[] arguments) {
     int[] shape = Stream.of(arguments).mapToInt(Integer::parseInt).toArray();
-    Fabric fabric = Topologies.clos(shape[0], shape[1], shape[2], shape[3]);
+    Fabric clos = Topologies.clos(shape[0], shape[1], shape[2], shape[3]);
+List<SwitchId> leaves = clos.labels().names().stream().filter(id -> id.value().startsWith("leaf")).toList();
+Fabric fabric = clos.labelled(clos.labels().targeting(leaves, clos));
     var threads = ManagementFactory.getThreadMXBean();
     for (int repeat = 0; repeat < 3; repeat++) {
       long startNanos = threads.getCurrentThreadCpuTime();

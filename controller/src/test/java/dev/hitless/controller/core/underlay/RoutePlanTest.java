@@ -55,7 +55,7 @@ class RoutePlanTest {
   @ParameterizedTest
   @MethodSource("usualFabrics")
   void switchesGoAroundAnyOneLinkOrSwitchByThemselves(Fabric fabric) {
-    assertThat(failures(fabric)).allMatch(dead -> pairsLeftToTheControllers(fabric, dead) == 0);
+    assertThat(failures(fabric).filter(dead -> pairsLeftToTheControllers(fabric, dead) > 0).map(dead -> dead + ":" + pairsLeftToTheControllers(fabric, dead)).toList().toString()).isEqualTo("[]");
   }
 
   @Test

@@ -139,7 +139,7 @@ final class EventReader implements Closeable {
         new Match(
             number(), prefix(), prefix(), number(), number(), number(), number(), number(),
             details()),
-        new Action(number(), number(), number(), stage()));
+        new Action(number(), number(), number(), stage(), name()));
   }
 
   private Stage stage() throws IOException {

@@ -3,7 +3,7 @@ package dev.hitless.checker.model;
 /**
  * What a rule does. An absent field is {@link #NONE}, and with no output or next stage it drops.
  */
-public record Action(int output, int vlan, int setDscp, Stage next) {
+public record Action(int output, int vlan, int setDscp, Stage next, String towards) {
   public static final int NONE = -1;
   public static final Action DROP = new Action(NONE, NONE, NONE);
 
@@ -15,7 +15,20 @@ public record Action(int output, int vlan, int setDscp, Stage next) {
     this(output, vlan, setDscp, Stage.UNNAMED);
   }
 
-  public static Action forward(int port) {
+  public Action(int output, int vlan, int setDscp, Stage next) {
+this(output, vlan, setDscp, next, "");
+}
+
+public static Action carryTo(String switchId) {
+return new Action(NONE, NONE, NONE, Stage.UNNAMED, switchId);
+}
+
+/** Whether the fabric takes the packet to the switch {@link #towards}, which is else empty. */
+public boolean carries() {
+return !towards.isEmpty();
+}
+
+public static Action forward(int port) {
     return new Action(port, NONE, NONE);
   }
 
@@ -24,11 +37,11 @@ public record Action(int output, int vlan, int setDscp, Stage next) {
   }
 
   public Action settingDscp(int dscp) {
-    return new Action(output, vlan, dscp);
+    return new Action(output, vlan, dscp, next, towards);
   }
 
   public boolean drops() {
-    return output == NONE && !goesOn();
+    return output == NONE && !goesOn() && !carries();
   }
 
   public boolean goesOn() {
@@ -47,8 +60,7 @@ public record Action(int output, int vlan, int setDscp, Stage next) {
       return "on to " + next;
     }
     return (setDscp == NONE ? "" : "setDscp " + setDscp + " ")
-        + "output "
-        + output
+        + (carries() ? "towards " + towards : "output " + output)
         + (delivers() ? " vlan " + vlan : "");
   }
 }

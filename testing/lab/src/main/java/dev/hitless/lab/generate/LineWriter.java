@@ -164,7 +164,10 @@ final class LineWriter implements Closeable {
       json.writeBooleanField("drop", true);
     }
     ifPresent("setDscp", action.setDscp());
-    ifPresent("output", action.output());
+    if (action.carries()) {
+json.writeStringField("towards", action.towards());
+}
+ifPresent("output", action.output());
     ifPresent("vlan", action.vlan());
     json.writeEndObject();
   }

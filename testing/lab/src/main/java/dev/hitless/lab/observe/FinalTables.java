@@ -65,9 +65,11 @@ public final class FinalTables implements FlowSink {
   }
 
   private final String switchId;
+private final List<String> labelled;
   private final Map<Integer, Slice> slices = new HashMap<>();
 
-  FinalTables(String switchId) {
+  FinalTables(String switchId, List<String> labelled) {
+this.labelled = labelled;
     this.switchId = switchId;
   }
 
@@ -77,7 +79,7 @@ public final class FinalTables implements FlowSink {
           switches,
           Math.max(1, Parallel.CORES / 2),
           one -> {
-            var tables = new FinalTables(one.id());
+            var tables = new FinalTables(one.id(), recorder.labelled());
             try (SwitchClient client = Loops.openflow(one.openflow())) {
               Waiting.result("read the tables of " + one.id(), client.dump(FlowFilter.ALL, tables));
             }
@@ -94,7 +96,7 @@ public final class FinalTables implements FlowSink {
       return;
     }
     Slice slice = slices.computeIfAbsent(tenant, _ -> new Slice());
-    Flows.entry(switchId, flow).ifPresent(slice::add);
+    Flows.entry(switchId, flow, labelled).ifPresent(slice::add);
     switch (flow.table()) {
       case Flows.STAMPS, Flows.VERSIONS, Flows.DELIVERY -> slice.flowsByTable[flow.table()]++;
       case Flows.ATTACHMENTS -> {

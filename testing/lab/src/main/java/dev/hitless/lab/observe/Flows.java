@@ -1,5 +1,6 @@
 package dev.hitless.lab.observe;
 
+import java.util.List;
 import dev.hitless.checker.model.Action;
 import dev.hitless.checker.model.Attachment;
 import dev.hitless.checker.model.Details;
@@ -55,9 +56,9 @@ public final class Flows {
   }
 
   /** The rule that it is, or the attachment that it admits packets at. */
-  static Optional<Entry> entry(String switchId, Flow flow) {
+  static Optional<Entry> entry(String switchId, Flow flow, List<String> labelled) {
     if (flow.table() == RULES) {
-      return Optional.of(rule(switchId, flow));
+      return Optional.of(rule(switchId, flow, labelled));
     }
     if (flow.table() == ATTACHMENTS && !flow.actions().isEmpty() && !servesHost(flow)) {
       int vlan = (int) flow.match().value(Field.VLAN_VID) & VLAN_ID;
@@ -74,7 +75,7 @@ public final class Flows {
         && (flow.match().has(Field.ARP_OP) || number(flow, Field.DST_PORT) == 67);
   }
 
-  static Rule rule(String switchId, Flow flow) {
+  static Rule rule(String switchId, Flow flow, List<String> labelled) {
     var match =
         new Match(
             number(flow, Field.IN_PORT),
@@ -93,7 +94,7 @@ public final class Flows {
                 number(flow, Field.ICMP_CODE),
                 new Stage(
                     number(flow, Field.REG2), number(flow, Field.REG3), number(flow, Field.REG4))));
-    return new Rule(switchId, flow.priority(), match, action(flow));
+    return new Rule(switchId, flow.priority(), match, action(flow, labelled));
   }
 
   private static int lastOf(Flow flow, Field port) {
@@ -116,7 +117,14 @@ public final class Flows {
     return written(flow, field).map(Long::intValue).orElse(Match.ANY);
   }
 
-  private static Action action(Flow flow) {
+  /** The list has the switches in the order of their labels, from 1. */
+private static Action action(Flow flow, List<String> labelled) {
+if (!flow.actions().isEmpty() && flow.actions().getFirst() instanceof FlowAction.Load load) {
+long address = load.applyTo(0);
+int label = (int) (address >>> 31 & 0x1ff | address >>> 42 << 9);
+String target = label >= 1 && label <= labelled.size() ? labelled.get(label - 1) : "label " + label;
+return Action.carryTo(target).settingDscp(written(flow, Field.IP_DSCP).map(Long::intValue).orElse(Action.NONE));
+}
     if (!flow.actions().isEmpty()
         && flow.actions().getLast() instanceof FlowAction.Resubmit(int next)
         && next == RULES) {

@@ -1,5 +1,6 @@
 package dev.hitless.lab.observe;
 
+import java.util.List;
 import dev.hitless.checker.history.DiskHistory;
 import dev.hitless.checker.history.Event;
 import dev.hitless.checker.model.Fabric;
@@ -32,6 +33,7 @@ public final class Recorder implements AutoCloseable {
   }
 
   private final DiskHistory history;
+private final List<String> labelled;
   private final Map<Integer, String> names = new ConcurrentHashMap<>();
   private final Queue<Numbered> unnamed = new ConcurrentLinkedQueue<>();
   private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
@@ -46,6 +48,7 @@ public final class Recorder implements AutoCloseable {
           new ThreadPoolExecutor.CallerRunsPolicy());
 
   public Recorder(Path dir, Fabric fabric) {
+labelled = Labels.switchesOf(fabric);
     try {
       history = DiskHistory.create(dir, fabric);
     } catch (IOException e) {
@@ -53,7 +56,11 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
-  /** Writes on the caller's thread. */
+  List<String> labelled() {
+return labelled;
+}
+
+/** Writes on the caller's thread. */
   public void record(Event event) {
     try {
       history.record(event);

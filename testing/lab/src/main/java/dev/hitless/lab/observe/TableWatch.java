@@ -137,12 +137,12 @@ public final class TableWatch {
     return uncollected;
   }
 
-  private static void note(
+  private void note(
       BundleEffect change,
       Flow flow,
       Map<Integer, SliceChange> slices,
       Function<SliceChange, List<Entry>> side) {
-    Flows.entry(change.switchId(), flow)
+    Flows.entry(change.switchId(), flow, recorder.labelled())
         .ifPresent(
             entry ->
                 side.apply(
@@ -156,7 +156,7 @@ public final class TableWatch {
     Map<TenantRule, Long> gone = new HashMap<>();
     for (Flow flow : in(Flows.RULES, change.removed())) {
       table.size--;
-      TenantRule rule = new TenantRule(Flows.tenant(flow), Flows.rule(change.switchId(), flow));
+      TenantRule rule = new TenantRule(Flows.tenant(flow), Flows.rule(change.switchId(), flow, recorder.labelled()));
       Long since = table.versionedSince.remove(rule);
       if (since != null) {
         gone.put(rule, since);
@@ -164,7 +164,7 @@ public final class TableWatch {
     }
     for (Flow flow : in(Flows.RULES, change.added())) {
       table.size++;
-      TenantRule rule = new TenantRule(Flows.tenant(flow), Flows.rule(change.switchId(), flow));
+      TenantRule rule = new TenantRule(Flows.tenant(flow), Flows.rule(change.switchId(), flow, recorder.labelled()));
       Long since = gone.remove(rule);
       if (Flows.isVersioned(flow)) {
         table.versionedSince.put(rule, since == null ? change.timeNanos() : since);
