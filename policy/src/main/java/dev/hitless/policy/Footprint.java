@@ -43,6 +43,18 @@ public record Footprint(Set<SwitchId> switches, Set<Port> outputs, int longestPa
     return new Footprint(switches, outputs, longest);
   }
 
+  /** For rules that nobody knows. Their packets may cross each link once in each direction. */
+  public static Footprint among(Set<SwitchId> switches, Fabric fabric) {
+    var outputs = new LinkedHashSet<Port>();
+    for (SwitchId id : switches) {
+      fabric.find(id).stream()
+          .flatMap(on -> on.links().entrySet().stream())
+          .filter(link -> switches.contains(link.getValue().peer().switchId()))
+          .forEach(link -> outputs.add(new Port(id, link.getKey())));
+    }
+    return new Footprint(switches, outputs, Math.min(LongestPath.MAX_LINKS, outputs.size()));
+  }
+
   private static void addOutputs(
       Fabric.Switch on,
       List<Policy> versions,

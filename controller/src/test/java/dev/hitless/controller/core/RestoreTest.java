@@ -118,6 +118,28 @@ class RestoreTest extends ThreeSwitches {
   }
 
   @Test
+  void theLostRowsStayWhileTheirPacketsGoFromOnePausedSwitchToTheNext() {
+    startByForce();
+    var lost =
+        new LiveSlice(
+            List.of(new LiveSlice.Row(LOST, Slice.of(HOST, rule(9)))), true, Stamp.firstOf(LOST));
+    Map<Integer, LiveSlice> west = bench.agent(WEST).slices;
+    int number = acme().number().value();
+    west.put(number, lost);
+
+    accept();
+    bench.runUntil(() -> !west.getOrDefault(number, lost).stamp().equals(lost.stamp()));
+    bench.pause(CORE, 2_000);
+    bench.run(1_990);
+    bench.pause(EAST, 5_000);
+    bench.run(5_000);
+    assertThat(west.getOrDefault(number, LiveSlice.ABSENT).at(LOST)).isEqualTo(lost.at(LOST));
+
+    bench.run(2_000);
+    assertThat(bench.ledger().quarantines().isHeld()).isFalse();
+  }
+
+  @Test
   void aLostMarkIsNoEvidenceAfterwardsThoughTheSwitchHasTakenTheNewEpoch() {
     startByForce();
     accept();

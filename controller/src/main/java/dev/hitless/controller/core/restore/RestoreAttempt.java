@@ -1,5 +1,8 @@
 package dev.hitless.controller.core.restore;
 
+import dev.hitless.controller.core.switches.PacketDrain;
+import dev.hitless.controller.core.switches.LinkDrains;
+import dev.hitless.policy.Footprint;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
@@ -33,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * to the ledger's policies. It keeps nothing that a successor needs, who lists the switches afresh
  * and finds the tenants that are part of the way back among those that differ.
  *
- * <p>Tenants go in groups, and a step begins when all orders of the one before are answered.
+ * <p>Tenants go in groups, and a step begins when all orders of the one before are answered. While
+ * there is room, all groups are flipped before any is collected, and share one wait for old packets.
  */
 final class RestoreAttempt {
   private static final int MAX_GROUP = 1_000;
@@ -51,7 +55,9 @@ final class RestoreAttempt {
     /** Write that version beside the rows that packets are using. */
     PREPARE,
     FLIP,
-    /** Hear from the group's switches, since one that is paused may hold packets of those rows. */
+    /** Follow the packets of those rows over the links. */
+    DRAIN,
+    /** Hear from the switches, since one that is paused for longer may still hold some. */
     ECHO,
     COLLECT,
     /** Record that the group is back. */
@@ -68,6 +74,9 @@ final class RestoreAttempt {
   private final DivergedTenants differences;
   private final Deque<TenantNumber> waiting = new ArrayDeque<>();
   private final SortedSet<TenantNumber> group = new TreeSet<>();
+  private final Deque<TenantNumber> flipped = new ArrayDeque<>();
+  private final LinkDrains drains;
+  private @Nullable PacketDrain drain;
   // Since the last time that no tenant was waiting.
   private final SortedSet<TenantNumber> declined = new TreeSet<>();
   private final SortedSet<SwitchId> declining = new TreeSet<>();
@@ -81,7 +90,7 @@ final class RestoreAttempt {
     this.replica = replica;
     this.out = out;
     this.tuning = tuning;
-    orders = new PendingOrders(sessions);
+    orders = new PendingOrders(sessions); drains = sessions.restoreDrains();
     differences = new DivergedTenants(replica.ledger());
     survey();
   }
@@ -97,7 +106,7 @@ final class RestoreAttempt {
     orders.flush(step == Step.LIST ? MAX_UNANSWERED_LISTINGS : MAX_UNANSWERED_WRITES);
   }
 
-  void abandon() {
+  void abandon() { endDrain();
     if (proposal != null) {
       proposal.abandon();
     }
@@ -107,9 +116,10 @@ final class RestoreAttempt {
   private long pauseAfterStepMs() {
     return switch (step) {
       case LIST -> tuning.graceMs();
-      case FLIP, ECHO -> Math.ceilDiv(tuning.graceMs(), 2);
+      case DRAIN -> drain != null && drain.isOver() ? Math.ceilDiv(tuning.graceMs(), 2) : Math.max(tuning.graceMs(), PacketDrain.WITHOUT_EVIDENCE_MS);
+      case ECHO -> Math.ceilDiv(tuning.graceMs(), 2);
       case SURVEY, WITHDRAW -> RETRY_MS;
-      case RENEW, PREPARE, COLLECT, CONFIRM, FINISH -> 0;
+      case RENEW, PREPARE, FLIP, COLLECT, CONFIRM, FINISH -> 0;
     };
   }
 
@@ -119,10 +129,15 @@ final class RestoreAttempt {
       case LIST -> anyUnanswered ? survey() : begin();
       case RENEW -> write(Step.PREPARE);
       case PREPARE -> write(Step.FLIP);
-      case FLIP -> echo();
-      case ECHO -> write(Step.COLLECT);
+      case FLIP -> {
+        flipped.addAll(group);
+        // One that was declined may need the room that the others' old rows take.
+        yield waiting.isEmpty() || group.size() < MAX_GROUP ? drain() : nextGroup();
+      }
+      case DRAIN -> echo();
+      case ECHO -> collectGroup();
       case COLLECT -> confirm();
-      case CONFIRM, WITHDRAW, FINISH -> nextGroup();
+      case CONFIRM -> flipped.isEmpty() ? nextGroup() : collectGroup(); case WITHDRAW, FINISH -> nextGroup();
     };
   }
 
@@ -182,12 +197,21 @@ final class RestoreAttempt {
       propose(RestoreRecord.newBuilder().setFinished(true));
       return Step.FINISH;
     }
-    group.clear();
-    while (group.size() < MAX_GROUP && !waiting.isEmpty()) {
-      group.add(waiting.remove());
-    }
+    takeGroupFrom(waiting);
     propose(RestoreRecord.newBuilder().addAllRenewed(numbersOfGroup()));
     return Step.RENEW;
+  }
+
+  private Step collectGroup() {
+    takeGroupFrom(flipped);
+    return write(Step.COLLECT);
+  }
+
+  private void takeGroupFrom(Deque<TenantNumber> tenants) {
+    group.clear();
+    while (group.size() < MAX_GROUP && !tenants.isEmpty()) {
+      group.add(tenants.remove());
+    }
   }
 
   /**
@@ -254,10 +278,27 @@ final class RestoreAttempt {
     return next == Step.PREPARE ? write.clearStamp().setKeepStamp(true) : write;
   }
 
-  private Step echo() {
+  private Step drain() {
+    Footprint packets = Footprint.among(switchesOfFlipped(), replica.ledger().fabric());
+    drain = drains.begin(packets, out.nowMs(), replica.ledger()::distrusts, () -> {});
+    return Step.DRAIN;
+  }
+
+  private void endDrain() {
+    if (drain != null) {
+      drain.cancel();
+    }
+  }
+
+  private SortedSet<SwitchId> switchesOfFlipped() {
     var switches = new TreeSet<SwitchId>();
-    group.forEach(number -> switches.addAll(differences.switchesToWrite(number)));
-    for (SwitchId id : switches) {
+    flipped.forEach(number -> switches.addAll(differences.switchesToWrite(number)));
+    return switches;
+  }
+
+  private Step echo() {
+    endDrain();
+    for (SwitchId id : switchesOfFlipped()) {
       orders.add(id, () -> Order.newBuilder().setEcho(Echo.getDefaultInstance()), _ -> {});
     }
     return Step.ECHO;

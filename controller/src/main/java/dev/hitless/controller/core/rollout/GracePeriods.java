@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * nothing, so a drain is begun only on demand, and then serves all the versions that wait.
  */
 final class GracePeriods {
-  /** Switches and links may hold a packet for 10 s in all. The rest is slack. */
-  static final long WITHOUT_EVIDENCE_MS = 12_000;
+  
 
   /** In the workers' turns, all drains count as one token. No token can have this name. */
   private static final String WORKERS_TURN = "(collection)";
@@ -188,7 +187,7 @@ final class GracePeriods {
 
   /** The versions that may go. The timer wakes the rollout for the next. */
   List<Version> over() {
-    long longestMs = Math.max(tuning.graceMs(), WITHOUT_EVIDENCE_MS);
+    long longestMs = Math.max(tuning.graceMs(), PacketDrain.WITHOUT_EVIDENCE_MS);
     return periods.values().stream()
         .filter(
             period ->

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.rollout;
 
+import dev.hitless.controller.core.switches.PacketDrain;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.cluster.PeerMessenger;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -408,7 +409,7 @@ final class Rollout {
   void beginResting(long delayMs) {
     collector.observe(tenant);
     timer.reset();
-    timer.reached(out.nowMs() + GracePeriods.WITHOUT_EVIDENCE_MS + delayMs);
+    timer.reached(out.nowMs() + PacketDrain.WITHOUT_EVIDENCE_MS + delayMs);
   }
 
   boolean isFinished() {

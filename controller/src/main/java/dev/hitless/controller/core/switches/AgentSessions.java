@@ -51,7 +51,7 @@ public final class AgentSessions {
   private final SurveyScheduler surveys;
   private final SuspectSlices doubts;
   private final CablingReports links;
-  private final LinkDrains drains;
+  private final LinkDrains drains; private final LinkDrains restoreDrains;
   private final SwitchDowntimes silences = new SwitchDowntimes();
   private final Map<SwitchId, AgentSession> lines = new LinkedHashMap<>();
   private final Map<StreamId, AgentSession> byStream = new HashMap<>();
@@ -81,6 +81,9 @@ public final class AgentSessions {
     drains =
         new LinkDrains(
             replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(_ -> reaches(id)));
+    restoreDrains =
+        new LinkDrains(
+            replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(line -> line.open));
     surveys = new SurveyScheduler(replica, this::send, onFindings);
   }
 
@@ -203,6 +206,11 @@ public final class AgentSessions {
     return drains;
   }
 
+  /** These go on while the cluster is held. */
+  public LinkDrains restoreDrains() {
+    return restoreDrains;
+  }
+
   public List<String> linkAlarms() {
     return links.alarms(this::reaches);
   }
@@ -253,7 +261,7 @@ public final class AgentSessions {
     } else if (report.hasCabling()) {
       onCabling(line, report.getCabling());
     } else if (report.hasDrained()) {
-      drains.onDrained(line.switchId, report.getDrained());
+      (quarantines.isHeld() ? restoreDrains : drains).onDrained(line.switchId, report.getDrained());
     } else {
       Consumer<Optional<Report>> then = line.awaited.remove(report.getId());
       if (report.hasFenced()) {
@@ -530,8 +538,7 @@ public final class AgentSessions {
     }
     if (!quarantines.isHeld()) {
       surveys.flush(out.nowMs());
-      drains.flush();
-    }
+      drains.flush(); } else { restoreDrains.flush(); }
   }
 
   private void surveyIfStale(AgentSession line) {

@@ -177,7 +177,11 @@ public final class LinkDrains {
         && !canAskAt(link.far)
         && (leadsNowhere(link.near)
             || leadsNowhere(link.far)
-            || (switches.reaches(near) && switches.reaches(far)));
+            || (reaches(near) && reaches(far)));
+  }
+
+  private boolean reaches(SwitchId id) {
+    return reachable.apply(id).isPresent();
   }
 
   private boolean leadsNowhere(Port end) {
@@ -217,13 +221,13 @@ public final class LinkDrains {
     if (questionsLeft == 0 || !on.mayAsk(nowMs)) {
       return;
     }
-    if (on.isUnanswered() || !switches.reaches(on.id)) {
+    if (on.isUnanswered() || !reaches(on.id)) {
       linksOf(on.id).entrySet().stream()
           .filter(link -> canAskAt(link.getValue().peer()))
           .findFirst()
           .ifPresent(link -> ask(markOf(new Port(on.id, link.getKey()), link.getValue().peer())));
     }
-    if (switches.reaches(on.id)) {
+    if (reaches(on.id)) {
       on.onAsked(nowMs);
       switches.send(
           on.id,

@@ -11,6 +11,9 @@ import java.util.function.Predicate;
  * was held up. So that is done once for each link of the longest path, and once to spare.
  */
 public final class PacketDrain {
+  /** Switches and links may hold a packet for 10 s in all. The rest is slack. */
+  public static final long WITHOUT_EVIDENCE_MS = 12_000;
+
   /** Many times a round trip over a busy link. */
   static final long LATE_MS = 250;
 
