@@ -1,15 +1,15 @@
 package dev.hitless.controller.core.restore;
 
-import dev.hitless.controller.core.switches.PacketDrain;
-import dev.hitless.controller.core.switches.LinkDrains;
-import dev.hitless.policy.Footprint;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
+import dev.hitless.controller.core.switches.LinkDrains;
+import dev.hitless.controller.core.switches.PacketDrain;
 import dev.hitless.controller.core.switches.SurveyScheduler;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Footprint;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * and finds the tenants that are part of the way back among those that differ.
  *
  * <p>Tenants go in groups, and a step begins when all orders of the one before are answered. While
- * there is room, all groups are flipped before any is collected, and share one wait for old packets.
+ * there is room, all groups are flipped before any is collected, and share one wait for old
+ * packets.
  */
 final class RestoreAttempt {
   private static final int MAX_GROUP = 1_000;
@@ -90,7 +91,8 @@ final class RestoreAttempt {
     this.replica = replica;
     this.out = out;
     this.tuning = tuning;
-    orders = new PendingOrders(sessions); drains = sessions.restoreDrains();
+    orders = new PendingOrders(sessions);
+    drains = sessions.restoreDrains();
     differences = new DivergedTenants(replica.ledger());
     survey();
   }
@@ -106,7 +108,8 @@ final class RestoreAttempt {
     orders.flush(step == Step.LIST ? MAX_UNANSWERED_LISTINGS : MAX_UNANSWERED_WRITES);
   }
 
-  void abandon() { endDrain();
+  void abandon() {
+    endDrain();
     if (proposal != null) {
       proposal.abandon();
     }
@@ -116,7 +119,10 @@ final class RestoreAttempt {
   private long pauseAfterStepMs() {
     return switch (step) {
       case LIST -> tuning.graceMs();
-      case DRAIN -> drain != null && drain.isOver() ? Math.ceilDiv(tuning.graceMs(), 2) : Math.max(tuning.graceMs(), PacketDrain.WITHOUT_EVIDENCE_MS);
+      case DRAIN ->
+          drain != null && drain.isOver()
+              ? Math.ceilDiv(tuning.graceMs(), 2)
+              : Math.max(tuning.graceMs(), PacketDrain.WITHOUT_EVIDENCE_MS);
       case ECHO -> Math.ceilDiv(tuning.graceMs(), 2);
       case SURVEY, WITHDRAW -> RETRY_MS;
       case RENEW, PREPARE, FLIP, COLLECT, CONFIRM, FINISH -> 0;
@@ -137,7 +143,8 @@ final class RestoreAttempt {
       case DRAIN -> echo();
       case ECHO -> collectGroup();
       case COLLECT -> confirm();
-      case CONFIRM -> flipped.isEmpty() ? nextGroup() : collectGroup(); case WITHDRAW, FINISH -> nextGroup();
+      case CONFIRM -> flipped.isEmpty() ? nextGroup() : collectGroup();
+      case WITHDRAW, FINISH -> nextGroup();
     };
   }
 

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * nothing, so a drain is begun only on demand, and then serves all the versions that wait.
  */
 final class GracePeriods {
-  
 
   /** In the workers' turns, all drains count as one token. No token can have this name. */
   private static final String WORKERS_TURN = "(collection)";

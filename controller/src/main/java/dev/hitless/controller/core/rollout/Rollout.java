@@ -1,6 +1,5 @@
 package dev.hitless.controller.core.rollout;
 
-import dev.hitless.controller.core.switches.PacketDrain;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.cluster.PeerMessenger;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -11,6 +10,7 @@ import dev.hitless.controller.core.queue.CallMemoryPools;
 import dev.hitless.controller.core.queue.CommitCost;
 import dev.hitless.controller.core.queue.FairQueue;
 import dev.hitless.controller.core.switches.AgentSessions;
+import dev.hitless.controller.core.switches.PacketDrain;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Tenant;

@@ -51,7 +51,8 @@ public final class AgentSessions {
   private final SurveyScheduler surveys;
   private final SuspectSlices doubts;
   private final CablingReports links;
-  private final LinkDrains drains; private final LinkDrains restoreDrains;
+  private final LinkDrains drains;
+  private final LinkDrains restoreDrains;
   private final SwitchDowntimes silences = new SwitchDowntimes();
   private final Map<SwitchId, AgentSession> lines = new LinkedHashMap<>();
   private final Map<StreamId, AgentSession> byStream = new HashMap<>();
@@ -538,7 +539,10 @@ public final class AgentSessions {
     }
     if (!quarantines.isHeld()) {
       surveys.flush(out.nowMs());
-      drains.flush(); } else { restoreDrains.flush(); }
+      drains.flush();
+    } else {
+      restoreDrains.flush();
+    }
   }
 
   private void surveyIfStale(AgentSession line) {

@@ -175,9 +175,7 @@ public final class LinkDrains {
     }
     return !canAskAt(link.near)
         && !canAskAt(link.far)
-        && (leadsNowhere(link.near)
-            || leadsNowhere(link.far)
-            || (reaches(near) && reaches(far)));
+        && (leadsNowhere(link.near) || leadsNowhere(link.far) || (reaches(near) && reaches(far)));
   }
 
   private boolean reaches(SwitchId id) {
