@@ -17,6 +17,7 @@ import dev.hitless.lab.layout.Site;
 import dev.hitless.lab.observe.Flows;
 import dev.hitless.lab.process.Build;
 import dev.hitless.lab.process.Jvm;
+import dev.hitless.lab.process.StartCaches;
 import dev.hitless.lab.workload.Workload;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -52,7 +53,9 @@ final class SteppedLab implements AutoCloseable {
     JsonFiles.write(scratch.resolve("fabric.json"), Map.of("switches", switches));
     prepared = new OwnLab(scratch.resolve("lab"), Workload.in(scratch), Dataplane.BUILTIN);
     Site plain = prepared.lab().site();
-    var jvm = new Jvm(Build.of(TestLab.JARS + "/*"), false, Map.of(), List.of(NO_WARM_UP));
+    var jvm =
+        new Jvm(
+            StartCaches.addTo(Build.of(TestLab.JARS + "/*")), true, Map.of(), List.of(NO_WARM_UP));
     site = new Site(plain.dir(), plain.layout(), plain.fabric(), plain.supervisor(), jvm);
     health = new Health(site.dir().ca());
   }

@@ -150,13 +150,12 @@ final class AgentLifecycle {
 
   private void succeedWhenReady(SwitchSession fresh) {
     var linked = fresh.links().connected(facilities.connectWait());
-    CompletableFuture.allOf(linked, facilities.rehearsed())
+    CompletableFuture.allOf(linked, facilities.warmUp().get())
         .whenCompleteAsync(
             (_, _) -> turnstile.enter(() -> takeOver(fresh), fresh::replyCount), loop);
   }
 
   private void takeOverAtOnce(SwitchSession fresh) {
-    facilities.hasNoMaster().accept(assignment.id());
     turnstile.enterAhead(() -> takeOver(fresh), fresh::replyCount);
   }
 

@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.process;
 
+import com.google.common.base.Suppliers;
 import dev.hitless.agent.server.disk.WriteLog;
 import dev.hitless.agent.server.stream.ConnectWait;
 import dev.hitless.agent.server.stream.HostResolver;
@@ -54,10 +55,6 @@ final class AgentServer implements AutoCloseable {
     disk =
         Executors.newFixedThreadPool(
             Math.min(MAX_DISK_THREADS, assignments.size()), new DefaultThreadFactory("disk", true));
-    Set<SwitchId> maySucceed = ConcurrentHashMap.newKeySet();
-    assignments.forEach(each -> maySucceed.add(each.id()));
-    var rehearsed =
-        CompletableFuture.supplyAsync(() -> AgentWarmUp.run(() -> !maySucceed.isEmpty()), disk);
     var redialer = new ReconnectPacer(linkLoops, assignments.size());
     facilities =
         new SharedResources(
@@ -68,8 +65,7 @@ final class AgentServer implements AutoCloseable {
             new ConnectWait(),
             witness,
             rereadPeriod,
-            rehearsed,
-            maySucceed::remove);
+            Suppliers.memoize(() -> CompletableFuture.runAsync(AgentWarmUp::run, disk)));
     List<TakeoverQueue> turnstiles =
         Stream.generate(() -> new TakeoverQueue(loops.next())).limit(threads).toList();
     for (AgentSettings assignment : assignments) {

@@ -36,7 +36,6 @@ import io.netty.buffer.Unpooled;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 
 /**
  * Takes an imaginary switch over and writes to it. A fresh JVM needs 100 ms to load that code, and
@@ -56,8 +55,7 @@ final class AgentWarmUp {
 
   private AgentWarmUp() {}
 
-  /** Returns how many commits it has played. The first loads the code that a refill needs too. */
-  static int run(BooleanSupplier isWanted) {
+  static void run() {
     var rehearsal = new AgentWarmUp();
     rehearsal.play(rehearsal.agent.start(new DatapathId(1), 1));
     rehearsal.play(rehearsal.agent.on(new Event.StreamOpened(STREAM, "nobody")));
@@ -69,11 +67,9 @@ final class AgentWarmUp {
             .addLinkPorts(LINK)
             .setDigestKey(DigestKeys.write(KEY));
     rehearsal.order(Order.newBuilder().setSurvey(survey));
-    int version = 1;
-    do {
-      rehearsal.commit(++version);
-    } while (version < COMMITS && isWanted.getAsBoolean());
-    return version - 1;
+    for (int version = 2; version <= COMMITS; version++) {
+      rehearsal.commit(version);
+    }
   }
 
   private void commit(int version) {

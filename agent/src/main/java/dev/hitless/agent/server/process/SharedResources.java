@@ -4,20 +4,19 @@ import dev.hitless.agent.server.disk.WriteLog;
 import dev.hitless.agent.server.stream.ConnectWait;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
-import dev.hitless.policy.SwitchId;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * What the agents of one process share.
  *
  * @param disk runs the calls that wait for the disk. Each agent has one under way at most for its
  *     fence, and one for revocations
- * @param rehearsed completes after the {@link AgentWarmUp}
- * @param hasNoMaster is told of such a switch. If all are, the rehearsal only delays their refill
+ * @param warmUp starts the {@link AgentWarmUp}, once. A switch that has no agent doesn't wait for
+ *     it
  */
 record SharedResources(
     Executor disk,
@@ -27,5 +26,4 @@ record SharedResources(
     ConnectWait connectWait,
     WriteLog witness,
     Duration rereadPeriod,
-    CompletableFuture<?> rehearsed,
-    Consumer<SwitchId> hasNoMaster) {}
+    Supplier<CompletableFuture<?>> warmUp) {}

@@ -1,13 +1,12 @@
 package dev.hitless.agent.server.process;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import org.junit.jupiter.api.Test;
 
 class AgentWarmUpTest {
   @Test
-  void itGivesTheDiskThreadUpOnceNobodyIsToBeSucceeded() {
-    assertThat(AgentWarmUp.run(() -> true)).isEqualTo(99);
-    assertThat(AgentWarmUp.run(() -> false)).isEqualTo(1);
+  void itPlaysItsCommitsWithoutAFailure() {
+    assertThatCode(AgentWarmUp::run).doesNotThrowAnyException();
   }
 }

@@ -17,6 +17,7 @@ import com.linecorp.armeria.common.grpc.protocol.StatusMessageEscaper;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.grpc.GrpcService;
+import com.linecorp.armeria.server.grpc.GrpcServiceBuilder;
 import dev.hitless.protocol.Problems;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Problem;
@@ -122,7 +123,7 @@ final class GrpcTransport implements ApiTransport {
 
   /** Serves nothing. Reflection finds the API's description in it. */
   static HttpService description() {
-    return GrpcService.builder().addService(new OperatorGrpc.OperatorImplBase() {}).build();
+    return binaryService().addService(new OperatorGrpc.OperatorImplBase() {}).build();
   }
 
   /** Many clients know only the deprecated v1alpha. */
@@ -134,13 +135,22 @@ final class GrpcTransport implements ApiTransport {
             io.grpc.protobuf.services.ProtoReflectionService.newInstance())
         .map(
             one ->
-                GrpcService.builder()
+                binaryService()
                     .addService(one)
                     .useBlockingTaskExecutor(true)
                     .useClientTimeoutHeader(false)
                     .maxRequestMessageLength(CallBudgets.CALL_BYTES)
                     .build())
         .toList();
+  }
+
+  /** For gRPC in JSON, the library would spend a second of each start on generating code. */
+  private static GrpcServiceBuilder binaryService() {
+    return GrpcService.builder()
+        .supportedSerializationFormats(
+            GrpcSerializationFormats.PROTO,
+            GrpcSerializationFormats.PROTO_WEB,
+            GrpcSerializationFormats.PROTO_WEB_TEXT);
   }
 
   private static ResponseHeadersBuilder ending(Status.Code code, String message) {

@@ -2,7 +2,6 @@ package dev.hitless.controller.server.node;
 
 import dev.hitless.controller.server.service.RestoreHandler;
 import dev.hitless.controller.server.warmup.ApiWarmUp;
-import dev.hitless.controller.server.warmup.ControllerWarmUp;
 import dev.hitless.ledger.raft.LogFailure;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -11,9 +10,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +80,7 @@ public final class ControllerCommand implements Callable<Integer> {
         out.println("They write to no switch until the restore is confirmed: hitless restore");
         out.println("WARNING: " + RestoreHandler.REVOCATIONS_RETURN);
       } else {
-        run(settings);
+        run(settings, credentials);
       }
       return 0;
     } catch (IllegalArgumentException | TrustException | IOException | LogFailure e) {
@@ -90,7 +89,7 @@ public final class ControllerCommand implements Callable<Integer> {
     }
   }
 
-  private void run(ControllerSettings settings)
+  private void run(ControllerSettings settings, Credentials credentials)
       throws IOException, LogFailure, InterruptedException {
     // gRPC logs through the JDK's logging.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
@@ -100,32 +99,11 @@ public final class ControllerCommand implements Callable<Integer> {
       requireFree(address);
     }
     Path scratch = settings.dataDirectory().resolve("rehearsal");
-    var node =
-        new ControllerServer(settings, ControllerCommand::halt, own -> ApiWarmUp.run(scratch, own));
+    var warmUp = CompletableFuture.runAsync(() -> ApiWarmUp.run(scratch, credentials));
+    var node = new ControllerServer(settings, ControllerCommand::halt, warmUp::join);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(node), "shutdown"));
-    Duration limit = options.warmUp();
-    if (limit.isPositive() && node.isDispensable()) {
-      warmUp(node, scratch, limit);
-    }
     node.joinWhenCaughtUp();
     Thread.currentThread().join();
-  }
-
-  /**
-   * Until it has caught up the cluster can't lose another controller, so that comes first. The time
-   * that it takes is deducted from the limit, up to a half.
-   */
-  private static void warmUp(ControllerServer node, Path folder, Duration limit)
-      throws InterruptedException {
-    long began = System.nanoTime();
-    node.awaitCaughtUp();
-    Duration left = limit.minusNanos(Math.min(System.nanoTime() - began, limit.toNanos() / 2));
-    // A starved rehearsal can overrun while it starts or stops. It then finishes by itself.
-    Thread.ofPlatform()
-        .name("warm-up")
-        .daemon()
-        .start(() -> ControllerWarmUp.run(folder, left))
-        .join(left);
   }
 
   /** Two of the ports open only once it has caught up, which is late to hear of a clash. */

@@ -73,12 +73,10 @@ final class ControllerOptions {
       description = "For the ledger's replication (default: ${DEFAULT-VALUE}).")
   private String ledger = "0.0.0.0:7103";
 
-  @Option(
-      names = "--warm-up-ms",
-      paramLabel = "MS",
-      description =
-          "The longest that it rehearses commits before it serves (default: ${DEFAULT-VALUE}).")
-  private int warmUpMs = 10_000;
+  /** Has no effect. Refusing it would stop the first controller of an upgrade. */
+  @SuppressWarnings("unused")
+  @Option(names = "--warm-up-ms", hidden = true)
+  private int warmUpMs;
 
   @Option(
       names = "--election-timeout-ms",
@@ -161,7 +159,6 @@ final class ControllerOptions {
 
   /** Throws IllegalArgumentException, naming the setting, if one makes no sense. */
   ControllerSettings settings() {
-    requireAtLeast("warm-up-ms", warmUpMs, 0);
     requireAtLeast("election-timeout-ms", electionTimeoutMs, 50);
     requireAtLeast("silence-ms", silenceMs, 100);
     requireAtLeast("grace-ms", graceMs, 0);
@@ -209,10 +206,6 @@ final class ControllerOptions {
                 .build(),
             usual.restoreMargin(),
             usual.inlineSteps()));
-  }
-
-  Duration warmUp() {
-    return Duration.ofMillis(warmUpMs);
   }
 
   private List<ControllerAddresses> members() {

@@ -28,7 +28,6 @@ import dev.hitless.controller.server.stream.AgentStreamService;
 import dev.hitless.controller.server.stream.ConnectedAgents;
 import dev.hitless.controller.server.stream.JoiningMemberPorts;
 import dev.hitless.controller.server.stream.PeerStreams;
-import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.raft.LogFailure;
 import dev.hitless.ledger.raft.ReplicatedLog;
 import dev.hitless.policy.DigestKey;
@@ -91,12 +90,11 @@ public final class ControllerServer implements AutoCloseable {
    */
   public ControllerServer(ControllerSettings settings, Consumer<Throwable> onFatal)
       throws IOException, LogFailure {
-    this(settings, onFatal, _ -> {});
+    this(settings, onFatal, () -> {});
   }
 
   /** {@code beforeApi} runs while the log is already followed, and the API's port still closed. */
-  ControllerServer(
-      ControllerSettings settings, Consumer<Throwable> onFatal, Consumer<Credentials> beforeApi)
+  ControllerServer(ControllerSettings settings, Consumer<Throwable> onFatal, Runnable beforeApi)
       throws IOException, LogFailure {
     this.settings = settings;
     this.onFatal = onFatal;
@@ -176,7 +174,7 @@ public final class ControllerServer implements AutoCloseable {
     streams = new AgentStreamService(agents, parts.peers(), health::routes);
     members = new MemberWatch(decider, parts, settings.members());
     when(log.whenVoting(), "peer-port", this::openPeerPort);
-    beforeApi.accept(credentials);
+    beforeApi.run();
     api = new ApiServer(settings.listening().api(), credentials, content);
   }
 
@@ -216,7 +214,7 @@ public final class ControllerServer implements AutoCloseable {
 
   private String waitingFor() {
     if (follower.whenCaughtUp().isDone()) {
-      return "it is warming up";
+      return "it is opening its ports";
     }
     String gate = parts.log().status().waitingFor();
     return gate.isEmpty() ? "it is loading the ledger" : "it is waiting for " + gate;
@@ -232,16 +230,6 @@ public final class ControllerServer implements AutoCloseable {
     parts.desk().catchUp();
     RestoreHandler.requireRevocationsKnown(parts.desk());
     new RevocationRecovery(parts).honourReceipts();
-  }
-
-  /** Waits to learn whether the other controllers can take commits without this one. */
-  public boolean isDispensable() {
-    return parts.log().admission().join() == StartPhase.CATCHING_UP;
-  }
-
-  /** By then it counts towards the ledger's majority, and has loaded its state. */
-  public void awaitCaughtUp() {
-    follower.whenCaughtUp().join();
   }
 
   /** Once it has caught up with the log, it takes its place in the cluster. Returns at once. */

@@ -13,6 +13,7 @@ import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.trust.AdminToken;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -27,9 +28,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -62,15 +65,24 @@ public final class ApiWarmUp {
    */
   public static boolean run(Path folder, Credentials credentials) {
     try {
-      ControllerWarmUp.clear(folder);
+      clear(folder);
       try (var audit = new AuditLog(folder, "rehearsal")) {
         new ApiWarmUp(credentials).play(audit, new Tokens(new AdminToken(folder)));
       }
-      ControllerWarmUp.clear(folder);
+      clear(folder);
       return true;
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
       LOG.warn("the API's warm-up was cut short: {}", e.toString());
       return false;
+    }
+  }
+
+  private static void clear(Path folder) throws IOException {
+    PrivateFiles.createFolder(folder);
+    try (var files = Files.walk(folder)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
     }
   }
 

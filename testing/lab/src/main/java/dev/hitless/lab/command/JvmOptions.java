@@ -1,13 +1,13 @@
 package dev.hitless.lab.command;
 
 import dev.hitless.checker.model.Fabric;
-import dev.hitless.lab.drive.Training;
 import dev.hitless.lab.layout.LabDir;
 import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Site;
 import dev.hitless.lab.process.Build;
 import dev.hitless.lab.process.Jvm;
 import dev.hitless.lab.process.Role;
+import dev.hitless.lab.process.StartCaches;
 import dev.hitless.lab.process.Supervisor;
 import dev.hitless.lab.process.Supervisor.Lifetime;
 import java.time.Duration;
@@ -19,7 +19,6 @@ import picocli.CommandLine.Option;
 
 /** The options that say how a lab's processes are started. */
 final class JvmOptions {
-  private static final int SWITCHES_WORTH_TRAINING = 30;
   private static final String KEEP_OPTION = "--keep-history-ms=";
 
   @Option(
@@ -43,21 +42,18 @@ final class JvmOptions {
       description = "An extra option of 'hitless controller'.")
   private List<String> controllerOptions = new ArrayList<>();
 
-  // Off for a lab of up to 30 switches. It cuts an agent's start from 2.55 to 1.53 s of CPU and its
-  // private memory from 95 to 83 MiB, in one run; its effect on controllers and on latency was not
-  // measured. It is off because training takes a tiny lab of its own for each build. Turn it on for
-  // a small lab that is started many times from one build. See journal/lab.md.
   @Option(
       names = "--aot",
       negatable = true,
-      description =
-          "Start from ahead-of-time caches, which are made once for each build. Default: only for a lab of more than 30 switches.")
-  private @Nullable Boolean aot;
+      defaultValue = "true",
+      fallbackValue = "true",
+      description = "Use start-up caches, as a release does. They are made once for each build.")
+  private boolean cached = true;
 
   /** Another build, made ready to be started as this site's is. */
   static Build build(String classPath, Site site) {
     Build build = Build.of(classPath);
-    return site.jvm().cached() ? Training.of(build) : build;
+    return site.jvm().cached() ? StartCaches.addTo(build) : build;
   }
 
   /** How long the controllers must know a request id: a day, unless they are told otherwise. */
@@ -71,10 +67,9 @@ final class JvmOptions {
 
   Site site(LabDir dir, Layout layout, Fabric fabric, Lifetime lifetime) {
     Build build = classPath == null ? Build.current() : Build.of(classPath);
-    boolean cached = aot != null ? aot : fabric.capacities().size() > SWITCHES_WORTH_TRAINING;
     var jvm =
         new Jvm(
-            cached ? Training.of(build) : build,
+            cached ? StartCaches.addTo(build) : build,
             cached,
             Map.of(
                 Role.CONTROLLER, controllerFlags, Role.AGENT, agentFlags, Role.SWITCH, switchFlags),

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  */
 public record Build(Path dir) {
   private static final Duration KEPT_UNUSED = Duration.ofHours(2);
+  private static final String NATIVE_CODE = "native";
 
   /** The build that this process runs. */
   public static Build current() {
@@ -40,9 +41,17 @@ public record Build(Path dir) {
     return Scratch.locked(builds.resolve("lock"), () -> freeze(builds, entries));
   }
 
-  /** Where the ahead-of-time cache of this role is, once the build is trained. */
-  public Path cache(Role role) {
-    return dir.resolve(role.plural() + ".aot");
+  /** Where {@link StartCaches} puts this role's. */
+  Path cache(Role role) {
+    return dir.resolve(role.jvmKind() + ".jsa");
+  }
+
+  Path nativeCode() {
+    return dir.resolve(NATIVE_CODE);
+  }
+
+  boolean isAllJars() {
+    return list(dir.resolve("lib")).stream().allMatch(Files::isRegularFile);
   }
 
   public String classPath() {
@@ -61,6 +70,12 @@ public record Build(Path dir) {
         for (int place = 0; place < entries.size(); place++) {
           Path entry = entries.get(place);
           keep(entry, draft.resolve("lib/%03d-%s".formatted(place, entry.getFileName())));
+        }
+        Path nativeCode = entries.getFirst().resolveSibling(NATIVE_CODE);
+        if (Files.exists(nativeCode)) {
+          for (Path library : list(nativeCode)) {
+            keep(library, draft.resolve(NATIVE_CODE).resolve(library.getFileName()));
+          }
         }
         Files.move(draft, dir);
       }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.Map;
 /**
  * The command line that starts a hitless process, with JVM flags to fit its role and size.
  *
- * @param cached whether to start from the build's ahead-of-time caches, which must then exist
+ * @param cached whether to start from the build's {@link StartCaches}, if it has them
  * @param extraFlags come last, so they win
  * @param controllerOptions for the controller itself, and not its JVM
  */
@@ -46,25 +47,18 @@ public record Jvm(
   }
 
   public List<String> command(Role role, Load load, List<String> arguments) {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(shipped("every"));
-    command.addAll(shipped("server"));
-    command.addAll(shipped(role == Role.CONTROLLER ? "controller" : "agent"));
+    List<String> command = shippedCommand("every", "server", role.jvmKind());
+    command.add("-Djava.library.path=" + build.nativeCode());
     command.addAll(
         switch (role) {
           case CONTROLLER -> controllerFlags(load);
           case AGENT -> agentFlags(load);
           case SWITCH -> switchFlags(load);
         });
-    if (cached) {
-      command.add("-XX:AOTCache=" + build.cache(role));
+    if (cached && Files.exists(build.cache(role))) {
+      command.add("-XX:SharedArchiveFile=" + build.cache(role));
       // Mapped at a random address, the cache is patched, and processes no longer share it.
       command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
-      if (role == Role.AGENT && load.switches() > FEW_AGENTS) {
-        // Trained under the quick compiler, the cache would keep the hottest code from the other.
-        command.add("-XX:-AOTReplayTraining");
-      }
     }
     command.addAll(extraFlags.getOrDefault(role, List.of()));
     command.addAll(List.of("-cp", build.classPath(), MAIN_CLASS));
@@ -74,15 +68,22 @@ public record Jvm(
 
   /** The command line of one of the lab's own commands, from the build that this process runs. */
   public static List<String> labCommand(String... arguments) {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(shipped("every"));
+    List<String> command = shippedCommand("every");
     command.addAll(List.of("-cp", Build.current().classPath(), MAIN_CLASS, "lab"));
     command.addAll(List.of(arguments));
     return command;
   }
 
-  /** The flags in a file of {@code packaging/jvm}, which the launcher uses too. */
+  /** Java, with the flags of these files of {@code packaging/jvm}, which the launcher uses too. */
+  static List<String> shippedCommand(String... names) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    for (String name : names) {
+      command.addAll(shipped(name));
+    }
+    return command;
+  }
+
   private static List<String> shipped(String name) {
     try (InputStream file = Jvm.class.getResourceAsStream(name + ".options")) {
       String text = new String(requireNonNull(file, name).readAllBytes(), UTF_8);

@@ -27,6 +27,11 @@ public enum Role {
     return prefix + number;
   }
 
+  /** Which of the files in {@code packaging/jvm} it starts with. */
+  String jvmKind() {
+    return this == CONTROLLER ? "controller" : "agent";
+  }
+
   public String plural() {
     return plural;
   }
