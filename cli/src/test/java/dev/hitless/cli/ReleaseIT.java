@@ -59,6 +59,54 @@ class ReleaseIT {
     }
   }
 
+  @Test
+  void aStartUpCacheIsMadeUnaskedAndOneThatDoesNotFitIsLeftAside() throws IOException {
+    var script =
+        new ProcessBuilder(
+            "sh",
+            "-ec",
+            """
+            mkdir lib
+            cp -r "$ROOT"/cli/target/lib/*.* "$ROOT/cli/target/lib/native" lib
+            export HITLESS_LIB=lib
+            hitless=$ROOT/packaging/bin/hitless
+            start() {
+              HITLESS_JAVA_OPTS="-Xlog:class+load:file=loaded::filecount=0 $2" "$hitless" agent --help >said 2>&1
+              test -e expected || cp said expected
+              cmp said expected
+              grep -q 'AgentCommand source: shared' loaded && echo "$1: cached" || echo "$1: not cached"
+            }
+            start missing
+            until ls lib/cache/agent-*.log >/dev/null 2>&1; do sleep 0.2; done
+            "$hitless" cache agent
+            start made
+            start 'other flags' -XX:-UseCompactObjectHeaders
+            cache=$(ls lib/cache/*.jsa)
+            cp "$cache" good
+            chmod u+w "$cache"
+            dd if=/dev/urandom of="$cache" bs=1M seek=20 count=8 conv=notrunc 2>/dev/null
+            start damaged
+            head -c 30000000 good >"$cache"
+            start cut
+            cat good >"$cache"
+            start mended
+            touch -d yesterday lib/hitless-agent-*.jar
+            start stale
+            """);
+    script.environment().put("ROOT", System.getProperty("hitless.root"));
+    script.environment().put("JAVA_HOME", System.getProperty("java.home"));
+
+    assertThat(Finished.run(script.directory(scratch.toFile()), scratch, 15).succeeded().lines())
+        .containsExactly(
+            "missing: not cached",
+            "made: cached",
+            "other flags: not cached",
+            "damaged: not cached",
+            "cut: not cached",
+            "mended: cached",
+            "stale: not cached");
+  }
+
   /** One controller by itself, on a host that writes other digits than ours. */
   @Test
   void aControllerUnpacksNoCodeAndStaysLeaderThroughAPause() throws IOException {

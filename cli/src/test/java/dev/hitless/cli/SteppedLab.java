@@ -49,15 +49,23 @@ final class SteppedLab implements AutoCloseable {
 
   /** Three controllers, and these switches, without links, each with its own processes. */
   SteppedLab(Path scratch, List<String> switchIds) throws IOException {
+    this(scratch, switchIds, TestLab.JARS);
+  }
+
+  SteppedLab(Path scratch, List<String> switchIds, Path jars) throws IOException {
     var switches = switchIds.stream().map(id -> Map.of("id", id, "capacity", 100)).toList();
     JsonFiles.write(scratch.resolve("fabric.json"), Map.of("switches", switches));
     prepared = new OwnLab(scratch.resolve("lab"), Workload.in(scratch), Dataplane.BUILTIN);
     Site plain = prepared.lab().site();
-    var jvm =
-        new Jvm(
-            StartCaches.addTo(Build.of(TestLab.JARS + "/*")), true, Map.of(), List.of(NO_WARM_UP));
+    Jvm jvm = jvmOf(jars);
     site = new Site(plain.dir(), plain.layout(), plain.fabric(), plain.supervisor(), jvm);
     health = new Health(site.dir().ca());
+  }
+
+  static Jvm jvmOf(Path jars) {
+    Build build = Build.of(jars + "/*");
+    boolean cached = jars.equals(TestLab.JARS);
+    return new Jvm(cached ? StartCaches.addTo(build) : build, cached, Map.of(), List.of(NO_WARM_UP));
   }
 
   Lab start(Routes routes) {

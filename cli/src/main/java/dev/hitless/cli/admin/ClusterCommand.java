@@ -1,5 +1,6 @@
 package dev.hitless.cli.admin;
 
+import picocli.CommandLine.Mixin;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.AdminCommand;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "cluster",
     description = {
-      "Show, add, remove and relieve controllers.",
+      "Show, add, remove, relieve and upgrade controllers.",
       "A step that would lose the majority is refused."
     },
     footer = {
@@ -42,6 +43,7 @@ import picocli.CommandLine.Parameters;
       "  hitless cluster hold",
       "  hitless cluster resume",
       "  hitless cluster force-start --controller c1:7100",
+      "  hitless cluster upgrade --restart-controller 'ssh \"$1\" systemctl restart hitless-controller'",
       "  hitless cluster raise-level",
       "  ssh c1 systemctl restart hitless-controller && hitless cluster wait"
     })
@@ -98,10 +100,26 @@ public final class ClusterCommand extends AdminCommand {
 
   private static List<String> notAtWork(ClusterStatus cluster) {
     return cluster.getControllersList().stream()
-        .filter(
-            each -> !each.getCaughtUp() || each.getShardCount() == 0 || !each.getUnfit().isEmpty())
+        .filter(each -> ClusterSnapshot.trouble(each).isPresent())
         .map(ControllerStatus::getName)
         .toList();
+  }
+
+  @Command(
+      description = {
+        "Restart the controllers in turn and then the agents, on the release that you have installed.",
+        "It goes on only while the whole cluster is well, and otherwise exits with 6. Run again, it"
+            + " does what is left. Run only one at a time."
+      })
+  void upgrade(@Mixin UpgradeOptions options) throws InterruptedException {
+    if (options.controllerCommand.isBlank() && options.agentCommand.isBlank()) {
+      throw new CommandFailure(Exit.USAGE, "error: give --restart-controller, --restart-agent or both");
+    }
+    if (options.maxBatch < 1) {
+      throw new CommandFailure(Exit.USAGE, "error: --batch must be at least 1");
+    }
+    var outside = new UpgradeSession(session(), err(), Duration.ofMillis(options.timeoutMs));
+    report(RollingUpgrade.run(options, outside, outside.snapshot(true)).cluster());
   }
 
   @Command(description = "Add a controller that was started with --join.")

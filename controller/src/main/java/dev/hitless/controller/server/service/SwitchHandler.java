@@ -212,6 +212,7 @@ final class SwitchHandler {
             .setCertificate(agents.find(id).map(link -> link.certificate().toString()).orElse(""))
             .setAgentAddress(agents.find(id).map(AgentConnection::address).orElse(""))
             .putAllRelayed(agents.find(id).map(AgentConnection::relays).orElse(Map.of()))
+            .setStartId(agents.find(id).map(AgentConnection::startId).orElse(0))
             .setRelease(agents.find(id).map(AgentConnection::release).orElse(""));
   }
 

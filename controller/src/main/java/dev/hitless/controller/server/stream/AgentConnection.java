@@ -67,6 +67,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   private volatile int level;
   private volatile boolean takesPieces;
   private volatile String release = "";
+  private volatile int startId;
   private volatile Map<String, String> relays = Map.of();
   private volatile List<PortStatus> edgePorts = List.of();
   private volatile ByteString remembered = ByteString.EMPTY;
@@ -101,6 +102,10 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   /** The highest format level that the agent understands. */
   public int level() {
     return level;
+  }
+
+  public int startId() {
+    return startId;
   }
 
   public String release() {
@@ -302,6 +307,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   private void open(Report report) {
     greeted = report.hasHello();
     level = report.getHello().getLevel();
+    startId = Long.hashCode(report.getHello().getClaim().getConnectionId());
     release = "%.40s".formatted(report.getHello().getRelease());
     if (!claimed) {
       claimed = true;

@@ -1,0 +1,259 @@
+package dev.hitless.cli.admin;
+
+import java.util.HashMap;
+import static java.util.stream.Collectors.toMap;
+
+import dev.hitless.cli.admin.ClusterSnapshot.Node;
+import dev.hitless.cli.output.Phrases;
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.protocol.Release;
+import dev.hitless.wire.api.ClusterStatus;
+import dev.hitless.wire.api.ControllerStatus;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Restarts the controllers one by one, and then the agents in growing batches. Before and after
+ * each step the whole cluster must be well. It stores nothing: what is left to do is whatever
+ * doesn't run the release yet, so after a stop it can simply be run again.
+ */
+final class RollingUpgrade {
+  private static final long ASKING_PERIOD_MS = 250;
+  private static final long PROGRESS_PERIOD_MS = 10_000;
+  private static final int SHOWN_TROUBLES = 5;
+
+  /** The cluster, the operator's commands, the terminal and the clock. */
+  interface Outside {
+    /** Empty if no controller answers. */
+    Optional<ClusterSnapshot> look(boolean withSwitches);
+
+    /** Returns what went wrong. */
+    List<String> run(String command, List<String> names);
+
+    void say(String progress);
+
+    long nowMs();
+
+    void sleep(long ms) throws InterruptedException;
+  }
+
+  /** The controllers or the agents, as they were at the start, and those that were restarted. */
+  private final class Group {
+    final Function<ClusterSnapshot, List<Node>> in;
+    final String command;
+    final Map<String, Node> atStart;
+    final Set<String> restarted = new HashSet<>();
+    final List<String> due;
+
+    Group(Function<ClusterSnapshot, List<Node>> in, String command) {
+      this.in = in;
+      this.command = command;
+      atStart = in.apply(start).stream().collect(toMap(Node::name, node -> node));
+      due =
+          in.apply(start).stream()
+              .filter(node -> !command.isBlank() && !node.release().isEmpty())
+              .filter(node -> options.all || !node.release().equals(options.release))
+              .map(Node::name)
+              .toList();
+    }
+
+    List<String> troubles(ClusterSnapshot now) {
+      return in.apply(now).stream()
+          .flatMap(node -> trouble(node).map(why -> node.name() + " " + why).stream())
+          .toList();
+    }
+
+    private Optional<String> trouble(Node node) {
+      Node old = atStart.get(node.name());
+      if (this == agents && (old == null || old.trouble().isPresent())) {
+        return Optional.empty();
+      }
+      if (old == null || node.trouble().isPresent() || !restarted.contains(node.name())) {
+        return node.trouble();
+      }
+      if (!node.release().equals(options.release)) {
+        return Optional.of("runs release " + node.release());
+      }
+      boolean isNewStart = node.startId() != 0 && node.startId() != old.startId();
+      return Optional.of("has not restarted")
+          .filter(_ -> old.release().equals(options.release) && !isNewStart);
+    }
+  }
+
+  private final UpgradeOptions options;
+  private final Outside outside;
+  private final ClusterSnapshot start;
+  private final Group controllers;
+  private final Group agents;
+
+  /** Each controller has alarms of its own, and those of its first answer may be old. */
+  private final Map<String, List<String>> firstAlarms = new HashMap<>();
+
+  private RollingUpgrade(UpgradeOptions options, Outside outside, ClusterSnapshot start) {
+    this.options = options;
+    this.outside = outside;
+    this.start = start;
+    controllers = new Group(ClusterSnapshot::controllers, options.controllerCommand);
+    agents = new Group(ClusterSnapshot::agents, options.agentCommand);
+  }
+
+  /** Returns the cluster as it leaves it, or throws why it has stopped. */
+  static ClusterSnapshot run(UpgradeOptions options, Outside outside, ClusterSnapshot start)
+      throws InterruptedException {
+    return new RollingUpgrade(options, outside, start).run();
+  }
+
+  private ClusterSnapshot run() throws InterruptedException {
+    stopFor(reasonsNotToBegin());
+    outside.say(
+        "To restart on release %s: %s and %s."
+            .formatted(
+                options.release,
+                Phrases.count(controllers.due.size(), "controller"),
+                Phrases.count(agents.due.size(), "agent")));
+    if (options.dryRun) {
+      return start;
+    }
+    ClusterSnapshot now = awaitWell();
+    for (String name : controllers.due) {
+      now = restart(controllers, List.of(name), "Controllers");
+    }
+    int count = agents.due.size();
+    for (int size = 1; agents.restarted.size() < count; size = Math.min(2 * size, options.maxBatch)) {
+      int done = agents.restarted.size();
+      now = restart(agents, agents.due.subList(done, Math.min(count, done + size)), "Agents");
+    }
+    outside.say(conclusion(now));
+    return now;
+  }
+
+  private List<String> reasonsNotToBegin() {
+    ClusterStatus cluster = start.cluster();
+    List<String> reasons = options.dryRun ? troubles(start) : new ArrayList<>();
+    List<String> down =
+        start.agents().stream().filter(each -> each.trouble().isPresent()).map(Node::name).toList();
+    if (!down.isEmpty() && !options.skipUnreachable) {
+      reasons.add(
+          "no agent answers for %s. Mend that, or give --skip-unreachable"
+              .formatted(Phrases.some(down)));
+    }
+    List<String> voters =
+        cluster.getControllersList().stream()
+            .filter(ControllerStatus::getVoter)
+            .map(ControllerStatus::getName)
+            .toList();
+    if (2 * (voters.size() - 1) <= voters.size()
+        && voters.stream().anyMatch(controllers.due::contains)) {
+      reasons.add(
+          "with %s, a restart takes the majority. Add controllers, or restart them by hand"
+              .formatted(Phrases.count(voters.size(), "voter")));
+    }
+    if (cluster.getLevel() == FormatLevel.FIRST_RELEASE && options.release.equals(Release.NAME)) {
+      reasons.add("this release commits nothing at format level 4. See the changelog");
+    }
+    return reasons;
+  }
+
+  private ClusterSnapshot restart(Group group, List<String> names, String heading)
+      throws InterruptedException {
+    long beganMs = outside.nowMs();
+    group.restarted.addAll(names);
+    outside.say(
+        "%s, %d of %d: restarting %s"
+            .formatted(heading, group.restarted.size(), group.due.size(), Phrases.some(names)));
+    stopFor(outside.run(group.command, names));
+    ClusterSnapshot well = awaitWell();
+    outside.say(
+        String.format(Locale.ROOT, "  at work after %.1f s", (outside.nowMs() - beganMs) / 1e3));
+    return well;
+  }
+
+  private ClusterSnapshot awaitWell() throws InterruptedException {
+    long deadlineMs = outside.nowMs() + options.timeoutMs;
+    long saidMs = outside.nowMs();
+    while (true) {
+      // Listing the switches asks every agent, so that waits until the controllers are well.
+      Optional<ClusterSnapshot> now =
+          outside
+              .look(false)
+              .flatMap(seen -> troubles(seen).isEmpty() ? outside.look(true) : Optional.of(seen));
+      List<String> troubles = now.map(this::troubles).orElse(List.of("no controller answers"));
+      if (troubles.isEmpty()) {
+        return now.orElseThrow();
+      }
+      if (outside.nowMs() >= deadlineMs) {
+        stopFor(troubles);
+      }
+      if (outside.nowMs() - saidMs >= PROGRESS_PERIOD_MS) {
+        saidMs = outside.nowMs();
+        outside.say("  waiting: " + troubles.getFirst());
+      }
+      outside.sleep(ASKING_PERIOD_MS);
+    }
+  }
+
+  private List<String> troubles(ClusterSnapshot now) {
+    ClusterStatus cluster = now.cluster();
+    var troubles = new ArrayList<>(controllers.troubles(now));
+    troubles.addAll(agents.troubles(now));
+    if (cluster.getLeader().isEmpty()) {
+      troubles.add("there is no leader");
+    }
+    if (cluster.hasHold()) {
+      troubles.add("the cluster is held");
+    }
+    cluster.getControllersList().stream()
+        .filter(each -> each.getCutFromCount() > 0)
+        .map(each -> each.getName() + " is cut from " + Phrases.some(each.getCutFromList()))
+        .forEach(troubles::add);
+    List<String> known = firstAlarms.computeIfAbsent(cluster.getAnsweredBy(), _ -> cluster.getAlarmsList());
+    cluster.getAlarmsList().stream()
+        .filter(alarm -> !known.contains(alarm) && !start.cluster().getAlarmsList().contains(alarm))
+        .forEach(alarm -> troubles.add("there is a new alarm: " + alarm));
+    now.quarantined().stream()
+        .filter(id -> !start.quarantined().contains(id))
+        .forEach(id -> troubles.add(id + " has been quarantined"));
+    return troubles;
+  }
+
+  private void stopFor(List<String> troubles) {
+    if (troubles.isEmpty()) {
+      return;
+    }
+    boolean hasBegun = !controllers.restarted.isEmpty() || !agents.restarted.isEmpty();
+    var text = new StringBuilder(hasBegun ? "stopped:" : "refused, and nothing was restarted:");
+    troubles.stream().limit(SHOWN_TROUBLES).forEach(each -> text.append("\n  ").append(each));
+    if (troubles.size() > SHOWN_TROUBLES) {
+      text.append("\n  and ").append(troubles.size() - SHOWN_TROUBLES).append(" more");
+    }
+    text.append("\nOnce that is mended, run this command again.");
+    throw new CommandFailure(hasBegun ? Exit.PARTLY_DONE : Exit.REFUSED, text.toString());
+  }
+
+  private String conclusion(ClusterSnapshot now) {
+    List<String> left =
+        List.of(now.controllers(), now.agents()).stream()
+            .flatMap(List::stream)
+            .filter(node -> !node.release().equals(options.release))
+            .map(Node::name)
+            .toList();
+    if (!left.isEmpty()) {
+      return "Not on release %s, or unreachable: %s.".formatted(options.release, Phrases.some(left));
+    }
+    boolean canRise =
+        now.cluster().getControllersList().stream()
+            .allMatch(each -> each.getLevel() > now.cluster().getLevel());
+    return "All run release %s.%s"
+        .formatted(
+            options.release,
+            canRise ? " Once you are sure that you won't go back: hitless cluster raise-level" : "");
+  }
+}

@@ -1,0 +1,49 @@
+package dev.hitless.cli.admin;
+
+import dev.hitless.cli.output.Phrases;
+import dev.hitless.cli.session.ClusterSession;
+import dev.hitless.wire.api.SwitchStatus;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+
+/** Connects a {@link RollingUpgrade} to a real cluster, shell and terminal. */
+record UpgradeSession(ClusterSession session, PrintWriter progress, Duration commandTimeout)
+    implements RollingUpgrade.Outside {
+  /** The controllers are asked about last, since a restart must act on fresh news of them. */
+  ClusterSnapshot snapshot(boolean withSwitches) {
+    List<SwitchStatus> switches = withSwitches ? session.switches().getSwitchesList() : List.of();
+    return new ClusterSnapshot(session.cluster(), switches);
+  }
+
+  @Override
+  public Optional<ClusterSnapshot> look(boolean withSwitches) {
+    try {
+      return Optional.of(snapshot(withSwitches));
+    } catch (CompletionException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public List<String> run(String command, List<String> names) {
+    return RestartCommands.run(command, names, commandTimeout);
+  }
+
+  @Override
+  public void say(String line) {
+    progress.println(Phrases.escaped(line));
+  }
+
+  @Override
+  public long nowMs() {
+    return Duration.ofNanos(System.nanoTime()).toMillis();
+  }
+
+  @Override
+  public void sleep(long ms) throws InterruptedException {
+    Thread.sleep(ms);
+  }
+}

@@ -1,0 +1,218 @@
+package dev.hitless.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.wire.api.ClusterStatus;
+import dev.hitless.wire.api.ControllerStatus;
+import dev.hitless.wire.api.SwitchList;
+import dev.hitless.wire.api.SwitchStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RollingUpgradeTest implements RollingUpgrade.Outside {
+  private final UpgradeOptions options = new UpgradeOptions();
+  private final ClusterStatus.Builder cluster = ClusterStatus.newBuilder().setLeader("c1");
+  private final SwitchList.Builder switches = SwitchList.newBuilder();
+  private final List<String> batches = new ArrayList<>();
+  private final TreeMap<Long, Runnable> later = new TreeMap<>();
+
+  /** What happens as the node of that name returns. */
+  private final Map<String, Runnable> mishaps = new HashMap<>();
+
+  private String failingCommand = "";
+  private String lastSaid = "";
+  private long nowMs;
+
+  RollingUpgradeTest() {
+    options.controllerCommand = "controller";
+    options.agentCommand = "agent";
+    options.release = "new";
+    options.timeoutMs = 60_000;
+    options.maxBatch = 3;
+    for (String name : List.of("c1", "c2", "c3")) {
+      atWork(cluster.addControllersBuilder().setName(name).setVoter(true), "old");
+    }
+    IntStream.rangeClosed(1, 8).forEach(i -> serving(switches.addSwitchesBuilder().setId("s" + i), "old"));
+  }
+
+  @Test
+  void theLeaderGoesLastAndThenAgentsInGrowingBatches() throws InterruptedException {
+    upgrade();
+
+    assertThat(batches).containsExactly("c2", "c3", "c1", "s1", "s2 s3", "s4 s5 s6", "s7 s8");
+    assertThat(lastSaid).startsWith("All run release new.");
+  }
+
+  @Test
+  void aFailedCommandStopsItAndASecondRunDoesOnlyWhatIsLeft() throws InterruptedException {
+    failingCommand = "c3";
+    assertStops(Exit.PARTLY_DONE, "c3 failed", "c2");
+
+    failingCommand = "";
+    upgrade();
+    assertThat(batches).startsWith("c2", "c3", "c1", "s1");
+  }
+
+  @Test
+  void aRestartOnTheSameReleaseIsWaitedForToo() throws InterruptedException {
+    upgrade();
+    batches.clear();
+    upgrade();
+    assertThat(batches).isEmpty();
+
+    options.all = true;
+    upgrade();
+    assertThat(batches).hasSize(7);
+  }
+
+  @Test
+  void anotherControllersDeathStopsIt() {
+    mishaps.put("c2", () -> down(controller("c1")));
+    assertStops(Exit.PARTLY_DONE, "c1 is unreachable", "c2");
+  }
+
+  @Test
+  void aControllerThatReturnsOnTheOldReleaseStopsIt() {
+    mishaps.put("c2", () -> controller("c2").setRelease("old"));
+    assertStops(Exit.PARTLY_DONE, "c2 runs release old", "c2");
+  }
+
+  @Test
+  void aNewAlarmStopsItAndAnOldOneDoesNot() {
+    cluster.addAlarms("a port is down");
+    mishaps.put("c3", () -> cluster.addAlarms("tables differ"));
+    assertStops(Exit.PARTLY_DONE, "new alarm: tables differ", "c2", "c3");
+  }
+
+  @Test
+  void anAgentThatDiesAfterItsUpgradeStopsIt() {
+    mishaps.put("s3", () -> agent("s1").setReachable(false).clearRelease());
+    assertStops(Exit.PARTLY_DONE, "s1 is unreachable", "c2", "c3", "c1", "s1", "s2 s3");
+  }
+
+  @Test
+  void nothingIsRestartedWhileAControllerIsDown() {
+    down(controller("c3"));
+    assertStops(Exit.REFUSED, "c3 is unreachable");
+  }
+
+  @Test
+  void neitherOfTwoVotersIsRestarted() {
+    controller("c3").setVoter(false);
+    assertStops(Exit.REFUSED, "takes the majority");
+  }
+
+  @Test
+  void aSwitchThatIsDownIsLeftOutOnlyOnRequest() throws InterruptedException {
+    agent("s1").setReachable(false).clearRelease();
+    assertStops(Exit.REFUSED, "no agent answers for s1");
+
+    options.skipUnreachable = true;
+    upgrade();
+    assertThat(batches).doesNotContain("s1").contains("s2");
+    assertThat(lastSaid).endsWith("or unreachable: s1.");
+  }
+
+  @Test
+  void aDryRunRestartsNothing() throws InterruptedException {
+    options.dryRun = true;
+    upgrade();
+
+    assertThat(batches).isEmpty();
+    assertThat(lastSaid).contains("3 controllers and 8 agents");
+  }
+
+  @Test
+  void aNameReachesTheShellAsTextAndAFailureShowsItsOutput() {
+    assertThat(RestartCommands.run("echo \"$1\"; test \"$1\" = a", List.of("a", "$(echo b)"), Duration.ofMinutes(1)))
+        .containsExactly("the command for $(echo b) exited with 1: $(echo b)");
+    assertThat(RestartCommands.run("sleep 600", List.of("a"), Duration.ofMillis(100)))
+        .containsExactly("the command for a did not end in time");
+  }
+
+  private void upgrade() throws InterruptedException {
+    RollingUpgrade.run(options, this, look(true).orElseThrow());
+  }
+
+  private void assertStops(Exit exit, String why, String... restarted) {
+    assertThatThrownBy(this::upgrade)
+        .hasMessageContaining(why)
+        .isInstanceOfSatisfying(CommandFailure.class, stop -> assertThat(stop.exit()).isEqualTo(exit));
+    assertThat(batches).containsExactly(restarted);
+  }
+
+  /** As with systemd, the command returns first. Until a second later nothing seems to happen. */
+  @Override
+  public List<String> run(String command, List<String> names) {
+    assertThat(later).as("restarts that are still under way").isEmpty();
+    if (names.contains(failingCommand)) {
+      return List.of(failingCommand + " failed");
+    }
+    batches.add(String.join(" ", names));
+    for (String name : names) {
+      long atMs = nowMs + 1_000 + 5_000L * names.indexOf(name);
+      if (command.equals("controller")) {
+        later.put(atMs, () -> down(controller(name)));
+        later.put(atMs + 1_000, () -> atWork(controller(name), "new").setShardCount(0));
+        later.put(atMs + 2_001, () -> controller(name).setShardCount(20));
+      } else {
+        later.put(atMs + 2_001, () -> serving(agent(name), "new"));
+      }
+      later.put(atMs + 2_002, mishaps.getOrDefault(name, () -> {}));
+    }
+    return List.of();
+  }
+
+  private static ControllerStatus.Builder atWork(ControllerStatus.Builder one, String release) {
+    return one.setReachable(true).setCaughtUp(true).setShardCount(20).setRelease(release).setStartId(one.getStartId() + 1);
+  }
+
+  private static void down(ControllerStatus.Builder one) {
+    one.setReachable(false).setCaughtUp(false).setShardCount(0).clearRelease();
+  }
+
+  private static void serving(SwitchStatus.Builder one, String release) {
+    one.setReachable(true).setRelease(release).setStartId(one.getStartId() + 1);
+  }
+
+  private ControllerStatus.Builder controller(String name) {
+    return cluster.getControllersBuilder(Integer.parseInt(name.substring(1)) - 1);
+  }
+
+  private SwitchStatus.Builder agent(String name) {
+    return switches.getSwitchesBuilder(Integer.parseInt(name.substring(1)) - 1);
+  }
+
+  @Override
+  public Optional<ClusterSnapshot> look(boolean withSwitches) {
+    return Optional.of(new ClusterSnapshot(cluster.build(), withSwitches ? switches.build().getSwitchesList() : List.of()));
+  }
+
+  @Override
+  public void say(String progress) {
+    lastSaid = progress;
+  }
+
+  @Override
+  public long nowMs() {
+    return nowMs;
+  }
+
+  @Override
+  public void sleep(long ms) {
+    nowMs += ms;
+    while (!later.isEmpty() && later.firstKey() <= nowMs) {
+      later.pollFirstEntry().getValue().run();
+    }
+  }
+}
