@@ -13,6 +13,7 @@ import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.WorkBudget;
 import dev.hitless.wire.peer.Answer;
@@ -143,7 +144,7 @@ final class DryRuns {
           if (obstacle.filter(Admission::cannotFit).isPresent()) {
             answer(refusal(obstacle.get()));
           } else {
-            preview = obstacle.map(DryRuns::refusal).or(() -> Optional.of(describe(edits)));
+            preview = obstacle.map(DryRuns::refusal).or(() -> Optional.of(describe(tenant, edits)));
             drafter.examineOnWorker(tenant, edits);
           }
         }
@@ -163,23 +164,28 @@ final class DryRuns {
     return CallAnswers.refused(obstacle.refusal());
   }
 
-  private Answer describe(ResolvedChange.Edits edits) {
+  private Answer describe(Tenant tenant, ResolvedChange.Edits edits) {
     Ledger ledger = replica.ledger();
     var preview =
         Preview.newBuilder()
             .setBaseVersion(edits.basis().policy().version().value())
+            .setBaseTag(ledger.tagOf(tenant.id(), edits.basis().policy()))
             .setVersion(edits.result().version().value())
-            .setDifference(edits.packed());
-    edits
-        .difference()
-        .edits()
-        .forEach(
-            (id, _) ->
-                preview.addPeaks(
-                    PeakUse.newBuilder()
-                        .setSwitch(id.value())
-                        .setPeak(ledger.use(id).committedRules() + edits.flowsAddedOn(id))
-                        .setCapacity(ledger.fabric().require(id).capacity())));
+            .setDifference(edits.packed())
+            .addAllWarnings(edits.provenance().getWarningsList());
+    for (SwitchId id : edits.difference().edits().keySet()) {
+      int added = edits.flowsAddedOn(id);
+      int entries = edits.result().sliceOn(id).asFlows().ruleCount();
+      preview.addPeaks(
+          PeakUse.newBuilder()
+              .setSwitch(id.value())
+              .setPeak(ledger.use(id).committedRules() + added)
+              .setCapacity(ledger.fabric().require(id).capacity())
+              .setAdded(added)
+              .setRemoved(
+                  edits.basis().policy().sliceOn(id).asFlows().ruleCount() + added - entries)
+              .setEntries(entries));
+    }
     return Answer.newBuilder().setPreview(preview).build();
   }
 }
