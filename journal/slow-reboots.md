@@ -1,4 +1,4 @@
-# A rebooted switch is not always back in 5 s (U7, open)
+# A rebooted switch is not always back in 5 s (U7)
 <!-- topic: Bugs -->
 
 **Found by** the review of `9aeba45`, when twelve JVMs started at once on eight cores.
@@ -52,6 +52,6 @@ The jars were opened because the name of `ca.pem` came from `Authority`. It no l
 Later compilation, and no huge pages, changed nothing in three starts each. With the verification of bytecode off, five starts took 2.0 to 2.9 s. That is not used: it gives up a check of the JVM's for a sixth, and bounds nothing.
 All else is needed before the first rule, or is the log that says why there is none.
 
-**Why it stays open.** The rest is a JVM's start, which takes as long as the machine gives it. Only the agent can write to its switch, so nothing bounds that time.
+**Why it stayed open**, until [start-up caches](start-up-caches.md) shipped. The rest is a JVM's start, which takes as long as the machine gives it. Only the agent can write to its switch, so nothing bounds that time.
 
 **A second reader** of the shorter rehearsal killed Open vSwitch and its agent together, once. With 80,000 rules to put back, on three cores, the switch forwarded again after 7.9 s. Agents that replaced a serving one still refused no commit.

@@ -1,6 +1,8 @@
 # A fresh JVM rehearses before it serves
 <!-- topic: Speed -->
 
+The rehearsal was later removed in favour of [start-up caches](start-up-caches.md).
+
 **Problem.** In a rolling upgrade every controller is a new JVM, and takes a third of the shards seconds after it starts.
 Its first commits load and interpret TLS, HTTP/2, protobuf, Ratis and our own code. A `release` run has 6,000 commits, so
 its p99 is decided by 60 of them.

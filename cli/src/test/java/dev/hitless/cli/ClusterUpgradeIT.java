@@ -33,7 +33,9 @@ class ClusterUpgradeIT {
     try (var stepped = new SteppedLab(scratch, SWITCHES, EarlierRelease.SECOND.jars(scratch))) {
       Lab lab = stepped.start(Routes.DIRECT);
       stepped.run("cluster wait").succeeded();
-      SteppedLab.until("the agents serve", () -> !stepped.run("switch list").succeeded().contains("unreachable"));
+      SteppedLab.until(
+          "the agents serve",
+          () -> !stepped.run("switch list").succeeded().contains("unreachable"));
 
       Finished stopped = upgrade(stepped, lab, "test \"$1\" != right && ");
       assertThat(stopped.code()).as(stopped.err()).isEqualTo(6);
@@ -47,7 +49,8 @@ class ClusterUpgradeIT {
     }
   }
 
-  private Finished upgrade(SteppedLab stepped, Lab lab, String condition) throws IOException, InterruptedException {
+  private Finished upgrade(SteppedLab stepped, Lab lab, String condition)
+      throws IOException, InterruptedException {
     Path asked = Files.createDirectories(scratch.resolve("asked"));
     String command = condition + "touch '" + asked + "'/\"$1\"";
     Jvm current = SteppedLab.jvmOf(TestLab.JARS);
@@ -56,7 +59,12 @@ class ClusterUpgradeIT {
         CompletableFuture.supplyAsync(
             () ->
                 Finished.inProcess(
-                    "cluster", "upgrade", "--timeout=5m", "--restart-controller=" + command, "--restart-agent=" + command, "--lab=" + stepped.site.dir().root()));
+                    "cluster",
+                    "upgrade",
+                    "--timeout=5m",
+                    "--restart-controller=" + command,
+                    "--restart-agent=" + command,
+                    "--lab=" + stepped.site.dir().root()));
     while (!upgrade.isDone()) {
       for (String name : List.of("c1", "c2", "c3", "left", "right")) {
         if (Files.deleteIfExists(asked.resolve(name))) {
@@ -64,7 +72,8 @@ class ClusterUpgradeIT {
         }
       }
       var change = SteppedLab.becoming("t", ++commits, SWITCHES).build();
-      CommitStatus status = client.call(OperatorGrpc.getCommitMethod(), change, SteppedLab.PATIENCE).join();
+      CommitStatus status =
+          client.call(OperatorGrpc.getCommitMethod(), change, SteppedLab.PATIENCE).join();
       assertThat(status.getVersion()).isEqualTo(commits);
       Thread.sleep(100);
     }

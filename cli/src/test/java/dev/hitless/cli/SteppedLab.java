@@ -65,7 +65,8 @@ final class SteppedLab implements AutoCloseable {
   static Jvm jvmOf(Path jars) {
     Build build = Build.of(jars + "/*");
     boolean cached = jars.equals(TestLab.JARS);
-    return new Jvm(cached ? StartCaches.addTo(build) : build, cached, Map.of(), List.of(NO_WARM_UP));
+    return new Jvm(
+        cached ? StartCaches.addTo(build) : build, cached, Map.of(), List.of(NO_WARM_UP));
   }
 
   Lab start(Routes routes) {

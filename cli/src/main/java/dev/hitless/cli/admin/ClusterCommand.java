@@ -1,6 +1,5 @@
 package dev.hitless.cli.admin;
 
-import picocli.CommandLine.Mixin;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.AdminCommand;
@@ -25,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -113,7 +113,8 @@ public final class ClusterCommand extends AdminCommand {
       })
   void upgrade(@Mixin UpgradeOptions options) throws InterruptedException {
     if (options.controllerCommand.isBlank() && options.agentCommand.isBlank()) {
-      throw new CommandFailure(Exit.USAGE, "error: give --restart-controller, --restart-agent or both");
+      throw new CommandFailure(
+          Exit.USAGE, "error: give --restart-controller, --restart-agent or both");
     }
     if (options.maxBatch < 1) {
       throw new CommandFailure(Exit.USAGE, "error: --batch must be at least 1");

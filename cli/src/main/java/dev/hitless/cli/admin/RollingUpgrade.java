@@ -1,6 +1,5 @@
 package dev.hitless.cli.admin;
 
-import java.util.HashMap;
 import static java.util.stream.Collectors.toMap;
 
 import dev.hitless.cli.admin.ClusterSnapshot.Node;
@@ -12,6 +11,7 @@ import dev.hitless.protocol.Release;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.ControllerStatus;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -127,7 +127,9 @@ final class RollingUpgrade {
       now = restart(controllers, List.of(name), "Controllers");
     }
     int count = agents.due.size();
-    for (int size = 1; agents.restarted.size() < count; size = Math.min(2 * size, options.maxBatch)) {
+    for (int size = 1;
+        agents.restarted.size() < count;
+        size = Math.min(2 * size, options.maxBatch)) {
       int done = agents.restarted.size();
       now = restart(agents, agents.due.subList(done, Math.min(count, done + size)), "Agents");
     }
@@ -214,7 +216,8 @@ final class RollingUpgrade {
         .filter(each -> each.getCutFromCount() > 0)
         .map(each -> each.getName() + " is cut from " + Phrases.some(each.getCutFromList()))
         .forEach(troubles::add);
-    List<String> known = firstAlarms.computeIfAbsent(cluster.getAnsweredBy(), _ -> cluster.getAlarmsList());
+    List<String> known =
+        firstAlarms.computeIfAbsent(cluster.getAnsweredBy(), _ -> cluster.getAlarmsList());
     cluster.getAlarmsList().stream()
         .filter(alarm -> !known.contains(alarm) && !start.cluster().getAlarmsList().contains(alarm))
         .forEach(alarm -> troubles.add("there is a new alarm: " + alarm));
@@ -246,7 +249,8 @@ final class RollingUpgrade {
             .map(Node::name)
             .toList();
     if (!left.isEmpty()) {
-      return "Not on release %s, or unreachable: %s.".formatted(options.release, Phrases.some(left));
+      return "Not on release %s, or unreachable: %s."
+          .formatted(options.release, Phrases.some(left));
     }
     boolean canRise =
         now.cluster().getControllersList().stream()
@@ -254,6 +258,8 @@ final class RollingUpgrade {
     return "All run release %s.%s"
         .formatted(
             options.release,
-            canRise ? " Once you are sure that you won't go back: hitless cluster raise-level" : "");
+            canRise
+                ? " Once you are sure that you won't go back: hitless cluster raise-level"
+                : "");
   }
 }

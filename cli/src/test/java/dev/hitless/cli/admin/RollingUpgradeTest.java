@@ -42,7 +42,8 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
     for (String name : List.of("c1", "c2", "c3")) {
       atWork(cluster.addControllersBuilder().setName(name).setVoter(true), "old");
     }
-    IntStream.rangeClosed(1, 8).forEach(i -> serving(switches.addSwitchesBuilder().setId("s" + i), "old"));
+    IntStream.rangeClosed(1, 8)
+        .forEach(i -> serving(switches.addSwitchesBuilder().setId("s" + i), "old"));
   }
 
   @Test
@@ -134,7 +135,9 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
 
   @Test
   void aNameReachesTheShellAsTextAndAFailureShowsItsOutput() {
-    assertThat(RestartCommands.run("echo \"$1\"; test \"$1\" = a", List.of("a", "$(echo b)"), Duration.ofMinutes(1)))
+    assertThat(
+            RestartCommands.run(
+                "echo \"$1\"; test \"$1\" = a", List.of("a", "$(echo b)"), Duration.ofMinutes(1)))
         .containsExactly("the command for $(echo b) exited with 1: $(echo b)");
     assertThat(RestartCommands.run("sleep 600", List.of("a"), Duration.ofMillis(100)))
         .containsExactly("the command for a did not end in time");
@@ -147,7 +150,8 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
   private void assertStops(Exit exit, String why, String... restarted) {
     assertThatThrownBy(this::upgrade)
         .hasMessageContaining(why)
-        .isInstanceOfSatisfying(CommandFailure.class, stop -> assertThat(stop.exit()).isEqualTo(exit));
+        .isInstanceOfSatisfying(
+            CommandFailure.class, stop -> assertThat(stop.exit()).isEqualTo(exit));
     assertThat(batches).containsExactly(restarted);
   }
 
@@ -174,7 +178,11 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
   }
 
   private static ControllerStatus.Builder atWork(ControllerStatus.Builder one, String release) {
-    return one.setReachable(true).setCaughtUp(true).setShardCount(20).setRelease(release).setStartId(one.getStartId() + 1);
+    return one.setReachable(true)
+        .setCaughtUp(true)
+        .setShardCount(20)
+        .setRelease(release)
+        .setStartId(one.getStartId() + 1);
   }
 
   private static void down(ControllerStatus.Builder one) {
@@ -195,7 +203,9 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
 
   @Override
   public Optional<ClusterSnapshot> look(boolean withSwitches) {
-    return Optional.of(new ClusterSnapshot(cluster.build(), withSwitches ? switches.build().getSwitchesList() : List.of()));
+    return Optional.of(
+        new ClusterSnapshot(
+            cluster.build(), withSwitches ? switches.build().getSwitchesList() : List.of()));
   }
 
   @Override

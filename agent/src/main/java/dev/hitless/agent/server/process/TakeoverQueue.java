@@ -34,6 +34,10 @@ final class TakeoverQueue {
     return loop;
   }
 
+  int waitingCount() {
+    return waiting.size() + waitingAhead.size();
+  }
+
   /**
    * The turn lasts until the future that the takeover returns is done.
    *

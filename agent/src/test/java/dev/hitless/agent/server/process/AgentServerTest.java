@@ -164,7 +164,9 @@ class AgentServerTest {
           turnstile.enter(CompletableFuture::new, progress::incrementAndGet);
         });
 
-    site.startUnrehearsed(openflow, turnstile, _ -> known.complete(null));
+    site.startUnrehearsed(openflow, turnstile);
+    await().until(() -> loops.submit(turnstile::waitingCount).get() == 2);
+    known.complete(null);
 
     assertThat(site.nextHello().hello.getEpoch()).isEqualTo(4);
   }

@@ -81,7 +81,7 @@ final class Site implements AutoCloseable {
 
   /** The rehearsal of its process never ends. */
   void startUnrehearsed(
-      Endpoint openflow, TakeoverQueue turnstile, Consumer<SwitchId> hasNoMaster) {
+      Endpoint openflow, TakeoverQueue turnstile) {
     EventLoopGroup linkLoops = Endpoint.newLoops(1, "links");
     own(linkLoops::shutdownGracefully);
     var facilities =
@@ -93,8 +93,7 @@ final class Site implements AutoCloseable {
             new ConnectWait(),
             witness,
             Duration.ofDays(365),
-            new CompletableFuture<>(),
-            hasNoMaster);
+            CompletableFuture::new);
     AgentSettings assignment = assignment(ID, openflow, List.of(controller.address()));
     var station = new AgentLifecycle(assignment, facilities, turnstile, () -> {});
     own(() -> CompletableFuture.runAsync(station::stop, turnstile.loop()).join());

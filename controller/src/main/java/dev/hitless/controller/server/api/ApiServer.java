@@ -17,6 +17,7 @@ import com.linecorp.armeria.server.file.FileService;
 import dev.hitless.ledger.raft.ClockSample;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.limit.ConnectionBudgets;
+import dev.hitless.trust.limit.HandshakePacer;
 import dev.hitless.wire.api.OperatorGrpc;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -44,6 +46,7 @@ public final class ApiServer implements AutoCloseable {
   private static final int MAX_STREAMS_PER_CONNECTION = 32_768;
 
   private static final int PAGE_REQUEST_BYTES = 64 << 10;
+  private static final Duration HANDSHAKE_GAP = Duration.ofMillis(1);
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(1);
   private static final String WEB_PAGE = "/dev/hitless/controller/web";
 
@@ -74,17 +77,22 @@ public final class ApiServer implements AutoCloseable {
     var calls = new OpenCalls(new CallBudgets(meters));
     var entrance = new CallAdmission(content.gateway().tokens(), calls, content.gateway());
     Map<EventExecutor, StallClock> stalls = startStallClocks();
+    var pacers = new ConcurrentHashMap<EventExecutor, HandshakePacer>();
     ServerBuilder builder =
         Server.builder()
             .port(address, SessionProtocol.HTTPS)
             .tls(credentials.keyFactory())
             .workerGroup(loops, false)
             .childChannelPipelineCustomizer(
-                pipeline ->
-                    ApiConnection.install(
-                        pipeline.channel(),
-                        connections,
-                        Objects.requireNonNull(stalls.get(pipeline.channel().eventLoop()))))
+                pipeline -> {
+                  EventExecutor loop = pipeline.channel().eventLoop();
+                  ApiConnection.install(
+                      pipeline.channel(), connections, Objects.requireNonNull(stalls.get(loop)));
+                  pipeline.addFirst(
+                      pacers
+                          .computeIfAbsent(loop, _ -> new HandshakePacer(loop, HANDSHAKE_GAP))
+                          .newHandler());
+                })
             .http2MaxStreamsPerConnection(MAX_STREAMS_PER_CONNECTION)
             .maxRequestLength(PAGE_REQUEST_BYTES)
             .idleTimeout(Duration.ofMinutes(2))

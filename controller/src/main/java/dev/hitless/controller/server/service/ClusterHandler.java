@@ -94,7 +94,10 @@ final class ClusterHandler {
         .setLedgerAddress(addresses.ledger())
         .setPeerAddress(addresses.peer())
         .setRelease(member.release())
-        .setStartId(Optional.ofNullable(map.members().get(id)).map(joined -> Long.hashCode(joined.getIncarnation())).orElse(0))
+        .setStartId(
+            Optional.ofNullable(map.members().get(id))
+                .map(joined -> Long.hashCode(joined.getIncarnation()))
+                .orElse(0))
         .addAllCutFrom(
             parts.health().routes().cutFrom(id).stream().map(ControllerId::value).toList())
         .setRelayedSwitches(
