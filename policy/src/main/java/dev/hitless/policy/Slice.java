@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -160,7 +161,7 @@ public final class Slice implements Iterable<Entry> {
     }
     Slice flows = wide.asFlows;
     if (flows == null) {
-      List<Rule> ranged = wideRules().filter(rule -> !rule.match().isOneFlow()).toList();
+      List<Rule> ranged = rulesWithRanges().filter(rule -> !rule.match().isOneFlow()).toList();
       flows = edited(of(ranged), of(ranged.stream().flatMap(Rule::asFlows).toList()));
       wide.asFlows = flows;
     }
@@ -169,12 +170,15 @@ public final class Slice implements Iterable<Entry> {
 
   /** How many flow entries its wide rules make if none is shared, without making them. */
   public long wideFlowCount() {
-    return wide == null ? 0 : wideRules().mapToLong(rule -> rule.match().flowCount()).sum();
+    return wide == null
+        ? 0
+        : IntStream.range(attachmentCount, size()).filter(this::isWideAt).count()
+            + rulesWithRanges().mapToLong(rule -> rule.match().flowCount() - 1).sum();
   }
 
-  private Stream<Rule> wideRules() {
+  private Stream<Rule> rulesWithRanges() {
     return IntStream.range(attachmentCount, size())
-        .filter(this::isWideAt)
+        .filter(index -> extensionAt(index).hasRange())
         .mapToObj(index -> (Rule) get(index));
   }
 
@@ -182,7 +186,7 @@ public final class Slice implements Iterable<Entry> {
     return !extensionAt(index).isNone();
   }
 
-  private Extension extensionAt(int index) {
+  Extension extensionAt(int index) {
     return wide == null ? Extension.NONE : wide.extensions[index];
   }
 
@@ -206,6 +210,13 @@ public final class Slice implements Iterable<Entry> {
 
   public int attachmentCount() {
     return attachmentCount;
+  }
+
+  /** The entries that its attachments take in a switch's table of attachments. */
+  public int attachmentFlowCount() {
+    return wide == null
+        ? attachmentCount
+        : attachments().stream().mapToInt(each -> each.addressing().flowCount()).sum();
   }
 
   public int ruleCount() {
@@ -278,6 +289,11 @@ public final class Slice implements Iterable<Entry> {
       }
     }
     return -1 - low;
+  }
+
+  public Optional<Attachment> attachmentAt(int port, int vlan) {
+    int index = indexOf(new Attachment(port, vlan, Attachment.NO_MAC));
+    return index < 0 ? Optional.empty() : Optional.of((Attachment) get(index));
   }
 
   public boolean hasAttachment(int port, int vlan) {

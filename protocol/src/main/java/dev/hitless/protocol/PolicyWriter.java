@@ -38,13 +38,7 @@ public final class PolicyWriter {
   }
 
   public static AttachmentSpec attachment(SwitchId switchId, Attachment attachment) {
-    var spec =
-        AttachmentSpec.newBuilder()
-            .setSwitch(switchId.value())
-            .setPort(attachment.port())
-            .setVlan(attachment.vlan());
-    attachment.macText().ifPresent(spec::setMac);
-    return spec.build();
+    return AttachmentSpecs.write(attachment).setSwitch(switchId.value()).build();
   }
 
   public static RuleSpec rule(SwitchId switchId, Rule rule) {
@@ -59,10 +53,19 @@ public final class PolicyWriter {
   private static ActionSpec action(Action action) {
     var spec = ActionSpec.newBuilder();
     switch (action) {
+      case Action.NextStage(int stage, int srcGroups, int dstGroups) -> {
+        spec.setNextStage(stage);
+        setUnless(Action.NextStage.KEEP, srcGroups, spec::setSetSrcGroups);
+        setUnless(Action.NextStage.KEEP, dstGroups, spec::setSetDstGroups);
+      }
       case Action.Drop _ -> spec.setDrop(true);
       case Action.Output(int port, int vlan, int setDscp) -> {
         spec.setOutput(port);
-        setUnless(Action.Output.NO_VLAN, vlan, spec::setVlan);
+        if (vlan == Attachment.UNTAGGED) {
+          spec.setUntagged(true);
+        } else {
+          setUnless(Action.Output.NO_VLAN, vlan, spec::setVlan);
+        }
         setUnless(Action.Output.KEEP_DSCP, setDscp, spec::setSetDscp);
       }
     }

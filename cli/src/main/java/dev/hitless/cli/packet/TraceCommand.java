@@ -51,9 +51,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
       err().printf("Version %d is not yet in force at every edge.%n", stored.getVersion());
     }
     List<Route.Step> steps =
-        journey.stops().stream()
-            .map(stop -> Route.Step.of(stop.in(), stored.getVersion(), stop.rule()))
-            .toList();
+        journey.stops().stream().flatMap(stop -> Route.Step.at(stop, stored.getVersion())).toList();
     Optional<String> broken = version == null ? brokenWay(journey, stored) : Optional.empty();
     boolean delivered = broken.isEmpty() && journey.ending() == PacketPath.Ending.DELIVERED;
     int exit =
@@ -128,6 +126,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
       case NO_RULE -> Route.noRuleMatches(at);
       case NO_ATTACHMENT -> Route.noAttachment(at);
       case FIRST_FRAGMENT_WITHOUT_PORTS -> Route.firstFragmentWithoutPorts(at);
+      case FOREIGN_SOURCE -> Route.foreignSource(at);
       case PROTOCOL_ZERO -> Route.protocolZero(at);
       case NO_LINK -> "Dropped on " + at + ": that link is no longer in the fabric.";
       case LOOP -> "Dropped at the hop limit: the rules make a loop.";

@@ -33,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import javax.net.ssl.X509TrustManager;
 
 /** Certificates, a controller and agents of one switch, all in this JVM but on real sockets. */
@@ -80,8 +79,7 @@ final class Site implements AutoCloseable {
   }
 
   /** The rehearsal of its process never ends. */
-  void startUnrehearsed(
-      Endpoint openflow, TakeoverQueue turnstile) {
+  void startUnrehearsed(Endpoint openflow, TakeoverQueue turnstile) {
     EventLoopGroup linkLoops = Endpoint.newLoops(1, "links");
     own(linkLoops::shutdownGracefully);
     var facilities =
