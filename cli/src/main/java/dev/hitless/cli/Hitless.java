@@ -15,6 +15,7 @@ import dev.hitless.cli.change.ConfirmCommand;
 import dev.hitless.cli.change.PlanCommand;
 import dev.hitless.cli.change.RollbackCommand;
 import dev.hitless.cli.fabric.FabricCommand;
+import dev.hitless.cli.fabric.LinkCommand;
 import dev.hitless.cli.fabric.SwitchCommand;
 import dev.hitless.cli.inspect.DiffCommand;
 import dev.hitless.cli.inspect.GetCommand;
@@ -76,6 +77,7 @@ public final class Hitless {
               entry("watch", WatchCommand.class),
               entry("trace", TraceCommand.class),
               entry("switch", SwitchCommand.class),
+              entry("link", LinkCommand.class),
               entry("fabric", FabricCommand.class),
               entry("cluster", ClusterCommand.class),
               entry("token", TokenCommand.class),
