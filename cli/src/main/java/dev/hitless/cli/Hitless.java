@@ -15,6 +15,7 @@ import dev.hitless.cli.change.ConfirmCommand;
 import dev.hitless.cli.change.PlanCommand;
 import dev.hitless.cli.change.RollbackCommand;
 import dev.hitless.cli.fabric.FabricCommand;
+import dev.hitless.cli.fabric.LinkCommand;
 import dev.hitless.cli.fabric.SwitchCommand;
 import dev.hitless.cli.inspect.DiffCommand;
 import dev.hitless.cli.inspect.GetCommand;
@@ -52,7 +53,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = ReleaseName.class,
     usageHelpWidth = 100,
     exitCodeListHeading = "%nExit codes of the operator commands:%n",
-    footer = "%nEach command has its own help, with examples: hitless apply --help")
+    footer =
+        "%nEach command has its own help, with examples: hitless apply --help"
+            + "%nhitless cache makes the start-up caches ahead of their first use.")
 public final class Hitless {
   /** What the JVM makes of an argument's bytes that the locale has no character for. */
   private static final String UNDECODABLE = Character.toString(0xFFFD);
@@ -74,6 +77,7 @@ public final class Hitless {
               entry("watch", WatchCommand.class),
               entry("trace", TraceCommand.class),
               entry("switch", SwitchCommand.class),
+              entry("link", LinkCommand.class),
               entry("fabric", FabricCommand.class),
               entry("cluster", ClusterCommand.class),
               entry("token", TokenCommand.class),

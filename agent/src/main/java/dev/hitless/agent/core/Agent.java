@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.hosts.DhcpServer;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
@@ -8,6 +9,7 @@ import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
 import java.util.Optional;
@@ -86,6 +88,15 @@ public final class Agent {
     return outbox.drain();
   }
 
+  /** What it knows of each of its links. */
+  public Cabling links() {
+    return proofs.all().orElse(Cabling.getDefaultInstance());
+  }
+
+  public int ruleCount() {
+    return tables.usage().rules();
+  }
+
   public List<Effect> on(Event event) {
     if (outbox.isStopped()) {
       return List.of();
@@ -117,11 +128,15 @@ public final class Agent {
       case Event.NeedsGuards _ -> upkeep.guard();
       case Event.CachesFlows _ -> cache.enable();
       case Event.FlowCacheRevised revised -> cache.onRevised(revised);
+      case Event.FrameArrived(PortFrame frame) when tables.edgePorts().contains(frame.port()) ->
+          DhcpServer.answer(tables, frame)
+              .ifPresent(answer -> upkeep.ports().send(frame.port(), answer));
       case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);
       case Event.CarrierChanged(int port, boolean hasCarrier) -> {
         proofs.onCarrier(port, hasCarrier);
         upkeep.ports().onCarrierChanged();
       }
+      case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
       case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
       case Event.PortsShut _ -> portsShut = true;

@@ -3,12 +3,14 @@ package dev.hitless.cli.packet;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.RuleFlows;
 import dev.hitless.cli.packet.PacketOptions.Sending;
+import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.network.trace.Packet;
+import dev.hitless.network.trace.PacketPath;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.FrameFate;
@@ -16,15 +18,18 @@ import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Hop;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.frame.Trace;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.TenantPolicy;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -63,7 +68,7 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
     return new Probe(
         ThreadLocalRandom.current().nextLong(),
         TRACED_TABLES,
-        sending.vlan(),
+        sending.vlan() == Attachment.UNTAGGED ? 0 : sending.vlan(),
         packet.ipSrc(),
         packet.ipDst(),
         packet.ipProto(),
@@ -100,17 +105,38 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
       throw new CommandFailure(Exit.REFUSED, "refused: that attachment is another tenant's");
     }
     Integer version = stamp.map(PipelineLayout::versionStampedBy).orElse(null);
-    List<Route.Step> steps = trace.hops().stream().map(hop -> step(hop, version)).toList();
+    List<Route.Step> steps =
+        trace.hops().stream().flatMap(hop -> Route.Step.at(stop(hop), version)).toList();
     boolean delivered = trace.ending() == FrameFate.LEFT;
     return new Route(
-        options.tenant(), Route.describe(sending.packet()), steps, delivered, ending(trace));
+        options.tenant(),
+        Route.describe(sending.packet()),
+        steps,
+        delivered,
+        trace.table() == PipelineLayout.ATTACHMENTS && isAttached(sending)
+            ? Route.foreignSource(trace.switchId())
+            : ending(trace));
   }
 
-  private static Route.Step step(Hop hop, @Nullable Integer version) {
-    return Route.Step.of(
+  private boolean isAttached(Sending sending) {
+    TenantPolicy stored = session().policy(options.tenant(), null, false);
+    return PolicyReader.whole(ClusterSession.itemsOf(stored))
+        .sliceOn(sending.entry().switchId())
+        .hasAttachment(sending.entry().number(), sending.vlan());
+  }
+
+  private static PacketPath.Stop stop(Hop hop) {
+    List<Rule> rules =
+        hop.hits().stream()
+            .filter(flow -> flow.table() == PipelineLayout.RULES)
+            .map(RuleFlows::read)
+            .toList();
+    List<Rule> earlier =
+        rules.stream().filter(rule -> rule.action() instanceof Action.NextStage).toList();
+    return new PacketPath.Stop(
         new Port(new SwitchId(hop.switchId()), hop.inPort()),
-        version,
-        hit(hop, PipelineLayout.RULES).map(RuleFlows::read));
+        earlier,
+        rules.stream().skip(earlier.size()).findFirst());
   }
 
   private static Optional<Flow> hit(Hop hop, int table) {

@@ -1,10 +1,15 @@
 package dev.hitless.cli.packet;
 
+import dev.hitless.cli.change.VersionHistory;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.packet.PacketOptions.Sending;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.network.source.NetworkException;
+import dev.hitless.network.source.NetworkReader;
+import dev.hitless.network.trace.DecidingLine;
 import dev.hitless.network.trace.Handshake;
+import dev.hitless.network.trace.Packet;
 import dev.hitless.network.trace.PacketPath;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Fabric;
@@ -51,9 +56,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
       err().printf("Version %d is not yet in force at every edge.%n", stored.getVersion());
     }
     List<Route.Step> steps =
-        journey.stops().stream()
-            .map(stop -> Route.Step.of(stop.in(), stored.getVersion(), stop.rule()))
-            .toList();
+        journey.stops().stream().flatMap(stop -> Route.Step.at(stop, stored.getVersion())).toList();
     Optional<String> broken = version == null ? brokenWay(journey, stored) : Optional.empty();
     boolean delivered = broken.isEmpty() && journey.ending() == PacketPath.Ending.DELIVERED;
     int exit =
@@ -64,11 +67,33 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
                 delivered,
                 broken.orElseGet(() -> ending(journey)))
             .printAsForecast(this);
+    lineOfItsFile(stored, sending, journey).ifPresent((wantsJson() ? err() : out())::println);
     if (delivered) {
       Handshake.whyNoConnection(fabric, policy, sending.vlan(), sending.packet(), journey)
           .ifPresent(err()::println);
     }
     return exit;
+  }
+
+  /** A file of an earlier release may no longer be read. */
+  private Optional<String> lineOfItsFile(TenantPolicy stored, Sending sending, PacketPath journey) {
+    boolean isDelivered = journey.ending() == PacketPath.Ending.DELIVERED;
+    String file = VersionHistory.fileOf(session(), stored).text();
+    if (file.isEmpty()
+        || sending.packet().part() == Packet.Part.LATER_FRAGMENT
+        || !(isDelivered || journey.ending() == PacketPath.Ending.DROPPED_BY_RULE)) {
+      return Optional.empty();
+    }
+    try {
+      DecidingLine.Finding found =
+          DecidingLine.of(
+              NetworkReader.read(stored.getTenant(), file), sending.entry(), sending.packet());
+      return Optional.of(
+          found.sentence()
+              + (found.allows() == isDelivered ? "" : " But the policy differs from that file."));
+    } catch (NetworkException _) {
+      return Optional.empty();
+    }
   }
 
   /** A port that is changed and works is only mentioned. */
@@ -107,7 +132,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
           session()
               .call(OperatorGrpc.getGetSwitchMethod(), request)
               .getLinksOrDefault(port, "unknown");
-      if (state.equals("silent") || state.startsWith("closed")) {
+      if (state.equals("silent") || state.startsWith("closed") || state.startsWith("down")) {
         return Optional.of(
             "Lost after %s: its link on port %d is %s. See: hitless switch show %1$s"
                 .formatted(at, port, state));
@@ -128,6 +153,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
       case NO_RULE -> Route.noRuleMatches(at);
       case NO_ATTACHMENT -> Route.noAttachment(at);
       case FIRST_FRAGMENT_WITHOUT_PORTS -> Route.firstFragmentWithoutPorts(at);
+      case FOREIGN_SOURCE -> Route.foreignSource(at);
       case PROTOCOL_ZERO -> Route.protocolZero(at);
       case NO_LINK -> "Dropped on " + at + ": that link is no longer in the fabric.";
       case LOOP -> "Dropped at the hop limit: the rules make a loop.";

@@ -15,6 +15,7 @@ import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.CoreProgress;
 import dev.hitless.controller.core.identity.AgentIdentityCheck;
+import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.controller.core.ownership.ClockExchange;
 import dev.hitless.controller.core.ownership.LedgerClockTicker;
 import dev.hitless.controller.core.ownership.ShardBalancer;
@@ -318,6 +319,10 @@ public final class Controller {
   /** For operators: the links that are not as the fabric says. */
   public List<String> linkAlarms() {
     return switches.linkAlarms();
+  }
+
+  public LinkStates links() {
+    return switches.linkStates();
   }
 
   /** The tenants that it owns and that have something under way. */

@@ -22,8 +22,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Judges packets where they enter, with rules for each pair of endpoints. */
+/**
+ * Judges packets where they enter, with rules for each pair of endpoints. It takes only what format
+ * level 5 knows, and gives the rules that earlier releases did.
+ */
 record PairRules(Network network, Forwarding forwarding, Entries policy, Effort effort) {
+  private static final int FEW_ENDPOINTS = 200;
+  private static final int FEW_PAIRS = 500;
+
+  /** Whether it is so small that stages would save little, and aren't worth rewriting its rules. */
+  static boolean suit(Network network) {
+    return network.needOfStages().isEmpty()
+        && network.endpoints().size() <= FEW_ENDPOINTS
+        && network.clauses().stream()
+                .mapToLong(
+                    each ->
+                        (long) each.from().included().endpoints().size()
+                            * each.to().included().endpoints().size())
+                .sum()
+            <= FEW_PAIRS;
+  }
+
   void add() {
     network.endpoints().forEach(this::admit);
   }
@@ -34,7 +53,9 @@ record PairRules(Network network, Forwarding forwarding, Entries policy, Effort 
         source.switchId(),
         new Rule(DENY_THE_REST, Forwarding.from(source.attachment().port()), Action.DROP));
     Map<Endpoint, Filter> filters = filtersFrom(source);
-    requireSameRightsOnItsPort(source, filters);
+    if (!network.isLevel6()) {
+      requireSameRightsOnItsPort(source, filters);
+    }
     List<Prefix> open =
         filters.entrySet().stream()
             .filter(each -> each.getValue().allowsAnything())
@@ -61,7 +82,9 @@ record PairRules(Network network, Forwarding forwarding, Entries policy, Effort 
 
   private Map<Endpoint, Filter> filtersFrom(Endpoint source) {
     List<Clause> clauses =
-        network.clauses().stream().filter(each -> each.from().contains(source.name())).toList();
+        network.clauses().stream()
+            .filter(each -> each.from().included().endpoints().contains(source.name()))
+            .toList();
     effort.spend(network.clauses().size() + (long) clauses.size() * network.endpoints().size());
     var filters = new LinkedHashMap<Endpoint, Filter>();
     for (Endpoint target : network.endpoints()) {
@@ -69,14 +92,20 @@ record PairRules(Network network, Forwarding forwarding, Entries policy, Effort 
           target,
           Filter.of(
               clauses.stream()
-                  .filter(each -> !target.equals(source) && each.to().contains(target.name()))
+                  .filter(
+                      each ->
+                          !target.equals(source)
+                              && each.to().included().endpoints().contains(target.name()))
                   .toList(),
               effort));
     }
     return filters;
   }
 
-  /** Rules can't see VLANs, so a host can send under any address of its tenant on its port. */
+  /**
+   * Where attachments have no addresses, a host can send under any address of its tenant on its
+   * port.
+   */
   private void requireSameRightsOnItsPort(Endpoint source, Map<Endpoint, Filter> filters) {
     for (Endpoint other : network.endpoints().subList(0, network.endpoints().indexOf(source))) {
       if (other.switchId().equals(source.switchId())
@@ -102,7 +131,10 @@ record PairRules(Network network, Forwarding forwarding, Entries policy, Effort 
   /** A gateway's wide prefix doesn't include the endpoints inside it, which are on other ports. */
   private void dropForgedSources(Endpoint source) {
     for (Endpoint inner : network.endpoints()) {
-      if (liesInside(inner.address(), List.of(source.address()))) {
+      boolean isBeside =
+          inner.switchId().equals(source.switchId())
+              && inner.attachment().port() == source.attachment().port();
+      if (!isBeside && liesInside(inner.address(), List.of(source.address()))) {
         var match =
             new Match(source.attachment().port(), inner.address(), Prefix.ANY, ANY, ANY, ANY, ANY);
         policy.put(source.switchId(), new Rule(FORGED_SOURCE, match, Action.DROP));

@@ -19,6 +19,7 @@ import dev.hitless.openflow.wire.FlowModCodec;
 import dev.hitless.openflow.wire.FlowMonitorCodec;
 import dev.hitless.openflow.wire.FlowStatsCodec;
 import dev.hitless.openflow.wire.Messages;
+import dev.hitless.openflow.wire.MeterCodec;
 import dev.hitless.openflow.wire.Multipart;
 import dev.hitless.openflow.wire.PacketCodec;
 import dev.hitless.openflow.wire.PortCodec;
@@ -43,6 +44,7 @@ import org.projectfloodlight.openflow.protocol.OFDescStatsReply;
 import org.projectfloodlight.openflow.protocol.OFFeaturesReply;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFRoleReply;
+import org.projectfloodlight.openflow.protocol.OFTableStatsEntry;
 import org.projectfloodlight.openflow.protocol.OFTableStatsReply;
 import org.projectfloodlight.openflow.types.U64;
 
@@ -155,6 +157,23 @@ public final class SwitchClient implements AutoCloseable {
     exchanges.ports = listener;
   }
 
+  /** Fails with {@link dev.hitless.openflow.flow.OpenFlowError#METER_EXISTS} if it does. */
+  public CompletableFuture<Void> addMeter(int id, int packetsPerSecond, int burst) {
+    return confirm((out, xid) -> MeterCodec.writeAdd(out, xid, id, packetsPerSecond, burst));
+  }
+
+  /** Also deletes the entries that use it. */
+  public CompletableFuture<Void> deleteMeter(int id) {
+    return confirm((out, xid) -> MeterCodec.writeDelete(out, xid, id));
+  }
+
+  /** The meters that no entry uses. The built-in switch doesn't offer this. */
+  public CompletableFuture<List<Integer>> unusedMeters() {
+    var ids = new ArrayList<Integer>();
+    return stream(MeterCodec::writeRequest, part -> ids.addAll(MeterCodec.readUnused(part)))
+        .thenApply(_ -> ids);
+  }
+
   public CompletableFuture<Void> barrier() {
     return confirm((_, _) -> {});
   }
@@ -200,15 +219,25 @@ public final class SwitchClient implements AutoCloseable {
 
   /** The number of entries in each table. */
   public CompletableFuture<Map<Integer, Integer>> tableSizes() {
-    Map<Integer, Integer> sizes = new TreeMap<>();
+    return tableStats(table -> (int) table.getActiveCount());
+  }
+
+  /** How many packets have matched no entry, in each table. */
+  public CompletableFuture<Map<Integer, Long>> tableMisses() {
+    return tableStats(
+        table -> table.getLookupCount().getValue() - table.getMatchedCount().getValue());
+  }
+
+  private <T> CompletableFuture<Map<Integer, T>> tableStats(Function<OFTableStatsEntry, T> read) {
+    Map<Integer, T> byTable = new TreeMap<>();
     return stream(
             control(FACTORY.buildTableStatsRequest()),
             part -> {
               for (var table : Messages.parse(part, OFTableStatsReply.class).getEntries()) {
-                sizes.put((int) table.getTableId().getValue(), (int) table.getActiveCount());
+                byTable.put((int) table.getTableId().getValue(), read.apply(table));
               }
             })
-        .thenApply(_ -> sizes);
+        .thenApply(_ -> byTable);
   }
 
   /** The most entries that each table can hold. */

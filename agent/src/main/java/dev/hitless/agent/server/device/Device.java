@@ -4,6 +4,7 @@ import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.CookiePages;
+import dev.hitless.agent.core.pipeline.DropCause;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.connection.SwitchClient;
@@ -45,6 +46,8 @@ public final class Device implements AutoCloseable {
   private final DatapathId datapath;
   private final Mastership mastership;
   private final CookieIndex census;
+  private final DropCounters drops;
+  private final Meters meters;
   private final Consumer<String> giveUp;
   private final IdleTimeout silence;
   private final boolean isRemote;
@@ -70,6 +73,8 @@ public final class Device implements AutoCloseable {
     this.giveUp = giveUp;
     mastership = new Mastership(client);
     census = new CookieIndex(client);
+    drops = new DropCounters(client);
+    meters = new Meters(client);
     this.vendor = vendor;
     this.limits = new ConcurrentHashMap<>(limits);
   }
@@ -171,14 +176,21 @@ public final class Device implements AutoCloseable {
   }
 
   /** For a master. The listener is called on the connection's thread. */
-  public void watchCarriers(Consumer<Event.CarrierChanged> listener) {
+  public void watchCarriers(Consumer<Event> listener) {
     Consumer<PortState> tell =
-        port -> listener.accept(new Event.CarrierChanged(port.number(), port.hasCarrier()));
+        port -> {
+          listener.accept(new Event.BfdChanged(port.number(), port.isFailing()));
+          listener.accept(new Event.CarrierChanged(port.number(), port.hasCarrier()));
+        };
     client.onPortStatus(tell);
     if (vendor instanceof OpenVswitch) {
       client
           .ports()
-          .thenAccept(ports -> ports.stream().filter(port -> !port.hasCarrier()).forEach(tell));
+          .thenAccept(
+              ports ->
+                  ports.stream()
+                      .filter(port -> !port.hasCarrier() || port.isFailing())
+                      .forEach(tell));
     }
   }
 
@@ -272,6 +284,11 @@ public final class Device implements AutoCloseable {
     return read.thenApply(_ -> new Event.FlowsRead(dump));
   }
 
+  /** The packets that the switch has dropped, other than by a tenant's own rule. */
+  public CompletableFuture<Map<DropCause, Long>> drops() {
+    return drops.read();
+  }
+
   public boolean cachesFlows() {
     return vendor instanceof OpenVswitch;
   }
@@ -332,6 +349,7 @@ public final class Device implements AutoCloseable {
     silence.setEntriesUnderWay(apply.bundle().size() + apply.foreign().size());
     return orRefused(
         all(apply.foreign(), client::deleteForeign)
+            .thenCompose(_ -> meters.addThoseOf(apply.bundle()))
             .thenCompose(_ -> commit(apply))
             .whenComplete((_, _) -> silence.setEntriesUnderWay(0))
             .thenApply(_ -> new Event.Applied()));
@@ -382,7 +400,7 @@ public final class Device implements AutoCloseable {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static boolean isRefusal(Throwable failure, OpenFlowError error) {
+  static boolean isRefusal(Throwable failure, OpenFlowError error) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return cause instanceof OpenFlowException refusal && refusal.error().equals(error);
   }
@@ -423,7 +441,7 @@ public final class Device implements AutoCloseable {
         .thenAccept(limit -> limits.put(table, limit));
   }
 
-  private static <T> CompletableFuture<Void> all(
+  static <T> CompletableFuture<Void> all(
       List<T> items, Function<T, CompletableFuture<Void>> action) {
     return CompletableFuture.allOf(items.stream().map(action).toArray(CompletableFuture[]::new));
   }

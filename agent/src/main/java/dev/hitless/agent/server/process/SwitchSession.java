@@ -6,10 +6,13 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.disk.FenceFile;
+import dev.hitless.agent.server.metrics.Sample;
+import dev.hitless.agent.server.metrics.SessionMeters;
 import dev.hitless.agent.server.stream.ConnectionContext;
 import dev.hitless.agent.server.stream.ControllerConnections;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.frame.WallClock;
 import dev.hitless.policy.ClusterId;
@@ -66,10 +69,12 @@ final class SwitchSession {
   private final ScheduledFuture<?> rereads;
   private final ScheduledFuture<?> checks;
   private final RepairLog repairs;
+  private final SessionMeters meters = new SessionMeters();
   private final CompletableFuture<Void> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> waiting = new CompletableFuture<>();
   private final CompletableFuture<End> ended = new CompletableFuture<>();
   private final Semaphore waitingFrames = new Semaphore(MAX_WAITING_FRAMES);
+  private final Semaphore waitingHostFrames = new Semaphore(MAX_WAITING_FRAMES);
   private long lastRequestNanos;
   private long lastCheckNanos = System.nanoTime();
   private long replyCount;
@@ -139,6 +144,10 @@ final class SwitchSession {
     waiting.thenRun(then);
   }
 
+  CompletableFuture<List<Sample>> sample() {
+    return meters.sample(agent, device);
+  }
+
   long replyCount() {
     return replyCount;
   }
@@ -166,12 +175,14 @@ final class SwitchSession {
     return CompletableFuture.anyOf(serving, waiting).thenAccept(_ -> {});
   }
 
-  /** Whoever is at the far end of a link can send any number. */
+  /** Whoever is at the far end of a link can send any number. Hosts must not crowd it out. */
   private void onFrame(PortFrame frame) {
-    if (waitingFrames.tryAcquire()) {
+    boolean isDhcp = Headers.ipv4At(frame.bytes()) != Headers.ABSENT;
+    Semaphore room = isDhcp ? waitingHostFrames : waitingFrames;
+    if (room.tryAcquire()) {
       loop.execute(
           () -> {
-            waitingFrames.release();
+            room.release();
             handle(new Event.FrameArrived(frame));
           });
     }
@@ -298,6 +309,7 @@ final class SwitchSession {
   private void note(Effect.Fact fact) {
     long nanos = fact instanceof Effect.Accepted ? lastRequestNanos : WallClock.nanos();
     facilities.witness().record(nanos, assignment.id(), fact);
+    meters.count(fact);
     switch (fact) {
       case Effect.Serving _ -> {
         serving.complete(null);
