@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>dev.hitless</groupId>
+      <artifactId>hitless-network</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
       <artifactId>hitless-client</artifactId>
     </dependency>
     <dependency>

@@ -34,7 +34,16 @@ class ModuleRulesTest {
           Map.entry("checker", List.of()),
           Map.entry("testdisk", List.of()),
           Map.entry(
-              "lab", List.of("trust", "protocol", "openflow", "client", "checker", "testdisk")),
+              "lab",
+              List.of(
+                  "policy",
+                  "network",
+                  "trust",
+                  "protocol",
+                  "openflow",
+                  "client",
+                  "checker",
+                  "testdisk")),
           Map.entry(
               "simulation",
               List.of(

@@ -183,6 +183,24 @@ class NetworkFilesIT {
   }
 
   @Test
+  void groupsDecideAboutRealFramesAndTraceNamesTheLine() throws IOException {
+    String file = ExampleLab.example("tiers.yaml");
+    assertThat(lab.run("plan -f " + lab.write("tiers.yaml", file)).succeeded())
+        .contains("Flow entries: ");
+    apply(file).succeeded();
+    String ssh = " tiers --from internet --to db-1 --port 22 --src 198.51.100.";
+
+    assertThat(lab.json("probe" + ssh + 9)).isEqualTo(lab.json("trace" + ssh + 9));
+    assertThat(lab.run("trace" + ssh + 9).succeeded())
+        .contains("Line 17 of its network file allows it");
+    lab.run("probe" + ssh + 250).exitedWith(DROPPED);
+    lab.run("probe tiers --from web-2 --to app-1 --port 32767").succeeded();
+
+    apply(file.replace("quarantine: []", "quarantine: [web-2]")).succeeded();
+    lab.run("probe tiers --from web-2 --to app-1 --port 32767").exitedWith(DROPPED);
+  }
+
+  @Test
   void aSwitchShowsAllItsTenants() throws IOException {
     for (int i = 0; i < 12; i++) {
       apply(BLOCK.formatted("many-" + i, "put", "fw-1")).succeeded();

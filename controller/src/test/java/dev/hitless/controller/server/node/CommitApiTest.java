@@ -178,7 +178,8 @@ class CommitApiTest {
     assertThat(answer.get("state").asText()).isEqualTo("VALIDATED");
     assertThat(answer.at("/plan/difference/put/rules")).hasSize(3);
     assertThat(answer.at("/plan/switches/0").toString())
-        .isEqualTo("{\"switch\":\"leaf-2\",\"peak\":3,\"capacity\":5}");
+        .isEqualTo(
+            "{\"switch\":\"leaf-2\",\"peak\":3,\"capacity\":5,\"added\":3,\"removed\":0,\"entries\":3}");
     other.get("/v1/tenants/planned").problem(404, "NOT_FOUND");
   }
 

@@ -11,6 +11,7 @@ import dev.hitless.lab.Progress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,11 +71,15 @@ public final class Generator {
     if (!script.extraTenants().isEmpty()) {
       write("tenants/extra.jsonl.gz", out -> writeAll(script.extraTenants(), out));
     }
-    write("commits.jsonl.gz", out -> writeCommits(script.commits(), out));
+    GroupTenants grouped = script.grouped();
+    if (!grouped.tenants().isEmpty()) {
+      write("tenants/grouped.jsonl.gz", grouped::writeFirstPolicies);
+    }
+    write("commits.jsonl.gz", out -> writeCommits(script.commits(), grouped, out));
     if (!script.requests().isEmpty()) {
       write("requests.jsonl.gz", out -> writeRequests(script.requests(), out));
     }
-    int probes = writeProbes(script.watchedProbes());
+    int probes = writeProbes(script.watchedProbes(), grouped);
     List<Map<String, Object>> faults = script.faults();
     write(
         "faults.jsonl",
@@ -86,10 +91,10 @@ public final class Generator {
     write("fabric.json", out -> out.writeValue(fabric()));
     return new Summary(
         clos.switches().size(),
-        tenants.size() + script.extraTenants().size(),
+        tenants.size() + script.extraTenants().size() + grouped.tenants().size(),
         room.totalLoad(),
         clos.switches().stream().mapToLong(node -> room.capacity(node.id())).sum(),
-        script.commits().size(),
+        script.commits().size() + grouped.commits().size(),
         probes,
         faults.size());
   }
@@ -126,18 +131,27 @@ public final class Generator {
     }
   }
 
-  private static void writeCommits(List<Commit> commits, LineWriter out) throws IOException {
+  private static void writeCommits(List<Commit> commits, GroupTenants grouped, LineWriter out)
+      throws IOException {
+    var files = new ArrayDeque<>(grouped.commits());
     try (var progress = new Progress("Writing commits", commits.size())) {
       for (Commit commit : commits) {
+        while (!files.isEmpty() && files.getFirst().atMs() <= commit.atMs()) {
+          grouped.write(files.removeFirst(), out);
+        }
         out.write(commit);
         progress.advance(1);
       }
     }
+    for (GroupTenants.Apply file : files) {
+      grouped.write(file, out);
+    }
   }
 
   /** Tenants that no commit changes get a probe that arrives and one that is denied. */
-  private int writeProbes(Map<String, List<Route.Probe>> watched) {
+  private int writeProbes(Map<String, List<Route.Probe>> watched, GroupTenants grouped) {
     var probes = new LinkedHashMap<>(watched);
+    grouped.tenants().forEach(tenant -> probes.put(tenant.name(), tenant.probes()));
     for (Tenant tenant : tenants) {
       probes.computeIfAbsent(
           tenant.name(), _ -> List.of(tenant.route(0).probe(), tenant.route(1).deniedProbe()));

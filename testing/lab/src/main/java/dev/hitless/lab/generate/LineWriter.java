@@ -23,7 +23,7 @@ import java.util.zip.GZIPOutputStream;
 
 /** Writes one file of a workload, a JSON value per line, gzipped if its name says so. */
 final class LineWriter implements Closeable {
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+  static final ObjectMapper MAPPER = new ObjectMapper();
 
   private final JsonGenerator json;
 

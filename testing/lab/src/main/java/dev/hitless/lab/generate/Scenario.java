@@ -7,6 +7,8 @@ public enum Scenario {
   /** A run too short for its faults is made longer. */
   PEAK(300, 500),
   GRAY(300, 100),
+  /** A release day, with a quarter as many commits again that are network files. */
+  GROUPS(300, 20),
   /** The length is that of each of its two rounds. */
   BURST(30, 500),
   PRESSURE(120, 20),

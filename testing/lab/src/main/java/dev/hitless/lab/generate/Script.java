@@ -32,6 +32,7 @@ final class Script {
   private final Operators operators;
   private final FaultSchedule faults = new FaultSchedule();
   private final Hindrances hindrances = new Hindrances();
+  private final GroupTenants grouped = new GroupTenants();
   private final List<Slot> slots = new ArrayList<>();
   private final List<Commit> commits = new ArrayList<>();
   private final List<Request> requests = new ArrayList<>();
@@ -50,6 +51,7 @@ final class Script {
       case RELEASE -> release();
       case PEAK -> peak();
       case GRAY -> gray();
+      case GROUPS -> groups();
       case BURST -> burst();
       case PRESSURE -> pressure();
       case CHAOS -> chaos();
@@ -69,6 +71,10 @@ final class Script {
 
   List<Map<String, Object>> faults() {
     return faults.lines();
+  }
+
+  GroupTenants grouped() {
+    return grouped;
   }
 
   List<Request> requests() {
@@ -94,6 +100,16 @@ final class Script {
     faults.add(around(0.35), "upgradeAgents", Map.of("batch", batch));
     faults.add(around(0.70), "killController", Map.of("target", "leader", "forMs", 3_000));
     faults.add(around(0.90), "pauseController", Map.of("target", "leader", "forMs", 10_000));
+  }
+
+  private void groups() {
+    release();
+    grouped.draw(
+        recipe,
+        clos,
+        operators.arrivals(0, recipe.lengthMs(), recipe.commitsPerSecond() / 4),
+        room,
+        random);
   }
 
   private void peak() {

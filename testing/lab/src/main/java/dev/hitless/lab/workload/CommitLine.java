@@ -52,9 +52,10 @@ public record CommitLine(
     Expectation expectation = expectation(line.path("expect").asText("commit"));
     int switches =
         (int) line.findValues("switch").stream().map(JsonNode::asText).distinct().count();
-    line.retain("tenant", "put", "delete", "replace", "baseVersion", "timeoutMs", "rollbackTo");
-    if (line.has("rollbackTo")) {
-      // The change says what the rollback must do, and is for the checker alone.
+    line.retain(
+        "tenant", "put", "delete", "replace", "baseVersion", "timeoutMs", "rollbackTo", "network");
+    if (line.has("rollbackTo") || line.has("network")) {
+      // The change says what that must come to, and is for the checker alone.
       line.remove(List.of("put", "delete", "replace"));
     }
     try {

@@ -1,0 +1,89 @@
+package dev.hitless.lab.generate;
+
+import dev.hitless.checker.model.Attachment;
+import dev.hitless.checker.model.Packet;
+import dev.hitless.checker.model.Prefix;
+import java.util.List;
+
+/**
+ * A tenant that is written as a network file with security groups. Each bit of a shape is one of
+ * the things that its commits change: a machine more, another port, and a machine in quarantine.
+ */
+record GroupTenant(int number, int machines, List<String> leaves) {
+  static final int CHANGES = 3;
+
+  private static final int VLANS = 4_000;
+  private static final int PORTS = 4;
+  private static final int TCP = 6;
+  private static final int SCTP = 132;
+  private static final List<String> TIERS = List.of("web", "app", "db");
+  private static final String RULES =
+      """
+      groups: {quarantine: [%s], office: [198.51.100.0/24]}
+      rules:
+        - deny: {from: quarantine, to: any}
+        - deny: {from: any, to: quarantine}
+        - allow: {from: {in: office, except: 198.51.100.128/25}, to: any, protocol: tcp, ports: 22, replies: stateless}
+        - allow: {from: any, to: web, protocol: tcp, ports: [80, 443], replies: stateless}
+        - allow: {from: web, to: app, protocol: tcp, ports: 30000-32767, replies: stateless}
+        - allow: {from: app, to: db, protocol: tcp, ports: %d, replies: stateless}
+        - allow: {from: zone-0, to: zone-1, protocol: sctp, ports: 36412}
+        - allow: {from: any, to: any, protocol: icmp, icmpTypes: [echo-request, echo-reply]}
+      """;
+
+  String name() {
+    return "grouped-" + number;
+  }
+
+  String file(int shape) {
+    var file =
+        new StringBuilder("tenant: " + name() + "\nendpoints:\n")
+            .append(endpoint("internet", 0, "0.0.0.0/0", ""));
+    for (int machine = 0; machine < machines + (shape & 1); machine++) {
+      file.append(
+          endpoint(
+              "m" + machine,
+              machine,
+              Prefix.dotted(address(machine)),
+              TIERS.get(machine % TIERS.size()) + ", zone-" + machine % 2));
+    }
+    return file + RULES.formatted((shape & 4) == 0 ? "" : "m3", (shape & 2) == 0 ? 5432 : 5433);
+  }
+
+  private String endpoint(String name, int machine, String address, String groups) {
+    Attachment at = place(machine);
+    return "  %s: {switch: %s, port: %d, vlan: %d, address: %s, groups: [%s]}\n"
+        .formatted(name, at.switchId(), at.port(), at.vlan(), address, groups);
+  }
+
+  /** The other tenants have the first ports. */
+  private Attachment place(int machine) {
+    int port = Clos.EDGE_PORTS + 1 + number / VLANS * PORTS + machine / leaves.size() % PORTS;
+    return new Attachment(leaves.get(machine % leaves.size()), port, 1 + number % VLANS);
+  }
+
+  /** No two are neighbours, which could share an entry. */
+  private static int address(int machine) {
+    return 10 << 24 | machine << 2 | 1;
+  }
+
+  /** Each change turns at least one of them from delivered to dropped, or back. */
+  List<Route.Probe> probes() {
+    int office = Prefix.parse("198.51.100.9").address();
+    return List.of(
+        probe(0, address(0), 1, TCP, 32_767),
+        probe(0, address(0), 1, TCP, 29_999),
+        probe(1, address(1), 2, TCP, 5432),
+        probe(1, address(1), 2, TCP, 5433),
+        probe(1, address(1), 3, TCP, 443),
+        probe(2, address(2), 3, SCTP, 36_412),
+        probe(machines, address(machines), 0, TCP, 80),
+        probe(0, office, machines, TCP, 22),
+        probe(0, office + 128, 2, TCP, 22));
+  }
+
+  private Route.Probe probe(int enteringAs, int source, int target, int protocol, int port) {
+    return new Route.Probe(
+        place(enteringAs), new Packet(source, address(target), protocol, 50_000, port));
+  }
+}
