@@ -9,6 +9,7 @@ import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
 import java.util.Optional;
@@ -87,6 +88,15 @@ public final class Agent {
     return outbox.drain();
   }
 
+  /** What it knows of each of its links. */
+  public Cabling links() {
+    return proofs.all().orElse(Cabling.getDefaultInstance());
+  }
+
+  public int ruleCount() {
+    return tables.usage().rules();
+  }
+
   public List<Effect> on(Event event) {
     if (outbox.isStopped()) {
       return List.of();
@@ -126,6 +136,7 @@ public final class Agent {
         proofs.onCarrier(port, hasCarrier);
         upkeep.ports().onCarrierChanged();
       }
+      case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
       case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
       case Event.PortsShut _ -> portsShut = true;

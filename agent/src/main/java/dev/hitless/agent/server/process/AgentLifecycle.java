@@ -4,11 +4,13 @@ import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.device.UnfitSwitchException;
 import dev.hitless.agent.server.disk.FenceFile;
+import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.openflow.flow.RoleState;
 import io.netty.channel.EventLoop;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.SocketException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +80,13 @@ final class AgentLifecycle {
 
   State state() {
     return state;
+  }
+
+  /** From any thread. Empty unless it serves. */
+  CompletableFuture<List<Sample>> sample() {
+    CompletableFuture<List<Sample>> none = CompletableFuture.completedFuture(List.of());
+    return none.thenComposeAsync(
+        _ -> session == null || state != State.SERVING ? none : session.sample(), loop);
   }
 
   void connect() {
@@ -150,13 +159,12 @@ final class AgentLifecycle {
 
   private void succeedWhenReady(SwitchSession fresh) {
     var linked = fresh.links().connected(facilities.connectWait());
-    CompletableFuture.allOf(linked, facilities.rehearsed())
+    CompletableFuture.allOf(linked, facilities.warmUp().get())
         .whenCompleteAsync(
             (_, _) -> turnstile.enter(() -> takeOver(fresh), fresh::replyCount), loop);
   }
 
   private void takeOverAtOnce(SwitchSession fresh) {
-    facilities.hasNoMaster().accept(assignment.id());
     turnstile.enterAhead(() -> takeOver(fresh), fresh::replyCount);
   }
 

@@ -6,6 +6,8 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.disk.FenceFile;
+import dev.hitless.agent.server.metrics.Sample;
+import dev.hitless.agent.server.metrics.SessionMeters;
 import dev.hitless.agent.server.stream.ConnectionContext;
 import dev.hitless.agent.server.stream.ControllerConnections;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -67,6 +69,7 @@ final class SwitchSession {
   private final ScheduledFuture<?> rereads;
   private final ScheduledFuture<?> checks;
   private final RepairLog repairs;
+  private final SessionMeters meters = new SessionMeters();
   private final CompletableFuture<Void> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> waiting = new CompletableFuture<>();
   private final CompletableFuture<End> ended = new CompletableFuture<>();
@@ -139,6 +142,10 @@ final class SwitchSession {
   /** On the loop, if it comes to that. */
   void whenWaiting(Runnable then) {
     waiting.thenRun(then);
+  }
+
+  CompletableFuture<List<Sample>> sample() {
+    return meters.sample(agent, device);
   }
 
   long replyCount() {
@@ -302,6 +309,7 @@ final class SwitchSession {
   private void note(Effect.Fact fact) {
     long nanos = fact instanceof Effect.Accepted ? lastRequestNanos : WallClock.nanos();
     facilities.witness().record(nanos, assignment.id(), fact);
+    meters.count(fact);
     switch (fact) {
       case Effect.Serving _ -> {
         serving.complete(null);
