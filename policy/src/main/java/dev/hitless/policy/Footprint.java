@@ -68,12 +68,22 @@ longest = Math.clamp((long) legs * perLeg, longest, LongestPath.MAX_LINKS);
 if (links * longest > MAX_UNDERLAY_FRAMES) {
 return UNBOUNDED;
 }
-var outputs = new LinkedHashSet<Port>();
-fabric.switches().forEach(on -> on.links().keySet().forEach(port -> outputs.add(new Port(on.id(), port))));
-return new Footprint(switches, outputs, longest);
+return new Footprint(switches, among(switches, fabric).outputs(), longest);
 }
 
-private static void addOutputs(
+  /** For rules that nobody knows. Their packets may cross each link once in each direction. */
+  public static Footprint among(Set<SwitchId> switches, Fabric fabric) {
+    var outputs = new LinkedHashSet<Port>();
+    for (SwitchId id : switches) {
+      fabric.find(id).stream()
+          .flatMap(on -> on.links().entrySet().stream())
+          .filter(link -> switches.contains(link.getValue().peer().switchId()))
+          .forEach(link -> outputs.add(new Port(id, link.getKey())));
+    }
+    return new Footprint(switches, outputs, Math.min(LongestPath.MAX_LINKS, outputs.size()));
+  }
+
+  private static void addOutputs(
       Fabric.Switch on,
       List<Policy> versions,
       Set<SwitchId> switches,

@@ -33,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import javax.net.ssl.X509TrustManager;
 
 /** Certificates, a controller and agents of one switch, all in this JVM but on real sockets. */
@@ -80,8 +79,7 @@ final class Site implements AutoCloseable {
   }
 
   /** The rehearsal of its process never ends. */
-  void startUnrehearsed(
-      Endpoint openflow, TakeoverQueue turnstile, Consumer<SwitchId> hasNoMaster) {
+  void startUnrehearsed(Endpoint openflow, TakeoverQueue turnstile) {
     EventLoopGroup linkLoops = Endpoint.newLoops(1, "links");
     own(linkLoops::shutdownGracefully);
     var facilities =
@@ -93,8 +91,7 @@ final class Site implements AutoCloseable {
             new ConnectWait(),
             witness,
             Duration.ofDays(365),
-            new CompletableFuture<>(),
-            hasNoMaster);
+            CompletableFuture::new);
     AgentSettings assignment = assignment(ID, openflow, List.of(controller.address()));
     var station = new AgentLifecycle(assignment, facilities, turnstile, () -> {});
     own(() -> CompletableFuture.runAsync(station::stop, turnstile.loop()).join());

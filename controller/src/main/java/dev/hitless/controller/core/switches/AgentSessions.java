@@ -57,6 +57,7 @@ public final class AgentSessions {
   private final CablingReports links;
   private final LinkStates linkStates;
   private final LinkDrains drains;
+  private final LinkDrains restoreDrains;
   private final SwitchDowntimes silences = new SwitchDowntimes();
   private final Map<SwitchId, AgentSession> lines = new LinkedHashMap<>();
   private final Map<StreamId, AgentSession> byStream = new HashMap<>();
@@ -88,6 +89,9 @@ private final SortedSet<SwitchId> wantedTargets = new TreeSet<>();
     drains =
         new LinkDrains(
             replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(_ -> reaches(id)));
+    restoreDrains =
+        new LinkDrains(
+            replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(line -> line.open));
     surveys = new SurveyScheduler(replica, this::send, onFindings);
   }
 
@@ -210,6 +214,11 @@ private final SortedSet<SwitchId> wantedTargets = new TreeSet<>();
     return drains;
   }
 
+  /** These go on while the cluster is held. */
+  public LinkDrains restoreDrains() {
+    return restoreDrains;
+  }
+
   public List<String> linkAlarms() {
     return Stream.concat(links.alarms(this::reaches).stream(), linkStates.alarms().stream())
         .toList();
@@ -270,7 +279,7 @@ public LinkStates linkStates() {
     } else if (report.hasCabling()) {
       onCabling(line, report.getCabling());
     } else if (report.hasDrained()) {
-      drains.onDrained(line.switchId, report.getDrained());
+      (quarantines.isHeld() ? restoreDrains : drains).onDrained(line.switchId, report.getDrained());
     } else {
       Consumer<Optional<Report>> then = line.awaited.remove(report.getId());
       if (report.hasFenced()) {
@@ -551,6 +560,8 @@ public LinkStates linkStates() {
     if (!quarantines.isHeld()) {
       surveys.flush(out.nowMs());
       drains.flush();
+    } else {
+      restoreDrains.flush();
     }
   }
 
