@@ -76,7 +76,7 @@ public sealed interface Action {
     }
   }
 
-/**
+  /**
    * Has the underlay carry the packet to another switch, by any path that works. No switch between
    * applies the tenant's rules, and at the target it matches no rule that names an input port.
    *
@@ -104,11 +104,13 @@ public sealed interface Action {
     }
 
     @Override
-public String toString() {
-return (setDscp == Output.KEEP_DSCP ? "" : "setDscp=" + setDscp + " ") + "towards label " + label;
-}
+    public String toString() {
+      return (setDscp == Output.KEEP_DSCP ? "" : "setDscp=" + setDscp + " ")
+          + "towards label "
+          + label;
+    }
 
-private static void requireValid(int label, int setDscp) {
+    private static void requireValid(int label, int setDscp) {
       InvalidPolicyException.requireRange("a label", label, 0, SwitchLabels.HIGHEST);
       if (setDscp != Output.KEEP_DSCP) {
         InvalidPolicyException.requireRange("setDscp", setDscp, 0, 63);

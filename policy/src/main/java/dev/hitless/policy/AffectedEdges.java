@@ -1,12 +1,12 @@
 package dev.hitless.policy;
 
-import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -23,9 +23,9 @@ public final class AffectedEdges {
   private static final int MAX_ENTRIES_READ = 100_000;
 
   /** An entry whose label alone is looked at is not unpacked. */
-private static final int SKIMMED_PER_READ = 16;
+  private static final int SKIMMED_PER_READ = 16;
 
-/** Packets that arrive at a switch. */
+  /** Packets that arrive at a switch. */
   private record Arrival(SwitchId at, int inPort, Prefix ipSrc, Prefix ipDst) {}
 
   private final Policy before;
@@ -33,12 +33,12 @@ private static final int SKIMMED_PER_READ = 16;
   private final Set<Arrival> found = new HashSet<>();
   private final Deque<Arrival> untraced = new ArrayDeque<>();
   private final boolean usesUnderlay;
-private long entriesRead;
+  private long entriesRead;
 
   private AffectedEdges(Policy before, Fabric fabric) {
     this.before = before;
     this.fabric = fabric;
-usesUnderlay = before.usesUnderlay();
+    usesUnderlay = before.usesUnderlay();
   }
 
   /**
@@ -80,10 +80,20 @@ usesUnderlay = before.usesUnderlay();
   }
 
   private void traceBack(Arrival arrival) {
-if (usesUnderlay && arrival.inPort() == Match.ANY && mayRead(before.ruleCount() / SKIMMED_PER_READ)) {
-before.sendersTowards(arrival.at(), fabric).filter(from -> mayRead(before.sliceOn(from).size()))
-.forEach(from -> addSenders(arrival, from, action -> action instanceof Action.Towards to && to.target().equals(arrival.at())));
-}
+    if (usesUnderlay
+        && arrival.inPort() == Match.ANY
+        && mayRead(before.ruleCount() / SKIMMED_PER_READ)) {
+      before
+          .sendersTowards(arrival.at(), fabric)
+          .filter(from -> mayRead(before.sliceOn(from).size()))
+          .forEach(
+              from ->
+                  addSenders(
+                      arrival,
+                      from,
+                      action ->
+                          action instanceof Action.Towards to && to.target().equals(arrival.at())));
+    }
     fabric
         .require(arrival.at())
         .links()
@@ -100,11 +110,15 @@ before.sendersTowards(arrival.at(), fabric).filter(from -> mayRead(before.sliceO
     if (!mayRead(slice.size()) || !slice.sendsTo(port -> port == from.number())) {
       return;
     }
-    addSenders(arrival, from.switchId(), action -> action instanceof Action.Output to && to.port() == from.number());
-}
+    addSenders(
+        arrival,
+        from.switchId(),
+        action -> action instanceof Action.Output to && to.port() == from.number());
+  }
 
-private void addSenders(Arrival arrival, SwitchId from, Predicate<Action> leadsThere) {
-for (Rule rule : before.sliceOn(from).rules()) { if (leadsThere.test(rule.action())) {
+  private void addSenders(Arrival arrival, SwitchId from, Predicate<Action> leadsThere) {
+    for (Rule rule : before.sliceOn(from).rules()) {
+      if (leadsThere.test(rule.action())) {
         Optional<Prefix> ipSrc = common(arrival.ipSrc(), rule.match().ipSrc());
         Optional<Prefix> ipDst = common(arrival.ipDst(), rule.match().ipDst());
         if (ipSrc.isPresent() && ipDst.isPresent()) {

@@ -27,7 +27,7 @@ final class EntryEncoding {
   private static final int ACTION_BITS = 35;
   private static final int LENGTHS = 33;
   private static final int TCP_OPENING = 256;
-private static final int FIRST_LABELLED_OUTPUT = 0xfff0;
+  private static final int FIRST_LABELLED_OUTPUT = 0xfff0;
   private static final long HIGH_HALF = -1L << 32;
 
   // Of a ternary's low word.
@@ -88,8 +88,9 @@ private static final int FIRST_LABELLED_OUTPUT = 0xfff0;
     return switch (action) {
       case Action.Drop _, Action.NextStage _ -> 0;
       case Action.Towards to -> actionOf(new Action.ToLabel(to.label(), to.setDscp()));
-case Action.ToLabel(int label, int setDscp) -> (long) FIRST_LABELLED_OUTPUT << 19 | (long) label << 7 | (setDscp + 1);
-case Action.Output(int port, int vlan, int setDscp) ->
+      case Action.ToLabel(int label, int setDscp) ->
+          (long) FIRST_LABELLED_OUTPUT << 19 | (long) label << 7 | (setDscp + 1);
+      case Action.Output(int port, int vlan, int setDscp) ->
           (long) port << 19 | (long) vlan << 7 | (setDscp + 1);
     };
   }
@@ -118,9 +119,9 @@ case Action.Output(int port, int vlan, int setDscp) ->
   }
 
   static Action unpackAction(long third) {
-if (hasLabel(third)) {
-return new Action.ToLabel((int) (third >>> 7) & 0xffff, (int) (third & 0x7f) - 1);
-}
+    if (hasLabel(third)) {
+      return new Action.ToLabel((int) (third >>> 7) & 0xffff, (int) (third & 0x7f) - 1);
+    }
     int output = outputOf(third);
     return output == 0
         ? Action.DROP
@@ -185,15 +186,15 @@ return new Action.ToLabel((int) (third >>> 7) & 0xffff, (int) (third & 0x7f) - 1
 
   /** Those packets as they arrive at that port, after that action. */
   static Ternary forwarded(Ternary packets, Action.Output action, Port arrival) {
-return arriving(packets, action.setDscp(), arrival.number());
-}
+    return arriving(packets, action.setDscp(), arrival.number());
+  }
 
-/** Those packets as the underlay hands them over, by a port that no rule names. */
-static Ternary carried(Ternary packets, int setDscp) {
-return arriving(packets, setDscp, 0);
-}
+  /** Those packets as the underlay hands them over, by a port that no rule names. */
+  static Ternary carried(Ternary packets, int setDscp) {
+    return arriving(packets, setDscp, 0);
+  }
 
-private static Ternary arriving(Ternary packets, int setDscp, int inPort) {
+  private static Ternary arriving(Ternary packets, int setDscp, int inPort) {
     long written = IN_PORT_MASK | caredIf(setDscp + 1, DSCP_MASK);
     return new Ternary(
         packets.index(),
@@ -257,10 +258,10 @@ private static Ternary arriving(Ternary packets, int setDscp, int inPort) {
   /** The port that a rule sends to; 0 for a drop or an attachment. */
   static int outputOf(long third) {
     return hasLabel(third) ? 0 : (int) (third >>> 19) & 0xffff;
-}
+  }
 
-static boolean hasLabel(long third) {
-return ((int) (third >>> 19) & 0xffff) >= FIRST_LABELLED_OUTPUT;
+  static boolean hasLabel(long third) {
+    return ((int) (third >>> 19) & 0xffff) >= FIRST_LABELLED_OUTPUT;
   }
 
   static int compareIdentity(long[] left, int l, long[] right, int r) {

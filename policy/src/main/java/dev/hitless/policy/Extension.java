@@ -33,9 +33,9 @@ final class Extension {
       return new Extension(attachment.addressing().toWords(), 0);
     }
     if (entry instanceof Rule(int priority, Match match, Action.Towards to)) {
-return of(new Rule(priority, match, Action.DROP)).withName(to.target());
-}
-if (!(entry instanceof Rule rule) || rule.match().wide().isEmpty()) {
+      return of(new Rule(priority, match, Action.DROP)).withName(to.target());
+    }
+    if (!(entry instanceof Rule rule) || rule.match().wide().isEmpty()) {
       return NONE;
     }
     int identityWords = WORDS_PER_CONDITION * rule.match().wide().size();
@@ -67,9 +67,9 @@ if (!(entry instanceof Rule rule) || rule.match().wide().isEmpty()) {
 
   /** A rule that leads to a later stage sends nothing anywhere, so its three words say drop. */
   private Action extend(Action head) {
-if (head instanceof Action.ToLabel(int label, int setDscp) && words.length > identityWords) {
-return new Action.Towards(name(), label, setDscp);
-}
+    if (head instanceof Action.ToLabel(int label, int setDscp) && words.length > identityWords) {
+      return new Action.Towards(name(), label, setDscp);
+    }
     if (!(head instanceof Action.Drop) || words.length != identityWords + NEXT_STAGE_WORDS) {
       return head;
     }
@@ -78,21 +78,23 @@ return new Action.Towards(name(), label, setDscp);
   }
 
   /** The value words hold its letters, and then zeros. */
-private Extension withName(SwitchId target) {
-byte[] letters = target.value().getBytes(StandardCharsets.US_ASCII);
-int count = Math.ceilDiv(letters.length, Long.BYTES);
-long[] all = Arrays.copyOf(words, identityWords + count);
-ByteBuffer.wrap(Arrays.copyOf(letters, count * Long.BYTES)).asLongBuffer().get(all, identityWords, count);
-return new Extension(all, identityWords);
-}
+  private Extension withName(SwitchId target) {
+    byte[] letters = target.value().getBytes(StandardCharsets.US_ASCII);
+    int count = Math.ceilDiv(letters.length, Long.BYTES);
+    long[] all = Arrays.copyOf(words, identityWords + count);
+    ByteBuffer.wrap(Arrays.copyOf(letters, count * Long.BYTES))
+        .asLongBuffer()
+        .get(all, identityWords, count);
+    return new Extension(all, identityWords);
+  }
 
-private SwitchId name() {
-var letters = ByteBuffer.allocate((words.length - identityWords) * Long.BYTES);
-letters.asLongBuffer().put(words, identityWords, words.length - identityWords);
-return new SwitchId(new String(letters.array(), StandardCharsets.US_ASCII).trim());
-}
+  private SwitchId name() {
+    var letters = ByteBuffer.allocate((words.length - identityWords) * Long.BYTES);
+    letters.asLongBuffer().put(words, identityWords, words.length - identityWords);
+    return new SwitchId(new String(letters.array(), StandardCharsets.US_ASCII).trim());
+  }
 
-/** Whether some condition admits several values. */
+  /** Whether some condition admits several values. */
   boolean hasRange() {
     for (int at = 0; at + WORDS_PER_CONDITION <= identityWords; at += WORDS_PER_CONDITION) {
       if (words[at + 1] != words[at + 2]) {

@@ -36,8 +36,8 @@ public final class Fabric {
 
   private final SwitchLabels labels;
 
-private Fabric(Map<SwitchId, Switch> switches, SwitchLabels labels) {
-this.labels = labels;
+  private Fabric(Map<SwitchId, Switch> switches, SwitchLabels labels) {
+    this.labels = labels;
     this.switches = switches;
   }
 
@@ -61,16 +61,16 @@ this.labels = labels;
   }
 
   /** Empty until the fabric has an underlay. */
-public SwitchLabels labels() {
-return labels;
-}
+  public SwitchLabels labels() {
+    return labels;
+  }
 
-/** With those labels, and new ones for the switches that they lack. */
-public Fabric labelled(SwitchLabels known) {
-return new Fabric(switches, known.covering(this));
-}
+  /** With those labels, and new ones for the switches that they lack. */
+  public Fabric labelled(SwitchLabels known) {
+    return new Fabric(switches, known.covering(this));
+  }
 
-/** The same switches and links, with none of them draining. */
+  /** The same switches and links, with none of them draining. */
   public Fabric undrained() {
     Builder result = toBuilder();
     for (Switch each : switches()) {
@@ -92,7 +92,7 @@ return new Fabric(switches, known.covering(this));
   public Builder toBuilder() {
     var builder = new Builder();
     builder.switches.putAll(switches);
-builder.labels = labels;
+    builder.labels = labels;
     return builder;
   }
 
@@ -103,7 +103,7 @@ builder.labels = labels;
     // Of the switches whose links have changed here. The others stay as they are.
     private final Map<SwitchId, SortedMap<Integer, LinkEnd>> changedLinks = new HashMap<>();
 
-private SwitchLabels labels = SwitchLabels.NONE;
+    private SwitchLabels labels = SwitchLabels.NONE;
 
     public Builder add(SwitchId id, int capacity, boolean draining) {
       return add(id, capacity, draining, DatapathId.NONE);
@@ -200,7 +200,7 @@ private SwitchLabels labels = SwitchLabels.NONE;
       switches.putAll(frozen);
       changedLinks.clear();
       var built = new Fabric(Collections.unmodifiableMap(frozen), labels);
-return labels.isEmpty() ? built : built.labelled(labels);
+      return labels.isEmpty() ? built : built.labelled(labels);
     }
   }
 }

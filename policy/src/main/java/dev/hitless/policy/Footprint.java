@@ -13,12 +13,12 @@ import java.util.Set;
  */
 public record Footprint(Set<SwitchId> switches, Set<Port> outputs, int longestPath) {
   /** Too many links to drain. Such packets are given all the time that any may take. */
-public static final Footprint UNBOUNDED = new Footprint(Set.of(), Set.of(), Integer.MAX_VALUE);
+  public static final Footprint UNBOUNDED = new Footprint(Set.of(), Set.of(), Integer.MAX_VALUE);
 
-/** The most frames that are spent on draining a whole fabric. */
-private static final int MAX_UNDERLAY_FRAMES = 10_000;
+  /** The most frames that are spent on draining a whole fabric. */
+  private static final int MAX_UNDERLAY_FRAMES = 10_000;
 
-/** No search is worth making to shorten a path that crosses three tiers and comes back. */
+  /** No search is worth making to shorten a path that crosses three tiers and comes back. */
   private static final int SHORT_PATH = 4;
 
   /** About a second, and twenty times what a tenant of 50,000 forwarding rules takes. */
@@ -30,9 +30,9 @@ private static final int MAX_UNDERLAY_FRAMES = 10_000;
   }
 
   static Footprint of(List<Policy> versions, Fabric fabric, long stepsPerVersion) {
-if (versions.stream().anyMatch(Policy::usesUnderlay)) {
-return overUnderlay(versions, fabric, stepsPerVersion);
-}
+    if (versions.stream().anyMatch(Policy::usesUnderlay)) {
+      return overUnderlay(versions, fabric, stepsPerVersion);
+    }
     var switches = new LinkedHashSet<SwitchId>();
     versions.forEach(version -> switches.addAll(version.switches()));
     var outputs = new LinkedHashSet<Port>();
@@ -53,23 +53,24 @@ return overUnderlay(versions, fabric, stepsPerVersion);
   }
 
   /** Such a version names no links. In each layer, a frame may pass every switch. */
-private static Footprint overUnderlay(List<Policy> versions, Fabric fabric, long steps) {
-var switches = new LinkedHashSet<SwitchId>();
-fabric.switches().forEach(on -> switches.add(on.id()));
-long links = fabric.switches().stream().mapToInt(on -> on.links().size()).sum() / 2;
-int perLeg = Math.min(LongestPath.MAX_LINKS, RouteTable.LAYERS * (switches.size() - 1));
-int longest = perLeg;
-for (Policy version : versions) {
-if (links * longest <= MAX_UNDERLAY_FRAMES) {
-int legs = LongestPath.of(version, fabric, new WorkBudget(steps)).orElse(LongestPath.MAX_LINKS);
-longest = Math.clamp((long) legs * perLeg, longest, LongestPath.MAX_LINKS);
-}
-}
-if (links * longest > MAX_UNDERLAY_FRAMES) {
-return UNBOUNDED;
-}
-return new Footprint(switches, among(switches, fabric).outputs(), longest);
-}
+  private static Footprint overUnderlay(List<Policy> versions, Fabric fabric, long steps) {
+    var switches = new LinkedHashSet<SwitchId>();
+    fabric.switches().forEach(on -> switches.add(on.id()));
+    long links = fabric.switches().stream().mapToInt(on -> on.links().size()).sum() / 2;
+    int perLeg = Math.min(LongestPath.MAX_LINKS, RouteTable.LAYERS * (switches.size() - 1));
+    int longest = perLeg;
+    for (Policy version : versions) {
+      if (links * longest <= MAX_UNDERLAY_FRAMES) {
+        int legs =
+            LongestPath.of(version, fabric, new WorkBudget(steps)).orElse(LongestPath.MAX_LINKS);
+        longest = Math.clamp((long) legs * perLeg, longest, LongestPath.MAX_LINKS);
+      }
+    }
+    if (links * longest > MAX_UNDERLAY_FRAMES) {
+      return UNBOUNDED;
+    }
+    return new Footprint(switches, among(switches, fabric).outputs(), longest);
+  }
 
   /** For rules that nobody knows. Their packets may cross each link once in each direction. */
   public static Footprint among(Set<SwitchId> switches, Fabric fabric) {

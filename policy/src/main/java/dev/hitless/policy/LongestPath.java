@@ -75,12 +75,13 @@ final class LongestPath {
           && spec.links().get(to.port()) instanceof Fabric.LinkEnd link) {
         cross(link.peer(), EntryEncoding.forwarded(packets.and(rule), to, link.peer()));
       }
-      if (EntryEncoding.hasLabel(rule.action()) && slice.get(rule.index()) instanceof Rule(_, _, Action.Towards to)) {
-// It counts as one link, and arrives by no port.
-var arrival = new Port(to.target(), Port.HIGHEST);
-cross(arrival, EntryEncoding.carried(packets.and(rule), to.setDscp()));
-}
-if (rule.covers(packets)
+      if (EntryEncoding.hasLabel(rule.action())
+          && slice.get(rule.index()) instanceof Rule(_, _, Action.Towards to)) {
+        // It counts as one link, and arrives by no port.
+        var arrival = new Port(to.target(), Port.HIGHEST);
+        cross(arrival, EntryEncoding.carried(packets.and(rule), to.setDscp()));
+      }
+      if (rule.covers(packets)
           && !slice.isWideAt(rule.index())
           && !((Rule) slice.get(rule.index())).match().opensConnection()) {
         return;

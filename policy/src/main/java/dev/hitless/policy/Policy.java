@@ -1,12 +1,12 @@
 package dev.hitless.policy;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One version of a tenant's attachments and rules. Immutable; versions share unchanged slices. */
 public final class Policy {
@@ -79,21 +79,25 @@ public final class Policy {
   }
 
   /** The switches that have a rule which sends towards that one. */
-public Stream<SwitchId> sendersTowards(SwitchId target, Fabric fabric) {
-int label = fabric.labels().of(target);
-return label == SwitchLabels.UNLABELLED ? Stream.empty() : IntStream.range(0, slices.length).filter(i -> slices[i].isWide() && slices[i].labels().get(label)).mapToObj(i -> switches[i]);
-}
+  public Stream<SwitchId> sendersTowards(SwitchId target, Fabric fabric) {
+    int label = fabric.labels().of(target);
+    return label == SwitchLabels.UNLABELLED
+        ? Stream.empty()
+        : IntStream.range(0, slices.length)
+            .filter(i -> slices[i].isWide() && slices[i].labels().get(label))
+            .mapToObj(i -> switches[i]);
+  }
 
-/** Only a wide slice can name a target, so most policies are not read. */
-public boolean usesUnderlay() {
-return Arrays.stream(slices).anyMatch(slice -> slice.isWide() && slice.usesUnderlay());
-}
+  /** Only a wide slice can name a target, so most policies are not read. */
+  public boolean usesUnderlay() {
+    return Arrays.stream(slices).anyMatch(slice -> slice.isWide() && slice.usesUnderlay());
+  }
 
-/** Whether some rule sends towards that switch, or onto a link that ends there. */
-public boolean sendsTo(Fabric.Switch target, Fabric fabric) {
-if (sendersTowards(target.id(), fabric).findAny().isPresent()) {
-return true;
-}
+  /** Whether some rule sends towards that switch, or onto a link that ends there. */
+  public boolean sendsTo(Fabric.Switch target, Fabric fabric) {
+    if (sendersTowards(target.id(), fabric).findAny().isPresent()) {
+      return true;
+    }
     return target.links().values().stream()
         .map(Fabric.LinkEnd::peer)
         .anyMatch(peer -> sliceOn(peer.switchId()).sendsTo(port -> port == peer.number()));

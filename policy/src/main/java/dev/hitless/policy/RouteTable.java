@@ -5,10 +5,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+
 /**
  * One switch's part of the underlay. A frame begins in the first layer, and goes on to the next
  * wherever none of its ports works. A key is a layer above the bits of a label.
@@ -31,7 +32,8 @@ public record RouteTable(int label, List<Run> runs) {
   public record Run(int first, int last, List<Integer> ports) {
     public Run {
       InvalidPolicyException.requireRange("a route's first key", first, 0, last);
-      InvalidPolicyException.requireRange("a route's last key", last, 0, LAYERS * KEYS_PER_LAYER - 1);
+      InvalidPolicyException.requireRange(
+          "a route's last key", last, 0, LAYERS * KEYS_PER_LAYER - 1);
     }
 
     public int size() {
@@ -43,7 +45,9 @@ public record RouteTable(int label, List<Run> runs) {
   public static RouteTable of(int label, Collection<Run> inOrder) {
     var runs = new ArrayList<Run>();
     for (Run run : inOrder) {
-      if (!runs.isEmpty() && runs.getLast().last() + 1 == run.first() && runs.getLast().ports().equals(run.ports())) {
+      if (!runs.isEmpty()
+          && runs.getLast().last() + 1 == run.first()
+          && runs.getLast().ports().equals(run.ports())) {
         runs.add(new Run(runs.removeLast().first(), run.last(), run.ports()));
       } else if (!run.ports().isEmpty()) {
         runs.add(run);
@@ -75,7 +79,9 @@ public record RouteTable(int label, List<Run> runs) {
   }
 
   public List<Integer> portsOf(int key) {
-    int found = Collections.binarySearch(runs, new Run(key, key, List.of()), Comparator.comparingInt(Run::first));
+    int found =
+        Collections.binarySearch(
+            runs, new Run(key, key, List.of()), Comparator.comparingInt(Run::first));
     int index = found >= 0 ? found : -found - 2;
     return index >= 0 && runs.get(index).last() >= key ? runs.get(index).ports() : List.of();
   }

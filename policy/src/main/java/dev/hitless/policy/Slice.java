@@ -1,19 +1,19 @@
 package dev.hitless.policy;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.function.Function;
 import static dev.hitless.policy.EntryEncoding.WORDS;
 
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -167,7 +167,7 @@ public final class Slice implements Iterable<Entry> {
       List<Rule> ranged = rulesWithRanges().filter(rule -> !rule.match().isOneFlow()).toList();
       flows = edited(of(ranged), of(ranged.stream().flatMap(Rule::asFlows).toList()));
       flows = flows.replacingTowards(to -> new Action.ToLabel(to.label(), to.setDscp()));
-wide.asFlows = flows;
+      wide.asFlows = flows;
     }
     return flows;
   }

@@ -131,15 +131,18 @@ public final class Validation {
 
   /** Whether two fabrics agree in all that checking those exact edits reads of them. */
   public static boolean isAlike(Fabric one, Fabric other, Change difference) {
-    return difference.edits().values().stream().noneMatch(edit -> edit.put().usesUnderlay()) && difference.edits().keySet().stream().map(one::require)
-        .allMatch(
-            on ->
-                other.find(on.id()).equals(Optional.of(on))
-                    && on.links().values().stream()
-                        .map(link -> link.peer().switchId())
-                        .allMatch(
-                            peer ->
-                                one.require(peer).draining() == other.require(peer).draining()));
+    return difference.edits().values().stream().noneMatch(edit -> edit.put().usesUnderlay())
+        && difference.edits().keySet().stream()
+            .map(one::require)
+            .allMatch(
+                on ->
+                    other.find(on.id()).equals(Optional.of(on))
+                        && on.links().values().stream()
+                            .map(link -> link.peer().switchId())
+                            .allMatch(
+                                peer ->
+                                    one.require(peer).draining()
+                                        == other.require(peer).draining()));
   }
 
   private static void checkSlice(
@@ -174,7 +177,7 @@ public final class Validation {
     }
     for (Rule rule : edit.put().rules()) {
       checkLink(on, rule);
-checkTarget(fabric, on, rule);
+      checkTarget(fabric, on, rule);
     }
     checkDraining(fabric, on, edit, policy);
     for (Rule rule : delivering(edit, result).rules()) {
@@ -190,18 +193,18 @@ checkTarget(fabric, on, rule);
   }
 
   private static void checkTarget(Fabric fabric, Fabric.Switch on, Rule rule) {
-if (rule.action() instanceof Action.Towards to) {
-if (to.target().equals(on.id())) {
-throw invalid(on, rule, "sends towards its own switch. Deliver the packet instead");
-} else if (fabric.find(to.target()).isEmpty()) {
-throw invalid(on, rule, "sends towards a switch that is not in the fabric");
-} else if (fabric.switches().size() > SwitchLabels.HIGHEST) {
-throw invalid(on, rule, "needs a fabric of at most " + SwitchLabels.HIGHEST + " switches");
-}
-}
-}
+    if (rule.action() instanceof Action.Towards to) {
+      if (to.target().equals(on.id())) {
+        throw invalid(on, rule, "sends towards its own switch. Deliver the packet instead");
+      } else if (fabric.find(to.target()).isEmpty()) {
+        throw invalid(on, rule, "sends towards a switch that is not in the fabric");
+      } else if (fabric.switches().size() > SwitchLabels.HIGHEST) {
+        throw invalid(on, rule, "needs a fabric of at most " + SwitchLabels.HIGHEST + " switches");
+      }
+    }
+  }
 
-private static void checkLink(Fabric.Switch on, Rule rule) {
+  private static void checkLink(Fabric.Switch on, Rule rule) {
     if (rule.action() instanceof Action.Output to
         && !to.delivers()
         && !on.links().containsKey(to.port())) {

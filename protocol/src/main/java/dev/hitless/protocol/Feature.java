@@ -101,8 +101,8 @@ public enum Feature {
   AUDIT_IN_RECORDS(FormatLevel.THIRD_RELEASE),
 
   /** Rules can send towards a switch, over routes that all tenants share. */
-UNDERLAY(FormatLevel.THIRD_RELEASE),
-/** The record that accepts a ledger also revokes its tokens. */
+  UNDERLAY(FormatLevel.THIRD_RELEASE),
+  /** The record that accepts a ledger also revokes its tokens. */
   RESTORE_IN_ONE_RECORD(FormatLevel.THIRD_RELEASE);
 
   private final int since;

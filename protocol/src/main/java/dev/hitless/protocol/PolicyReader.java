@@ -66,7 +66,11 @@ public final class PolicyReader {
     return level >= FormatLevel.SUPPORTED
         ? Optional.empty()
         : items.getRulesList().stream()
-            .map(rule -> rule.getAction().hasTowards() && !Feature.UNDERLAY.isOnAt(level) ? Optional.of("towards needs format level " + Feature.UNDERLAY.since()) : MatchSpecs.fieldAbove(level, rule.getMatch()))
+            .map(
+                rule ->
+                    rule.getAction().hasTowards() && !Feature.UNDERLAY.isOnAt(level)
+                        ? Optional.of("towards needs format level " + Feature.UNDERLAY.since())
+                        : MatchSpecs.fieldAbove(level, rule.getMatch()))
             .filter(Optional::isPresent)
             .findFirst()
             .orElseGet(() -> AttachmentSpecs.fieldAbove(level, items));
@@ -120,18 +124,24 @@ public final class PolicyReader {
   }
 
   private static Action towards(ActionSpec spec) {
-if (!spec.toBuilder().clearTowards().clearSetDscp().build().equals(ActionSpec.getDefaultInstance())) {
-throw new InvalidPolicyException("only setDscp goes with towards");
-}
-return new Action.Towards(new SwitchId(spec.getTowards()), spec.hasSetDscp() ? number("setDscp", spec.getSetDscp()) : Action.Output.KEEP_DSCP);
-}
+    if (!spec.toBuilder()
+        .clearTowards()
+        .clearSetDscp()
+        .build()
+        .equals(ActionSpec.getDefaultInstance())) {
+      throw new InvalidPolicyException("only setDscp goes with towards");
+    }
+    return new Action.Towards(
+        new SwitchId(spec.getTowards()),
+        spec.hasSetDscp() ? number("setDscp", spec.getSetDscp()) : Action.Output.KEEP_DSCP);
+  }
 
-private static Action action(ActionSpec spec) {
+  private static Action action(ActionSpec spec) {
     if (spec.hasNextStage() || spec.hasSetSrcGroups() || spec.hasSetDstGroups()) {
       return nextStage(spec);
-} else if (spec.hasTowards()) {
-return towards(spec);
-}
+    } else if (spec.hasTowards()) {
+      return towards(spec);
+    }
     if (spec.getDrop() == spec.hasOutput()) {
       throw new InvalidPolicyException("the action needs either \"drop\": true or an output");
     }

@@ -59,11 +59,11 @@ public final class PolicyWriter {
         setUnless(Action.NextStage.KEEP, dstGroups, spec::setSetDstGroups);
       }
       case Action.Drop _ -> spec.setDrop(true);
-case Action.Towards to -> {
-spec.setTowards(to.target().value());
-setUnless(Action.Output.KEEP_DSCP, to.setDscp(), spec::setSetDscp);
-}
-case Action.ToLabel _ -> throw new IllegalArgumentException("only a switch holds " + action);
+      case Action.Towards to -> {
+        spec.setTowards(to.target().value());
+        setUnless(Action.Output.KEEP_DSCP, to.setDscp(), spec::setSetDscp);
+      }
+      case Action.ToLabel _ -> throw new IllegalArgumentException("only a switch holds " + action);
       case Action.Output(int port, int vlan, int setDscp) -> {
         spec.setOutput(port);
         if (vlan == Attachment.UNTAGGED) {

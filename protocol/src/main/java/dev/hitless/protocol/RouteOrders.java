@@ -1,31 +1,41 @@
 package dev.hitless.protocol;
 
 import dev.hitless.policy.InvalidPolicyException;
-import java.util.List;
 import dev.hitless.policy.Port;
-import dev.hitless.wire.agent.RouteRun;
 import dev.hitless.policy.RouteTable;
-import dev.hitless.wire.agent.SetRoutes;
 import dev.hitless.policy.SwitchLabels;
+import dev.hitless.wire.agent.RouteRun;
+import dev.hitless.wire.agent.SetRoutes;
+import java.util.List;
+
 /** Routes as they travel to an agent. */
 public final class RouteOrders {
   private RouteOrders() {}
 
   public static SetRoutes write(int label, List<RouteTable.Run> runs) {
     var order = SetRoutes.newBuilder().setLabel(label);
-    runs.forEach(run -> order.addRunsBuilder().setFirstKey(run.first()).setLastKey(run.last()).addAllPorts(run.ports()));
+    runs.forEach(
+        run ->
+            order
+                .addRunsBuilder()
+                .setFirstKey(run.first())
+                .setLastKey(run.last())
+                .addAllPorts(run.ports()));
     return order.build();
   }
 
   /** Throws {@link InvalidPolicyException} if the order makes no sense. */
   public static RouteTable apply(SetRoutes order, RouteTable before) {
     InvalidPolicyException.requireRange("a label", order.getLabel(), 1, SwitchLabels.HIGHEST);
-    return before.with(order.getLabel(), order.getRunsList().stream().map(RouteOrders::read).toList());
+    return before.with(
+        order.getLabel(), order.getRunsList().stream().map(RouteOrders::read).toList());
   }
 
   private static RouteTable.Run read(RouteRun run) {
-    InvalidPolicyException.requireRange("a route's ports", run.getPortsCount(), 0, RouteTable.MAX_PORTS);
-    run.getPortsList().forEach(port -> InvalidPolicyException.requireRange("a port", port, 1, Port.HIGHEST));
+    InvalidPolicyException.requireRange(
+        "a route's ports", run.getPortsCount(), 0, RouteTable.MAX_PORTS);
+    run.getPortsList()
+        .forEach(port -> InvalidPolicyException.requireRange("a port", port, 1, Port.HIGHEST));
     return new RouteTable.Run(run.getFirstKey(), run.getLastKey(), List.copyOf(run.getPortsList()));
   }
 }

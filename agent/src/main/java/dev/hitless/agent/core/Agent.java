@@ -183,10 +183,10 @@ public final class Agent {
       return;
     }
     proofs.speak();
-if (upkeep.routes().takeStale()) {
-upkeep.rewriteFixtures();
-return;
-}
+    if (upkeep.routes().takeStale()) {
+      upkeep.rewriteFixtures();
+      return;
+    }
     if (portsShut
         && (!suspicion.exists() || ++mendsWithPortsShut > DriftRepair.MAX_MENDS_WHILE_SHUT)) {
       outbox.ask(new Effect.OpenPorts(), Event.Applied.class, _ -> onPortsOpen());

@@ -84,10 +84,10 @@ final class CablingChecks {
   }
 
   Set<Integer> ports() {
-return byPort.keySet();
-}
+    return byPort.keySet();
+  }
 
-boolean passesFrames() {
+  boolean passesFrames() {
     return nonces != null;
   }
 

@@ -1,7 +1,5 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.agent.core.pipeline.RouteEntries;
-import dev.hitless.policy.RouteTable;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.CacheKeyEntry;
@@ -11,6 +9,7 @@ import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PerTenantSplitter;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PriorityOrderSplitter;
+import dev.hitless.agent.core.pipeline.RouteEntries;
 import dev.hitless.agent.core.pipeline.RowsOutSplitter;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.agent.core.tables.InstalledSlice;
@@ -21,6 +20,7 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.Feature;
 import java.util.ArrayList;
@@ -63,7 +63,7 @@ final class DriftRepair {
   private final Identification identification;
   private final CablingChecks proofs;
   private final EdgePorts ports;
-private final InstalledRoutes routes;
+  private final InstalledRoutes routes;
   private final BitSet due = new BitSet();
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
@@ -102,7 +102,7 @@ private final InstalledRoutes routes;
       Identification identification,
       CablingChecks proofs) {
     this.proofs = proofs;
-routes = new InstalledRoutes(outbox, proofs);
+    routes = new InstalledRoutes(outbox, proofs);
     ports = new EdgePorts(outbox, streams, tables);
     this.identification = identification;
     this.outbox = outbox;
@@ -134,10 +134,10 @@ routes = new InstalledRoutes(outbox, proofs);
   }
 
   InstalledRoutes routes() {
-return routes;
-}
+    return routes;
+  }
 
-int ruleLimit() {
+  int ruleLimit() {
     return ruleLimit;
   }
 
@@ -168,7 +168,7 @@ int ruleLimit() {
   void keep(List<Flow> fixtures) {
     keptFixtures = SavedFlowsGuard.opened(fixtures);
     proofs.recall(fixtures);
-routes.set(RouteEntries.read(fixtures));
+    routes.set(RouteEntries.read(fixtures));
     ports.recall(fixtures);
     ports.follow(fixtures(), level);
   }
@@ -234,17 +234,21 @@ routes.set(RouteEntries.read(fixtures));
   }
 
   /** If the switch refuses, the routes stay as they were. */
-void setRoutes(RouteTable newer, Consumer<OpenFlowError> onRefusal) {
-RouteTable older = routes.table();
-routes.set(newer);
-reread(TablePartition.FIXTURES, _ -> {}, _ -> {}, (_, error) -> {
-routes.set(older);
-suspicion.add(TablePartition.FIXTURES);
-onRefusal.accept(error);
-});
-}
+  void setRoutes(RouteTable newer, Consumer<OpenFlowError> onRefusal) {
+    RouteTable older = routes.table();
+    routes.set(newer);
+    reread(
+        TablePartition.FIXTURES,
+        _ -> {},
+        _ -> {},
+        (_, error) -> {
+          routes.set(older);
+          suspicion.add(TablePartition.FIXTURES);
+          onRefusal.accept(error);
+        });
+  }
 
-/** For a change that the agent has decided on, and that is no drift. */
+  /** For a change that the agent has decided on, and that is no drift. */
   void rewriteFixtures() {
     reread(
         TablePartition.FIXTURES,

@@ -115,9 +115,9 @@ public sealed interface Effect {
   record SendFrames(List<PortFrame> frames) implements Effect {}
 
   /** Has a switch that can do so watch the links of these ports, and no others, by BFD. */
-record RunBfd(Set<Integer> ports) implements Effect {}
+  record RunBfd(Set<Integer> ports) implements Effect {}
 
-record EndStream(long stream, String why) implements Effect {}
+  record EndStream(long stream, String why) implements Effect {}
 
   /** For the log: the streams end because the switch or the disk has stopped. */
   record Stalled(String why) implements Effect {}

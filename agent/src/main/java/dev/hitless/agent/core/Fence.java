@@ -1,11 +1,11 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.policy.RouteTable;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.wire.agent.Order;
 import java.util.Collections;
 import java.util.List;
@@ -92,11 +92,11 @@ final class Fence {
         upkeep.adopt(SwitchSettings.of(inbox.peek().getSurvey()), error -> decline(inbox, error));
         return;
       }
-Optional<RouteTable> routes = routesIn(inbox.peek());
-if (routes.isPresent()) {
-upkeep.setRoutes(routes.get(), error -> decline(inbox, error));
-return;
-}
+      Optional<RouteTable> routes = routesIn(inbox.peek());
+      if (routes.isPresent()) {
+        upkeep.setRoutes(routes.get(), error -> decline(inbox, error));
+        return;
+      }
     }
     run(fill(inboxes));
   }
@@ -132,11 +132,15 @@ return;
   }
 
   /** Empty unless the order passes the fence, and changes them. */
-private Optional<RouteTable> routesIn(Order order) {
-return order.hasSetRoutes() && order.getEpoch() == epoch.value() && upkeep.settings().isPresent() ? upkeep.routes().after(order.getSetRoutes()) : Optional.empty();
-}
+  private Optional<RouteTable> routesIn(Order order) {
+    return order.hasSetRoutes()
+            && order.getEpoch() == epoch.value()
+            && upkeep.settings().isPresent()
+        ? upkeep.routes().after(order.getSetRoutes())
+        : Optional.empty();
+  }
 
-private void decline(OrderQueue inbox, OpenFlowError error) {
+  private void decline(OrderQueue inbox, OpenFlowError error) {
     streams.send(inbox, List.of(ReportBuilder.refused(error).setId(inbox.take().getId()).build()));
   }
 
@@ -152,7 +156,8 @@ private void decline(OrderQueue inbox, OpenFlowError error) {
           && batch.hasRoomFor(inbox.peek())
           && !inbox.peek().hasRelease()
           && !raisesEpoch(inbox.peek())
-          && !bringsSettings(inbox.peek()) && routesIn(inbox.peek()).isEmpty()) {
+          && !bringsSettings(inbox.peek())
+          && routesIn(inbox.peek()).isEmpty()) {
         batch.takeFrom(inbox);
       }
     }

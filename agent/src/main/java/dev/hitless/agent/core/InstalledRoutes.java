@@ -1,28 +1,29 @@
 package dev.hitless.agent.core;
 
-import java.util.ArrayList;
 import dev.hitless.agent.core.pipeline.BaseFlows;
-import java.util.BitSet;
-import dev.hitless.wire.agent.Cabling;
+import dev.hitless.agent.core.pipeline.LinkEntries;
+import dev.hitless.agent.core.pipeline.RouteEntries;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.InvalidPolicyException;
-import dev.hitless.agent.core.pipeline.LinkEntries;
-import dev.hitless.protocol.LinkFaults;
-import dev.hitless.wire.api.LinkStatus;
-import java.util.List;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.RouteTable;
+import dev.hitless.protocol.LinkFaults;
+import dev.hitless.protocol.RouteOrders;
+import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.Routed;
+import dev.hitless.wire.agent.SetRoutes;
+import dev.hitless.wire.api.LinkStatus;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.hitless.wire.agent.Report;
-import dev.hitless.agent.core.pipeline.RouteEntries;
-import dev.hitless.protocol.RouteOrders;
-import dev.hitless.policy.RouteTable;
-import dev.hitless.wire.agent.Routed;
 import java.util.Set;
-import dev.hitless.wire.agent.SetRoutes;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+
 /**
  * The switch's part of the underlay. It is made of fixtures, so it is read back, watched and mended
  * as they are.
@@ -93,7 +94,12 @@ final class InstalledRoutes {
       return false;
     }
     seen = links.told();
-    SortedMap<Integer, LinkStatus.State> faults = LinkFaults.in(seen.orElse(Cabling.getDefaultInstance()).toBuilder().clearBfdDown().clearNoCarrier().build());
+    SortedMap<Integer, LinkStatus.State> faults =
+        LinkFaults.in(
+            seen.orElse(Cabling.getDefaultInstance()).toBuilder()
+                .clearBfdDown()
+                .clearNoCarrier()
+                .build());
     Set<Integer> before = doubted;
     doubted = faults.keySet();
     return !doubted.equals(before);
@@ -104,13 +110,17 @@ final class InstalledRoutes {
    * only once all after it on the way have theirs.
    */
   boolean lacksRouteFor(LiveSlice held, LiveSlice next) {
-    if (next.isAbsent() || (!held.isAbsent() && held.rows().getLast().slice().equals(next.rows().getLast().slice()))) {
+    if (next.isAbsent()
+        || (!held.isAbsent()
+            && held.rows().getLast().slice().equals(next.rows().getLast().slice()))) {
       return false;
     }
     BitSet labels = next.rows().getLast().slice().labels();
-    return !labels.isEmpty() && labels.stream()
-        .filter(label -> table.portsOf(label).isEmpty())
-        .anyMatch(label -> held.rows().stream().noneMatch(row -> row.slice().labels().get(label)));
+    return !labels.isEmpty()
+        && labels.stream()
+            .filter(label -> table.portsOf(label).isEmpty())
+            .anyMatch(
+                label -> held.rows().stream().noneMatch(row -> row.slice().labels().get(label)));
   }
 
   Map<Integer, Integer> targetsByPort() {

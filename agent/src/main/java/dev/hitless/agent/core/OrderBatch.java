@@ -147,7 +147,7 @@ final class OrderBatch {
     return switch (order.getKindCase()) {
       case ECHO -> echo(order.getEcho());
       case SURVEY -> ReportBuilder.surveyed(order.getSurvey(), tables, upkeep.routes().table());
-case SET_ROUTES -> upkeep.routes().answer(order.getSetRoutes());
+      case SET_ROUTES -> upkeep.routes().answer(order.getSetRoutes());
       case LIST_SLICES -> ReportBuilder.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite(), order.getMark());
       case RELEASE, ADMIT, TURN_AWAY, NEIGHBOUR, DRAIN, KIND_NOT_SET ->
@@ -165,7 +165,7 @@ case SET_ROUTES -> upkeep.routes().answer(order.getSetRoutes());
             upkeep.settings().isEmpty());
     answer.getEchoedBuilder().setEpochSeal(epochSeal);
     if (echo.getWithLinks()) {
-answer.getEchoedBuilder().putAllRoutedTargets(upkeep.routes().targetsByPort());
+      answer.getEchoedBuilder().putAllRoutedTargets(upkeep.routes().targetsByPort());
       answer.getEchoedBuilder().getOpenLinksBuilder().addAllPorts(upkeep.linkPorts());
       upkeep.proofs().all().ifPresent(answer.getEchoedBuilder()::setCabling);
     }
@@ -183,9 +183,11 @@ answer.getEchoedBuilder().putAllRoutedTargets(upkeep.routes().targetsByPort());
           Declined.Cause.MISMATCH, "doesn't hold the slice that was expected");
     }
     if (isPrepare(write) && upkeep.routes().lacksRouteFor(held.live(), desired.get())) {
-return ReportBuilder.declined(Declined.Cause.UNROUTED, "has no route yet to a switch that the change sends towards. See: hitless link list --down");
-}
-PlacedSlice placement = held.place(desired.get(), settings.key());
+      return ReportBuilder.declined(
+          Declined.Cause.UNROUTED,
+          "has no route yet to a switch that the change sends towards. See: hitless link list --down");
+    }
+    PlacedSlice placement = held.place(desired.get(), settings.key());
     InstalledSlice next = InstalledSlice.of(placement);
     Optional<Report.Builder> refusal = admit(tenant, next, settings.capacity());
     if (refusal.isPresent()) {
@@ -219,11 +221,13 @@ PlacedSlice placement = held.place(desired.get(), settings.key());
   }
 
   /** What is committed is written whatever becomes of its packets. */
-private static boolean isPrepare(Write write) {
-return write.getRowsCount() > 0 && write.hasCommitted() && write.getRowsList().getLast().getVersion() > write.getCommitted().getVersion();
-}
+  private static boolean isPrepare(Write write) {
+    return write.getRowsCount() > 0
+        && write.hasCommitted()
+        && write.getRowsList().getLast().getVersion() > write.getCommitted().getVersion();
+  }
 
-private Optional<Report.Builder> admit(TenantNumber tenant, InstalledSlice next, int capacity) {
+  private Optional<Report.Builder> admit(TenantNumber tenant, InstalledSlice next, int capacity) {
     Optional<Attachment> contested = tables.contested(tenant, next);
     if (contested.isPresent()) {
       String detail = "still has another tenant on " + contested.get();

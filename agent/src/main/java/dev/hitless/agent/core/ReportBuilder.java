@@ -1,9 +1,9 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.policy.RouteTable;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Release;
@@ -92,7 +92,8 @@ final class ReportBuilder {
     }
     List<Long> digests =
         tables.shardDigests(survey.getShardCount(), DigestKeys.read(survey.getDigestKey()));
-    return Report.newBuilder().setSurveyed(Surveyed.newBuilder().addAllDigests(digests).setRoutesDigest(routes.digest()));
+    return Report.newBuilder()
+        .setSurveyed(Surveyed.newBuilder().addAllDigests(digests).setRoutesDigest(routes.digest()));
   }
 
   static Report.Builder listed(ListSlices request, InstalledTables tables) {

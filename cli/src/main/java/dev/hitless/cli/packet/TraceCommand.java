@@ -1,10 +1,5 @@
 package dev.hitless.cli.packet;
 
-import java.util.stream.Collectors;
-import dev.hitless.protocol.FabricSpecs;
-import dev.hitless.wire.api.ListLinksRequest;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.hitless.cli.change.VersionHistory;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.packet.PacketOptions.Sending;
@@ -20,14 +15,19 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
+import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.GetSwitchRequest;
+import dev.hitless.wire.api.ListLinksRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PortStatus;
 import dev.hitless.wire.api.TenantPolicy;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,7 +56,8 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
     Fabric fabric = session().fabric();
     Policy policy = PolicyReader.whole(ClusterSession.itemsOf(stored));
     PacketPath journey =
-        PacketPath.of(fabric, portsDown(policy), policy, sending.entry(), sending.vlan(), sending.packet());
+        PacketPath.of(
+            fabric, portsDown(policy), policy, sending.entry(), sending.vlan(), sending.packet());
     if (stored.getInForceVersion() < stored.getVersion()) {
       err().printf("Version %d is not yet in force at every edge.%n", stored.getVersion());
     }
@@ -102,14 +103,17 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
   }
 
   private Set<Port> portsDown(Policy policy) {
-if (version != null || !policy.usesUnderlay()) {
-return Set.of();
-}
-var request = ListLinksRequest.newBuilder().setDown(true).build();
-return session().call(OperatorGrpc.getListLinksMethod(), request).getLinksList().stream().flatMap(link -> Stream.of(link.getA(), link.getB())).map(FabricSpecs::port).collect(Collectors.toSet());
-}
+    if (version != null || !policy.usesUnderlay()) {
+      return Set.of();
+    }
+    var request = ListLinksRequest.newBuilder().setDown(true).build();
+    return session().call(OperatorGrpc.getListLinksMethod(), request).getLinksList().stream()
+        .flatMap(link -> Stream.of(link.getA(), link.getB()))
+        .map(FabricSpecs::port)
+        .collect(Collectors.toSet());
+  }
 
-/** A port that is changed and works is only mentioned. */
+  /** A port that is changed and works is only mentioned. */
   private Optional<String> brokenWay(PacketPath journey, TenantPolicy stored) {
     Optional<String> atEntry = brokenPort(journey.stops().getFirst().in(), stored);
     Optional<String> broken = atEntry.or(() -> brokenLink(journey));
@@ -139,8 +143,8 @@ return session().call(OperatorGrpc.getListLinksMethod(), request).getLinksList()
   private Optional<String> brokenLink(PacketPath journey) {
     for (PacketPath.Stop stop : journey.stops().subList(0, journey.stops().size() - 1)) {
       if (!(stop.rule().orElseThrow().action() instanceof Action.Output(int port, _, _))) {
-continue;
-}
+        continue;
+      }
       String at = stop.in().switchId().value();
       var request = GetSwitchRequest.newBuilder().setId(at).build();
       String state =
@@ -170,8 +174,9 @@ continue;
       case FIRST_FRAGMENT_WITHOUT_PORTS -> Route.firstFragmentWithoutPorts(at);
       case FOREIGN_SOURCE -> Route.foreignSource(at);
       case PROTOCOL_ZERO -> Route.protocolZero(at);
-      case NO_ROUTE -> "Lost after " + at + ": no path that works leads on. See: hitless link list --down";
-case NO_LINK -> "Dropped on " + at + ": that link is no longer in the fabric.";
+      case NO_ROUTE ->
+          "Lost after " + at + ": no path that works leads on. See: hitless link list --down";
+      case NO_LINK -> "Dropped on " + at + ": that link is no longer in the fabric.";
       case LOOP -> "Dropped at the hop limit: the rules make a loop.";
     };
   }

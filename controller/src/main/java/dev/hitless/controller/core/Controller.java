@@ -1,6 +1,5 @@
 package dev.hitless.controller.core;
 
-import dev.hitless.controller.core.underlay.Underlay;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -29,6 +28,7 @@ import dev.hitless.controller.core.routing.RequestRouter;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.SurveyScheduler;
 import dev.hitless.controller.core.switches.SuspectSliceRecorder;
+import dev.hitless.controller.core.underlay.Underlay;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.ControllerId;
@@ -76,7 +76,7 @@ public final class Controller {
   private final Reconciler reconciler;
   private final SuspectSliceRecorder doubtKeeper;
   private final RestoreDriver restorer;
-private final Underlay underlay;
+  private final Underlay underlay;
   private final int restoreMargin;
   private final List<SurveyScheduler.Findings> findings = new ArrayList<>();
   private Epoch seenEpoch = Epoch.NONE;
@@ -103,7 +103,7 @@ private final Underlay underlay;
     doubtKeeper = new SuspectSliceRecorder(replica, switches, out);
     restorer = new RestoreDriver(replica, switches, out, tuning);
     underlay = new Underlay(replica, switches, workers, out);
-restoreMargin = tuning.restoreMargin();
+    restoreMargin = tuning.restoreMargin();
   }
 
   public void on(Event event, long nowMs) {
@@ -161,7 +161,7 @@ restoreMargin = tuning.restoreMargin();
     } while (post.hasLocal());
     // Background work goes last, so that it is behind the commits on every stream.
     underlay.flush();
-restorer.flush();
+    restorer.flush();
     reconciler.flush();
     rollouts.flush();
     doubtKeeper.flush();
@@ -177,7 +177,7 @@ restorer.flush();
     administrator.onRestored();
     switches.onRestored();
     underlay.onRestored();
-restorer.stop();
+    restorer.stop();
     claimants.onRestored();
     onApplied(new Applied.Reassigned());
     // Repairs went with the rollouts, and the ledger has no trace of them.
@@ -229,7 +229,7 @@ restorer.stop();
     findings.forEach(reconciler::onFindings);
     findings.forEach(administrator::onFindings);
     findings.forEach(found -> underlay.onSurveyed(found.switchId(), found.routesDigest()));
-findings.clear();
+    findings.clear();
   }
 
   private void onMessage(ControllerId from, PeerMessage message) {
@@ -387,7 +387,8 @@ findings.clear();
         reconciler.queuedRepairs(),
         switches.reachableCount(),
         switches.unsurveyedCount()
-            + reconciler.differingSwitches() + (underlay.isBusy() ? 1 : 0)
+            + reconciler.differingSwitches()
+            + (underlay.isBusy() ? 1 : 0)
             + (doubtKeeper.isProposing() ? 1 : 0),
         switches.quarantines().isHeld());
   }

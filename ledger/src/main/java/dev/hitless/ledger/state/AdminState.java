@@ -226,7 +226,7 @@ final class AdminState {
         case ACCEPT_LEDGER -> accept(record.getAcceptLedger(), timeMs, random, level);
         case REPLACE_HARDWARE -> obstacle = replace(record.getReplaceHardware());
         case ROUTE_TO -> routeTo(Tenant.idsOf(record.getRouteTo().getSwitchesList()));
-case KIND_NOT_SET -> {}
+        case KIND_NOT_SET -> {}
       }
     } catch (InvalidPolicyException invalid) {
       obstacle = Optional.of(Blocker.lasting(Refusal.Reason.INVALID, invalid.reason()));
@@ -239,17 +239,18 @@ case KIND_NOT_SET -> {}
   }
 
   private void routeTo(Set<SwitchId> targets) {
-setFabric(fabric.labelled(fabric.labelled(fabric.labels()).labels().targeting(targets, fabric)));
-}
+    setFabric(
+        fabric.labelled(fabric.labelled(fabric.labels()).labels().targeting(targets, fabric)));
+  }
 
-private void setFabric(Fabric next) {
-if (next.labels() != fabric.labels()) {
-StoredFabric.save(store, next.labels());
-}
-fabric = next;
-}
+  private void setFabric(Fabric next) {
+    if (next.labels() != fabric.labels()) {
+      StoredFabric.save(store, next.labels());
+    }
+    fabric = next;
+  }
 
-private void save() {
+  private void save() {
     var stored = StoredAdmin.newBuilder().setRevision(revision).setFabricRevision(fabricRevision);
     evicted.forEach(each -> stored.addEvicted(each.value()));
     evictedAtRaise.forEach(each -> stored.addEvictedAtRaise(each.value()));

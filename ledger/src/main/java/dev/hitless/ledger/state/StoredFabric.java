@@ -1,18 +1,18 @@
 package dev.hitless.ledger.state;
 
-import java.util.BitSet;
-import java.util.List;
 import com.google.protobuf.ByteString;
-import dev.hitless.wire.ledger.StoredLabels;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.SwitchLabels;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchLabels;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.SwitchSpec;
 import dev.hitless.wire.ledger.FabricPatch;
+import dev.hitless.wire.ledger.StoredLabels;
+import java.util.BitSet;
+import java.util.List;
 
 /** The fabric in the store, with a key for each switch and each link. */
 final class StoredFabric {
@@ -35,15 +35,19 @@ final class StoredFabric {
           return true;
         });
     Fabric fabric = FabricSpecs.read(spec.build());
-StoredLabels stored = Keys.parse(StoredLabels.parser(), store.get(Keys.LABELS));
-List<SwitchId> labelled = stored.getSwitchesList().stream().map(SwitchId::new).toList();
-return labelled.isEmpty() ? fabric : fabric.labelled(new SwitchLabels(labelled, BitSet.valueOf(stored.getTargets().toByteArray())));
-}
+    StoredLabels stored = Keys.parse(StoredLabels.parser(), store.get(Keys.LABELS));
+    List<SwitchId> labelled = stored.getSwitchesList().stream().map(SwitchId::new).toList();
+    return labelled.isEmpty()
+        ? fabric
+        : fabric.labelled(
+            new SwitchLabels(labelled, BitSet.valueOf(stored.getTargets().toByteArray())));
+  }
 
-static void save(Store store, SwitchLabels labels) {
-var stored = StoredLabels.newBuilder().setTargets(ByteString.copyFrom(labels.targets().toByteArray()));
-labels.names().forEach(id -> stored.addSwitches(id.value()));
-store.put(Keys.LABELS, stored.build().toByteArray());
+  static void save(Store store, SwitchLabels labels) {
+    var stored =
+        StoredLabels.newBuilder().setTargets(ByteString.copyFrom(labels.targets().toByteArray()));
+    labels.names().forEach(id -> stored.addSwitches(id.value()));
+    store.put(Keys.LABELS, stored.build().toByteArray());
   }
 
   static void save(Store store, FabricPatch patch) {

@@ -1,19 +1,19 @@
 package dev.hitless.network.trace;
 
-import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.Set;
-import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The way that one version of a policy sends one packet. The last stop is where it ends. */
 public record PacketPath(List<Stop> stops, Ending ending) {
@@ -40,16 +40,19 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     FIRST_FRAGMENT_WITHOUT_PORTS,
     PROTOCOL_ZERO,
     NO_LINK,
-NO_ROUTE,
+    NO_ROUTE,
     LOOP
   }
 
   public static PacketPath of(Fabric fabric, Policy policy, Port entry, int vlan, Packet sent) {
-return of(fabric, Set.of(), policy, entry, vlan, sent);
-}
+    return of(fabric, Set.of(), policy, entry, vlan, sent);
+  }
 
-/** The underlay goes around the links of those ports. The switches that it crosses are no stops. */
-public static PacketPath of(Fabric fabric, Set<Port> down, Policy policy, Port entry, int vlan, Packet sent) {
+  /**
+   * The underlay goes around the links of those ports. The switches that it crosses are no stops.
+   */
+  public static PacketPath of(
+      Fabric fabric, Set<Port> down, Policy policy, Port entry, int vlan, Packet sent) {
     if (sent.ipProto() == 0) {
       return new PacketPath(List.of(new Stop(entry, Optional.empty())), Ending.PROTOCOL_ZERO);
     }
@@ -69,8 +72,10 @@ public static PacketPath of(Fabric fabric, Set<Port> down, Policy policy, Port e
     Packet packet = sent;
     Port in = entry;
     while (stops.size() < HOP_LIMIT) {
-      boolean wasCarried = !stops.isEmpty() && stops.getLast().rule().orElseThrow().action() instanceof Action.Towards;
-stops.add(visit(policy, in, wasCarried, packet));
+      boolean wasCarried =
+          !stops.isEmpty()
+              && stops.getLast().rule().orElseThrow().action() instanceof Action.Towards;
+      stops.add(visit(policy, in, wasCarried, packet));
       Optional<Rule> rule = stops.getLast().rule();
       if (rule.isEmpty()) {
         return new PacketPath(stops, Ending.NO_RULE);
@@ -83,16 +88,16 @@ stops.add(visit(policy, in, wasCarried, packet));
           return new PacketPath(stops, Ending.DROPPED_BY_RULE);
         }
         case Action.Output to -> output = to;
-case Action.ToLabel _ -> throw new IllegalStateException("only a switch holds labels");
-case Action.Towards to -> {
-Optional<Port> arrival = arrival(fabric, down, in.switchId(), to.target());
-if (arrival.isEmpty()) {
-return new PacketPath(stops, Ending.NO_ROUTE);
-}
-in = arrival.get();
-packet = to.setDscp() == Action.Output.KEEP_DSCP ? packet : packet.withDscp(to.setDscp());
-continue;
-}
+        case Action.ToLabel _ -> throw new IllegalStateException("only a switch holds labels");
+        case Action.Towards to -> {
+          Optional<Port> arrival = arrival(fabric, down, in.switchId(), to.target());
+          if (arrival.isEmpty()) {
+            return new PacketPath(stops, Ending.NO_ROUTE);
+          }
+          in = arrival.get();
+          packet = to.setDscp() == Action.Output.KEEP_DSCP ? packet : packet.withDscp(to.setDscp());
+          continue;
+        }
       }
       if (output.delivers()) {
         return new PacketPath(stops, Ending.DELIVERED);
@@ -130,20 +135,21 @@ continue;
         .max(Comparator.comparingInt(Rule::priority));
   }
 
-/** The last port of one shortest path. */
-private static Optional<Port> arrival(Fabric fabric, Set<Port> down, SwitchId from, SwitchId to) {
-var seen = new HashSet<>(Set.of(from));
-for (var next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
-for (Fabric.LinkEnd link : fabric.find(next.remove()).map(on -> on.links().values()).orElse(List.of())) {
-Port peer = link.peer();
-if (!down.contains(peer) && seen.add(peer.switchId())) {
-if (peer.switchId().equals(to)) {
-return Optional.of(peer);
-}
-next.add(peer.switchId());
-}
-}
-}
-return Optional.empty();
-}
+  /** The last port of one shortest path. */
+  private static Optional<Port> arrival(Fabric fabric, Set<Port> down, SwitchId from, SwitchId to) {
+    var seen = new HashSet<>(Set.of(from));
+    for (var next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
+      for (Fabric.LinkEnd link :
+          fabric.find(next.remove()).map(on -> on.links().values()).orElse(List.of())) {
+        Port peer = link.peer();
+        if (!down.contains(peer) && seen.add(peer.switchId())) {
+          if (peer.switchId().equals(to)) {
+            return Optional.of(peer);
+          }
+          next.add(peer.switchId());
+        }
+      }
+    }
+    return Optional.empty();
+  }
 }

@@ -125,43 +125,53 @@ public sealed interface FlowAction {
     }
   }
 
-  /** Open vSwitch's extension: sets some bits of an Ethernet address or of the metadata, at once. */
-record Load(Field field, int offset, int bits, long value) implements FlowAction {
-public Load {
-if (!(field == Field.ETH_DST || field == Field.ETH_SRC || field == Field.METADATA) || offset < 0 || bits < 1 || bits >= Long.SIZE || offset + bits > Long.bitCount(field.fullMask()) || value >>> bits != 0) {
-throw new IllegalArgumentException("can't load 0x%x into %s".formatted(value, field.label()));
-}
-}
+  /**
+   * Open vSwitch's extension: sets some bits of an Ethernet address or of the metadata, at once.
+   */
+  record Load(Field field, int offset, int bits, long value) implements FlowAction {
+    public Load {
+      if (!(field == Field.ETH_DST || field == Field.ETH_SRC || field == Field.METADATA)
+          || offset < 0
+          || bits < 1
+          || bits >= Long.SIZE
+          || offset + bits > Long.bitCount(field.fullMask())
+          || value >>> bits != 0) {
+        throw new IllegalArgumentException(
+            "can't load 0x%x into %s".formatted(value, field.label()));
+      }
+    }
 
-public long applyTo(long before) {
-return before & ~((1L << bits) - 1 << offset) | value << offset;
-}
+    public long applyTo(long before) {
+      return before & ~((1L << bits) - 1 << offset) | value << offset;
+    }
 
-@Override
-public String toString() {
-return "load:0x%x->%s[%d..%d]".formatted(value, field.label(), offset, offset + bits - 1);
-}
-}
+    @Override
+    public String toString() {
+      return "load:0x%x->%s[%d..%d]".formatted(value, field.label(), offset, offset + bits - 1);
+    }
+  }
 
-/**
- * Open vSwitch's extension: writes one of the ports that work, by carrier and BFD, into bits 32 to 47 of the metadata. A hash of the connection chooses.
- *
- * @param basis 16 bits that vary the hash
- */
-record ChooseLive(List<Integer> ports, int basis) implements FlowAction {
-public static final int OFFSET = 32;
-public static final int BITS = 16;
+  /**
+   * Open vSwitch's extension: writes one of the ports that work, by carrier and BFD, into bits 32
+   * to 47 of the metadata. A hash of the connection chooses.
+   *
+   * @param basis 16 bits that vary the hash
+   */
+  record ChooseLive(List<Integer> ports, int basis) implements FlowAction {
+    public static final int OFFSET = 32;
+    public static final int BITS = 16;
 
-/** Is written if none works. */
-public static final int NO_PORT = 0xffff;
+    /** Is written if none works. */
+    public static final int NO_PORT = 0xffff;
 
-@Override
-public String toString() {
-return "bundle_load(symmetric_l3l4+udp,%d,hrw,ofport,metadata[32..47],members:%s)".formatted(basis, ports.stream().map(String::valueOf).collect(Collectors.joining(",")));
-}
-}
+    @Override
+    public String toString() {
+      return "bundle_load(symmetric_l3l4+udp,%d,hrw,ofport,metadata[32..47],members:%s)"
+          .formatted(basis, ports.stream().map(String::valueOf).collect(Collectors.joining(",")));
+    }
+  }
 
-record WriteMetadata(long value, long mask) implements FlowAction {
+  record WriteMetadata(long value, long mask) implements FlowAction {
     @Override
     public String toString() {
       return "write_metadata:0x%x/0x%x".formatted(value, mask);

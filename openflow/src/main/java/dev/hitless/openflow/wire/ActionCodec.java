@@ -127,8 +127,8 @@ final class ActionCodec {
         ports.forEach(out::writeShort);
       }
       case FlowAction.Load load -> LoadCodec.write(out, load);
-case FlowAction.ChooseLive choice -> LoadCodec.write(out, choice);
-case FlowAction.Meter(int id) -> out.writeInt(METER << 16).writeInt(id);
+      case FlowAction.ChooseLive choice -> LoadCodec.write(out, choice);
+      case FlowAction.Meter(int id) -> out.writeInt(METER << 16).writeInt(id);
       case FlowAction.Note note -> HostActionCodec.write(out, note);
       case FlowAction.ReplyToArp reply -> {
         HostActionCodec.write(out, reply);
@@ -176,10 +176,10 @@ case FlowAction.Meter(int id) -> out.writeInt(METER << 16).writeInt(id);
     OpenFlowError.BAD_ACTION.unless(in.readInt() == NICIRA && in.isReadable());
     int kind = in.readUnsignedShort();
     if (kind == LoadCodec.LOAD) {
-return LoadCodec.readLoad(in);
-} else if (kind == LoadCodec.BUNDLE_LOAD) {
-return LoadCodec.readChoice(in);
-} else if (kind == NICIRA_RESUBMIT) {
+      return LoadCodec.readLoad(in);
+    } else if (kind == LoadCodec.BUNDLE_LOAD) {
+      return LoadCodec.readChoice(in);
+    } else if (kind == NICIRA_RESUBMIT) {
       OpenFlowError.BAD_ACTION.unless(in.readUnsignedShort() == SAME_IN_PORT);
       return new FlowAction.Resubmit(in.readUnsignedByte());
     }

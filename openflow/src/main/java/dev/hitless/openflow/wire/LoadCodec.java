@@ -1,11 +1,11 @@
 package dev.hitless.openflow.wire;
 
-import io.netty.buffer.ByteBuf;
 import dev.hitless.openflow.flow.Field;
-import dev.hitless.openflow.flow.OpenFlowError;
-import java.util.stream.Stream;
 import dev.hitless.openflow.flow.FlowAction.ChooseLive;
 import dev.hitless.openflow.flow.FlowAction.Load;
+import dev.hitless.openflow.flow.OpenFlowError;
+import io.netty.buffer.ByteBuf;
+import java.util.stream.Stream;
 
 /** Open vSwitch's actions that write a part of a field. */
 final class LoadCodec {
@@ -27,7 +27,8 @@ final class LoadCodec {
 
   static void write(ByteBuf out, Load load) {
     ActionCodec.beginExtension(out, LOAD).writeShort(load.offset() << 6 | (load.bits() - 1));
-    out.writeInt(switch (load.field()) {
+    out.writeInt(
+        switch (load.field()) {
           case ETH_DST -> NXM_ETH_DST;
           case ETH_SRC -> NXM_ETH_SRC;
           default -> OXM_METADATA;
@@ -44,7 +45,8 @@ final class LoadCodec {
 
   static Load readLoad(ByteBuf in) {
     int place = in.readUnsignedShort();
-    Field field = switch (in.readInt()) {
+    Field field =
+        switch (in.readInt()) {
           case NXM_ETH_DST -> Field.ETH_DST;
           case NXM_ETH_SRC -> Field.ETH_SRC;
           case OXM_METADATA -> Field.METADATA;
@@ -62,7 +64,8 @@ final class LoadCodec {
     int basis = in.readUnsignedShort();
     OpenFlowError.BAD_ACTION.unless(in.readInt() == NXM_IN_PORT);
     int count = in.readUnsignedShort();
-    OpenFlowError.BAD_ACTION.unless(in.readShort() == CHOSEN_BITS && in.readInt() == OXM_METADATA && in.readInt() == 0);
+    OpenFlowError.BAD_ACTION.unless(
+        in.readShort() == CHOSEN_BITS && in.readInt() == OXM_METADATA && in.readInt() == 0);
     return new ChooseLive(Stream.generate(in::readUnsignedShort).limit(count).toList(), basis);
   }
 }

@@ -1,27 +1,27 @@
 package dev.hitless.agent.core.pipeline;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import dev.hitless.openflow.flow.Field;
-import dev.hitless.openflow.flow.Flow;
-import dev.hitless.openflow.flow.FlowAction;
-import dev.hitless.openflow.flow.FlowMatch;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import dev.hitless.policy.RouteTable;
-import java.util.Set;
-import java.util.SortedSet;
-import dev.hitless.policy.SwitchLabels;
 import static dev.hitless.policy.RouteTable.KEYS_PER_LAYER;
 import static dev.hitless.policy.RouteTable.LAYERS;
 
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowAction.ChooseLive;
 import dev.hitless.openflow.flow.FlowAction.Load;
 import dev.hitless.openflow.flow.FlowAction.Resubmit;
+import dev.hitless.openflow.flow.FlowMatch;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.RouteTable.Run;
+import dev.hitless.policy.SwitchLabels;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.stream.IntStream;
 
 /**
  * A {@link RouteTable} as fixtures, and back. A route only chooses a port, and has the table looked
@@ -71,27 +71,38 @@ public final class RouteEntries {
   }
 
   private void addLink(int port) {
-    List<FlowAction> entering = List.of(
+    List<FlowAction> entering =
+        List.of(
             new FlowAction.DecrementTtl(),
-            new FlowAction.WriteMetadata(PipelineLayout.portMetadata(UnderlayTag.LOOK_UP), PipelineLayout.PORT_MASK),
+            new FlowAction.WriteMetadata(
+                PipelineLayout.portMetadata(UnderlayTag.LOOK_UP), PipelineLayout.PORT_MASK),
             new FlowAction.GotoTable(PipelineLayout.EGRESS));
     for (FlowMatch carried : UnderlayTag.carried()) {
       FlowMatch match = carried.with(Field.IN_PORT, port).with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4);
       flows.add(new Flow(PipelineLayout.PORTS, ENTERING, 0, match, entering));
     }
     // A switch that stalls finds all its BFD sessions down, and must not drop for that.
-    long exhausted = (long) port << LAST_RESORT_AT | PipelineLayout.portMetadata(ChooseLive.NO_PORT);
-    add(FAILING_OVER, FlowMatch.ANY.with(Field.METADATA, exhausted, -1L << ChooseLive.OFFSET), List.of(sendingTo(port), AGAIN));
+    long exhausted =
+        (long) port << LAST_RESORT_AT | PipelineLayout.portMetadata(ChooseLive.NO_PORT);
+    add(
+        FAILING_OVER,
+        FlowMatch.ANY.with(Field.METADATA, exhausted, -1L << ChooseLive.OFFSET),
+        List.of(sendingTo(port), AGAIN));
   }
 
   /** The ports with the most blocks get one entry for the whole layer, below the others. */
   private void addLayer(int layer) {
     FlowMatch whole = UnderlayTag.of(layer, 0, 0);
     if (layer + 1 < LAYERS) {
-      add(FAILING_OVER, boundFor(ChooseLive.NO_PORT, whole), List.of(UnderlayTag.entering(layer + 1), sendingTo(UnderlayTag.LOOK_UP), AGAIN));
+      add(
+          FAILING_OVER,
+          boundFor(ChooseLive.NO_PORT, whole),
+          List.of(UnderlayTag.entering(layer + 1), sendingTo(UnderlayTag.LOOK_UP), AGAIN));
     }
     Map<List<Integer>, List<FlowMatch>> blocks = blocksOf(layer);
-    List<Integer> commonest = Collections.max(blocks.entrySet(), Comparator.comparingInt(each -> each.getValue().size())).getKey();
+    List<Integer> commonest =
+        Collections.max(blocks.entrySet(), Comparator.comparingInt(each -> each.getValue().size()))
+            .getKey();
     blocks.put(commonest, List.of(whole));
     blocks.forEach(
         (ports, matches) -> {
@@ -145,9 +156,15 @@ public final class RouteEntries {
       actions.add(new FlowAction.Note(ports.stream().map(Long::valueOf).toList()));
     }
     if (layer + 1 == LAYERS && !usable.isEmpty()) {
-      actions.add(new Load(Field.METADATA, LAST_RESORT_AT, ChooseLive.BITS, (sound.isEmpty() ? usable : sound).getFirst()));
+      actions.add(
+          new Load(
+              Field.METADATA,
+              LAST_RESORT_AT,
+              ChooseLive.BITS,
+              (sound.isEmpty() ? usable : sound).getFirst()));
     }
-    actions.add(sound.isEmpty() ? sendingTo(ChooseLive.NO_PORT) : new ChooseLive(sound, routes.label()));
+    actions.add(
+        sound.isEmpty() ? sendingTo(ChooseLive.NO_PORT) : new ChooseLive(sound, routes.label()));
     actions.add(AGAIN);
     return List.copyOf(actions);
   }
@@ -167,15 +184,23 @@ public final class RouteEntries {
   /** Whether the entry is in a place that only these take. */
   public static boolean isAt(Flow flow) {
     return flow.table() == PipelineLayout.PORTS
-        ? flow.priority() == ENTERING && flow.match().has(Field.IN_PORT) && flow.match().has(Field.ETH_SRC)
-        : flow.table() == PipelineLayout.EGRESS && flow.priority() >= FAILING_OVER && flow.priority() <= ARRIVING;
+        ? flow.priority() == ENTERING
+            && flow.match().has(Field.IN_PORT)
+            && flow.match().has(Field.ETH_SRC)
+        : flow.table() == PipelineLayout.EGRESS
+            && flow.priority() >= FAILING_OVER
+            && flow.priority() <= ARRIVING;
   }
 
   /** The routes nearest to those fixtures. If they were damaged, the digest shows it. */
   public static RouteTable read(List<Flow> fixtures) {
     int label = SwitchLabels.UNLABELLED;
     var runs = new ArrayList<Run>();
-    for (Flow flow : fixtures.stream().filter(RouteEntries::isAt).sorted(Comparator.comparingInt(Flow::priority)).toList()) {
+    for (Flow flow :
+        fixtures.stream()
+            .filter(RouteEntries::isAt)
+            .sorted(Comparator.comparingInt(Flow::priority))
+            .toList()) {
       int matched = UnderlayTag.labelIn(flow.match().value(Field.ETH_DST));
       if (flow.priority() == ARRIVING) {
         label = matched;

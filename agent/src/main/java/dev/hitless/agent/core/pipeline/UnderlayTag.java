@@ -3,12 +3,12 @@ package dev.hitless.agent.core.pipeline;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
+import dev.hitless.openflow.flow.FlowAction.Load;
 import dev.hitless.openflow.flow.FlowMatch;
-import java.util.List;
-import java.util.OptionalInt;
 import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.SwitchLabels;
-import dev.hitless.openflow.flow.FlowAction.Load;
+import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * What a frame's addresses say while the underlay carries it. Its tenant and stamp are untouched.
@@ -44,12 +44,15 @@ final class UnderlayTag {
   }
 
   private static Load labelling(int label) {
-    return new Load(Field.ETH_DST, LABEL_AT, SwitchLabels.BITS + 2, (spread(label) | LOCAL) >>> LABEL_AT);
+    return new Load(
+        Field.ETH_DST, LABEL_AT, SwitchLabels.BITS + 2, (spread(label) | LOCAL) >>> LABEL_AT);
   }
 
   /** For a frame of the layer before that one. */
   static Load entering(int layer) {
-    return layer == 1 ? new Load(Field.ETH_DST, GROUP_AT, 1, 1) : new Load(Field.ETH_SRC, LOCAL_AT, 1, 1);
+    return layer == 1
+        ? new Load(Field.ETH_DST, GROUP_AT, 1, 1)
+        : new Load(Field.ETH_SRC, LOCAL_AT, 1, 1);
   }
 
   static OptionalInt labelWrittenBy(Flow flow) {
@@ -79,11 +82,15 @@ final class UnderlayTag {
   }
 
   static int layerMatchedBy(FlowMatch match) {
-    return (match.value(Field.ETH_DST) & GROUP) == 0 ? 0 : (match.value(Field.ETH_SRC) & LOCAL) == 0 ? 1 : 2;
+    return (match.value(Field.ETH_DST) & GROUP) == 0
+        ? 0
+        : (match.value(Field.ETH_SRC) & LOCAL) == 0 ? 1 : 2;
   }
 
   static int labelIn(long destination) {
-    return (int) (destination >>> LABEL_AT & LOW_LABEL_MASK | destination >>> HIGH_LABEL_AT << LOW_LABEL_BITS);
+    return (int)
+        (destination >>> LABEL_AT & LOW_LABEL_MASK
+            | destination >>> HIGH_LABEL_AT << LOW_LABEL_BITS);
   }
 
   private static long spread(int label) {

@@ -1,12 +1,12 @@
 package dev.hitless.agent.server.device;
 
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +20,8 @@ final class BfdSessions {
   private static final String MARK = "set-by-hitless";
 
   /** A link is dead once three packets are missed. */
-  private static final Map<String, String> SETTINGS = Map.of("enable", "true", "min_rx", "20", "min_tx", "20", MARK, "true");
+  private static final Map<String, String> SETTINGS =
+      Map.of("enable", "true", "min_rx", "20", "min_tx", "20", MARK, "true");
 
   private final BridgeInterfaces interfaces;
   private volatile @Nullable Set<Integer> wanted;
@@ -48,7 +49,12 @@ final class BfdSessions {
         boolean isLink = ports.contains(row.optional("ofport").map(Integer::valueOf).orElse(0));
         if (isLink ? !row.map(COLUMN).containsKey("enable") : row.map(COLUMN).containsKey(MARK)) {
           var mutations = new ArrayList<List<?>>();
-          SETTINGS.forEach((key, value) -> mutations.add(isLink ? Ovsdb.insert(COLUMN, key, value) : Ovsdb.delete(COLUMN, Ovsdb.pair(key, value))));
+          SETTINGS.forEach(
+              (key, value) ->
+                  mutations.add(
+                      isLink
+                          ? Ovsdb.insert(COLUMN, key, value)
+                          : Ovsdb.delete(COLUMN, Ovsdb.pair(key, value))));
           changes.add(Ovsdb.mutate("Interface", Ovsdb.named(row.text("name")), mutations));
         }
       }
@@ -56,7 +62,10 @@ final class BfdSessions {
         interfaces.database().transact(changes);
       }
     } catch (IOException e) {
-      log.warn("{} can't set up BFD, and may be slow to see a link fail: {}", interfaces.id(), e.getMessage());
+      log.warn(
+          "{} can't set up BFD, and may be slow to see a link fail: {}",
+          interfaces.id(),
+          e.getMessage());
     }
   }
 }

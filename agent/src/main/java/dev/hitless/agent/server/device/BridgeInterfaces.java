@@ -130,13 +130,20 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
   }
 
   /** Those columns of each of the bridge's interfaces. */
-List<Row> rows(List<String> columns) throws IOException {
-List<List<Row>> tables = database.transact(List.of(Ovsdb.select("Bridge", "name", "ports"), selectWithIds("Port", List.of("interfaces")), selectWithIds("Interface", columns)));
-Map<String, Row> interfaces = byId(tables.get(2));
-return referredTo(own(tables.get(0)), "ports", byId(tables.get(1))).stream().flatMap(port -> referredTo(port, "interfaces", interfaces).stream()).toList();
-}
+  List<Row> rows(List<String> columns) throws IOException {
+    List<List<Row>> tables =
+        database.transact(
+            List.of(
+                Ovsdb.select("Bridge", "name", "ports"),
+                selectWithIds("Port", List.of("interfaces")),
+                selectWithIds("Interface", columns)));
+    Map<String, Row> interfaces = byId(tables.get(2));
+    return referredTo(own(tables.get(0)), "ports", byId(tables.get(1))).stream()
+        .flatMap(port -> referredTo(port, "interfaces", interfaces).stream())
+        .toList();
+  }
 
-private Map<Integer, String> bindings(Row root) {
+  private Map<Integer, String> bindings(Row root) {
     var bindings = new TreeMap<Integer, String>();
     root.map(IDS)
         .forEach(

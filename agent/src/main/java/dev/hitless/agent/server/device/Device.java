@@ -195,10 +195,10 @@ public final class Device implements AutoCloseable {
   }
 
   public void runBfd(Set<Integer> ports) {
-vendor.runBfd(ports);
-}
+    vendor.runBfd(ports);
+  }
 
-public void send(List<PortFrame> frames) {
+  public void send(List<PortFrame> frames) {
     client.sendFrames(frames);
   }
 

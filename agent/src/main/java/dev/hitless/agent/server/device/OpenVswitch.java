@@ -1,6 +1,5 @@
 package dev.hitless.agent.server.device;
 
-import java.util.Set;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.connection.Endpoint;
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,7 +32,7 @@ final class OpenVswitch implements Vendor {
   private final Revalidators revalidators;
   private final BridgeKeeper keeper;
   private final BridgeWatch watch;
-private final BfdSessions bfd;
+  private final BfdSessions bfd;
 
   /** By table, the limit that the log last asked for. */
   private final Map<Integer, Integer> askedFor = new ConcurrentHashMap<>();
@@ -48,7 +48,7 @@ private final BfdSessions bfd;
     this.bridge = bridge;
     this.revalidators = revalidators;
     this.watch = watch;
-bfd = new BfdSessions(new BridgeInterfaces(bridge.database(), bridge.name(), id));
+    bfd = new BfdSessions(new BridgeInterfaces(bridge.database(), bridge.name(), id));
   }
 
   /**
@@ -106,16 +106,16 @@ bfd = new BfdSessions(new BridgeInterfaces(bridge.database(), bridge.name(), id)
 
   @Override
   public CompletableFuture<Event.Reply> sync(Effect.SyncInterfaces request, SwitchClient client) {
-bfd.onInterfacesChanged();
+    bfd.onInterfacesChanged();
     return new BridgeInterfaces(bridge.database(), bridge.name(), id).sync(request, client);
   }
 
   @Override
-public void runBfd(Set<Integer> ports) {
-bfd.runOn(ports);
-}
+  public void runBfd(Set<Integer> ports) {
+    bfd.runOn(ports);
+  }
 
-@Override
+  @Override
   public boolean stallsForwarding() {
     return true;
   }

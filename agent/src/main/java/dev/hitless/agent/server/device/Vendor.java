@@ -1,10 +1,10 @@
 package dev.hitless.agent.server.device;
 
-import java.util.Set;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.policy.DatapathId;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -38,8 +38,8 @@ interface Vendor extends AutoCloseable {
   default void pin(DatapathId datapath) {}
 
   /** Returns at once. */
-default void runBfd(Set<Integer> ports) {}
+  default void runBfd(Set<Integer> ports) {}
 
-@Override
+  @Override
   void close();
 }

@@ -107,7 +107,8 @@ final class AgentWarmUp {
         case Effect.AwaitFlowCache _,
             Effect.Stalled _,
             Effect.EndStream _,
-            Effect.SendFrames _, Effect.RunBfd _,
+            Effect.SendFrames _,
+            Effect.RunBfd _,
             Effect.Unfit _ ->
             throw new IllegalStateException("" + effect);
       }

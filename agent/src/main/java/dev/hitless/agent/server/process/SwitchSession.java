@@ -1,6 +1,5 @@
 package dev.hitless.agent.server.process;
 
-import java.util.Set;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
@@ -24,6 +23,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.Semaphore;
@@ -245,7 +245,7 @@ final class SwitchSession {
           device.awaitFlowCache(number).whenCompleteAsync(this::finish, loop);
       case Effect.Send(long stream, List<Report> reports) -> links.send(stream, reports);
       case Effect.RunBfd(Set<Integer> ports) -> device.runBfd(ports);
-case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
+      case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
       case Effect.EndStream(long stream, String why) -> {
         log.debug("{} ends a stream: {}", assignment.id(), why);
         links.end(stream);

@@ -286,7 +286,13 @@ final class RestoreAttempt {
   }
 
   private Step drain() {
-    Footprint packets = Footprint.among(switchesOfFlipped(), replica.ledger().fabric());
+    Fabric fabric = replica.ledger().fabric();
+SortedSet<SwitchId> switches = switchesOfFlipped();
+// The underlay may be carrying their packets anywhere.
+if (!fabric.labels().isEmpty() && !switches.isEmpty()) {
+fabric.switches().forEach(each -> switches.add(each.id()));
+}
+Footprint packets = Footprint.among(switches, fabric);
     drain = drains.begin(packets, out.nowMs(), replica.ledger()::distrusts, () -> {});
     return Step.DRAIN;
   }

@@ -1,9 +1,5 @@
 package dev.hitless.controller.core.rollout;
 
-import dev.hitless.policy.Action;
-import dev.hitless.policy.Rule;
-import dev.hitless.policy.SwitchLabels;
-import java.util.TreeSet;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.switches.AgentSessions;
@@ -11,12 +7,15 @@ import dev.hitless.controller.core.switches.SwitchState;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchLabels;
 import dev.hitless.policy.WorkBudget;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.ledger.Refusal;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
@@ -84,7 +84,8 @@ final class Admission {
         obstacle
             .filter(each -> !each.passing())
             .map(Stop::new)
-            .or(() -> stopForUnreachable(tenant, edits)).or(() -> stopForUnderlay(edits))
+            .or(() -> stopForUnreachable(tenant, edits))
+            .or(() -> stopForUnderlay(edits))
             .or(() -> obstacle.or(() -> obstacleOfPins(tenant)).map(Stop::new));
     if (stop.isPresent() && cannotFit(stop.get().obstacle())) {
       return stop.get();
@@ -219,25 +220,31 @@ final class Admission {
   }
 
   /** Its rules get their labels when it is worked out again, against the fabric that has them. */
-private Optional<Stop> stopForUnderlay(ResolvedChange.Edits edits) {
-var unrouted = new TreeSet<SwitchId>();
-for (Edit edit : edits.difference().edits().values()) {
-if (edit.put().isWide() && edit.put().labels().get(SwitchLabels.UNLABELLED)) {
-for (Rule rule : edit.put().rules()) {
-if (rule.action() instanceof Action.Towards to && to.label() == SwitchLabels.UNLABELLED) {
-unrouted.add(to.target());
-}
-}
-}
-}
-if (unrouted.isEmpty()) {
-return Optional.empty();
-}
-sessions.wantedTargets().addAll(unrouted);
-return Optional.of(new Stop(Blocker.passing(Refusal.Reason.TIMED_OUT, "the underlay got no routes to " + named(List.copyOf(unrouted)) + " in time. Try again")));
-}
+  private Optional<Stop> stopForUnderlay(ResolvedChange.Edits edits) {
+    var unrouted = new TreeSet<SwitchId>();
+    for (Edit edit : edits.difference().edits().values()) {
+      if (edit.put().isWide() && edit.put().labels().get(SwitchLabels.UNLABELLED)) {
+        for (Rule rule : edit.put().rules()) {
+          if (rule.action() instanceof Action.Towards to && to.label() == SwitchLabels.UNLABELLED) {
+            unrouted.add(to.target());
+          }
+        }
+      }
+    }
+    if (unrouted.isEmpty()) {
+      return Optional.empty();
+    }
+    sessions.wantedTargets().addAll(unrouted);
+    return Optional.of(
+        new Stop(
+            Blocker.passing(
+                Refusal.Reason.TIMED_OUT,
+                "the underlay got no routes to "
+                    + named(List.copyOf(unrouted))
+                    + " in time. Try again")));
+  }
 
-/** A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones. */
+  /** A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones. */
   private Optional<Stop> stopForUnreachable(Tenant tenant, ResolvedChange.Edits edits) {
     List<SwitchId> switches = unreachable(tenant, edits.difference(), edits.result());
     return switches.isEmpty()

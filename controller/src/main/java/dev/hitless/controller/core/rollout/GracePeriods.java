@@ -154,13 +154,17 @@ final class GracePeriods {
             id,
             () -> draining == served,
             () -> Footprint.of(versions, fabric),
-            footprint -> drain = footprint.equals(Footprint.UNBOUNDED) ? null : sessions
-                        .drains()
-                        .begin(
-                            footprint,
-                            sinceMs + tuning.graceMs() / 16,
-                            on -> isExcused(on, versions, harmless),
-                            onNews)));
+            footprint ->
+                drain =
+                    footprint.equals(Footprint.UNBOUNDED)
+                        ? null
+                        : sessions
+                            .drains()
+                            .begin(
+                                footprint,
+                                sinceMs + tuning.graceMs() / 16,
+                                on -> isExcused(on, versions, harmless),
+                                onNews)));
   }
 
   private boolean isExcused(SwitchId on, List<Policy> versions, Map<SwitchId, Boolean> known) {
@@ -178,7 +182,8 @@ final class GracePeriods {
   }
 
   private static boolean onlyDelivers(Policy version, Fabric.Switch on) {
-    return version.sliceOn(on.id()).attachmentCount() > 0 && !version.usesUnderlay()
+    return version.sliceOn(on.id()).attachmentCount() > 0
+        && !version.usesUnderlay()
         && !version.sliceOn(on.id()).sendsTo(on.links()::containsKey);
   }
 

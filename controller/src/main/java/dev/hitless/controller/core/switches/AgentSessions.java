@@ -1,7 +1,5 @@
 package dev.hitless.controller.core.switches;
 
-import java.util.SortedSet;
-import java.util.TreeSet;
 import static dev.hitless.controller.core.switches.SwitchState.Condition.MISPLACED;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.BLOCKS_COMMITS;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.CONFIRMS_NOTHING;
@@ -35,7 +33,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -75,7 +75,7 @@ public final class AgentSessions {
   private int openLines;
   private long changes;
   private long lastOrderId;
-private final SortedSet<SwitchId> wantedTargets = new TreeSet<>();
+  private final SortedSet<SwitchId> wantedTargets = new TreeSet<>();
 
   public AgentSessions(
       LedgerReplica replica, Outbox out, Consumer<SurveyScheduler.Findings> onFindings) {
@@ -225,11 +225,11 @@ private final SortedSet<SwitchId> wantedTargets = new TreeSet<>();
   }
 
   /** The switches to which commits here are waiting for the underlay to lead. */
-public SortedSet<SwitchId> wantedTargets() {
-return wantedTargets;
-}
+  public SortedSet<SwitchId> wantedTargets() {
+    return wantedTargets;
+  }
 
-public LinkStates linkStates() {
+  public LinkStates linkStates() {
     return linkStates;
   }
 

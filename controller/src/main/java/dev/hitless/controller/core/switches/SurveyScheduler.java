@@ -170,7 +170,11 @@ public final class SurveyScheduler {
           if (answer.isPresent()
               && answer.get().getSurveyed().getDigestsCount() == survey.getShardCount()) {
             onFindings.accept(
-                new Findings(line.switchId, revision, answer.get().getSurveyed().getDigestsList(), answer.get().getSurveyed().getRoutesDigest()));
+                new Findings(
+                    line.switchId,
+                    revision,
+                    answer.get().getSurveyed().getDigestsList(),
+                    answer.get().getSurveyed().getRoutesDigest()));
           } else if (answer.isPresent()) {
             line.surveyedEpoch = Epoch.NONE;
             declined.add(line);

@@ -1,10 +1,11 @@
 package dev.hitless.controller.core.underlay;
 
+import dev.hitless.policy.Port;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import dev.hitless.policy.Port;
 import java.util.Set;
+
 /**
  * Keeps routes off a link that has come back, for twice as long each time that it has failed
  * lately. A link that fails for the first time is used again at once.

@@ -1,15 +1,21 @@
 package dev.hitless.controller.core.underlay;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import dev.hitless.policy.Fabric;
-import java.util.List;
-import java.util.Map;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
-/** A {@link Topology} in arrays. A node is a label, and an arc is one direction of a link that is up. */
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A {@link Topology} in arrays. A node is a label, and an arc is one direction of a link that is
+ * up.
+ */
 final class LinkGraph {
-  /** A node's arcs are those from its place here up to the next node's, in the order of their ports. */
+  /**
+   * A node's arcs are those from its place here up to the next node's, in the order of their ports.
+   */
   final int[] firstArc;
 
   final int[] head;
@@ -35,14 +41,21 @@ final class LinkGraph {
         for (Map.Entry<Integer, Fabric.LinkEnd> link : on.links().entrySet()) {
           var own = new Port(on.id(), link.getKey());
           Port peer = link.getValue().peer();
-          if (!topology.down().contains(own) && !topology.down().contains(peer) && !peer.switchId().equals(on.id())) {
+          if (!topology.down().contains(own)
+              && !topology.down().contains(peer)
+              && !peer.switchId().equals(on.id())) {
             drainingArcs.set(arc, link.getValue().draining());
-            flappingArcs.set(arc, topology.flapping().contains(own) || topology.flapping().contains(peer));
+            flappingArcs.set(
+                arc, topology.flapping().contains(own) || topology.flapping().contains(peer));
             port[arc] = own.number();
             head[arc++] = fabric.labels().of(peer.switchId());
           }
         }
-        targets.set(node, arc > firstArc[node] && fabric.labels().isTarget(on.id()) && !topology.unlabelled().contains(on.id()));
+        targets.set(
+            node,
+            arc > firstArc[node]
+                && fabric.labels().isTarget(on.id())
+                && !topology.unlabelled().contains(on.id()));
       }
       firstArc[node + 1] = arc;
     }

@@ -1,12 +1,13 @@
 package dev.hitless.controller.core.underlay;
 
+import dev.hitless.policy.RouteTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.hitless.policy.RouteTable;
+
 /**
  * The routes that one switch is to get, each with the round in which it may. For a key that has
  * none here, the switch keeps what it has. A route takes one word.
@@ -64,11 +65,17 @@ public final class PlannedRoutes {
   }
 
   private RouteTable.Run unpack(long route) {
-    return new RouteTable.Run(key(route, 1), key(route, 0), portLists.get((int) route & ((1 << INDEX_BITS) - 1)));
+    return new RouteTable.Run(
+        key(route, 1), key(route, 0), portLists.get((int) route & ((1 << INDEX_BITS) - 1)));
   }
 
   public RouteTable table() {
-    return RouteTable.of(label, Arrays.stream(routes).mapToObj(this::unpack).sorted(Comparator.comparingInt(RouteTable.Run::first)).toList());
+    return RouteTable.of(
+        label,
+        Arrays.stream(routes)
+            .mapToObj(this::unpack)
+            .sorted(Comparator.comparingInt(RouteTable.Run::first))
+            .toList());
   }
 
   /** That of {@link #table}. */
@@ -83,7 +90,9 @@ public final class PlannedRoutes {
   }
 
   public List<RouteTable.Run> in(int round) {
-    return Arrays.stream(routes, indexOf(round), indexOf(round + 1)).mapToObj(this::unpack).toList();
+    return Arrays.stream(routes, indexOf(round), indexOf(round + 1))
+        .mapToObj(this::unpack)
+        .toList();
   }
 
   private int indexOf(int round) {

@@ -1,15 +1,16 @@
 package dev.hitless.controller.core.underlay;
 
-import java.util.Arrays;
-import java.util.BitSet;
-import dev.hitless.policy.Fabric;
-import java.util.List;
-import java.util.SortedMap;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.SwitchLabels;
-import java.util.TreeMap;
 import static dev.hitless.policy.RouteTable.KEYS_PER_LAYER;
 import static dev.hitless.policy.RouteTable.LAYERS;
+
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchLabels;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Every switch's routes, in rounds. A route leads only to switches that got theirs in an earlier
@@ -36,13 +37,17 @@ public record RoutePlan(Topology topology, SortedMap<SwitchId, PlannedRoutes> by
     long[] onlyChoices = new long[graph.head.length];
     for (int base = 0; base < byLabel.length; base += Long.SIZE) {
       if (graph.targets.get(base, base + Long.SIZE).isEmpty()) {
-continue;
-}
-Arrays.fill(onlyChoices, 0);
+        continue;
+      }
+      Arrays.fill(onlyChoices, 0);
       for (int layer = 0; layer < LAYERS; layer++) {
         int keys = layer * KEYS_PER_LAYER;
         int firstRound = layer == 0 ? FIRST_SHORTEST_ROUND : 0;
-        RouteSearch.run(graph, base, layer, onlyChoices,
+        RouteSearch.run(
+            graph,
+            base,
+            layer,
+            onlyChoices,
             (node, step, first, last, ports) -> {
               if (step < MAX_STEPS) {
                 byLabel[node].add(firstRound + step, keys + first, keys + last, ports);
@@ -54,7 +59,7 @@ Arrays.fill(onlyChoices, 0);
     SwitchLabels labels = topology.fabric().labels();
     topology.fabric().switches().forEach(each -> used.set(labels.of(each.id())));
     used.and(labels.targets());
-var bySwitch = new TreeMap<SwitchId, PlannedRoutes>();
+    var bySwitch = new TreeMap<SwitchId, PlannedRoutes>();
     for (Fabric.Switch each : topology.fabric().switches()) {
       int label = labels.of(each.id());
       used.clear(label);

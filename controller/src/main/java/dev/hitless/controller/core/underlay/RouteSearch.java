@@ -1,9 +1,10 @@
 package dev.hitless.controller.core.underlay;
 
+import dev.hitless.policy.RouteTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import dev.hitless.policy.RouteTable;
+
 /**
  * Finds the routes of one layer to 64 consecutive labels at once, with a bit for each. It grows the
  * set of switches that have a route outwards from the targets, a step at a time, and takes a worse
@@ -87,7 +88,9 @@ final class RouteSearch {
   }
 
   private int[] waysInto(int node, int behind) {
-    return Arrays.stream(graph.neighboursOf(node)).filter(way -> way != behind && graph.firstArc[way + 1] - graph.firstArc[way] > 1).toArray();
+    return Arrays.stream(graph.neighboursOf(node))
+        .filter(way -> way != behind && graph.firstArc[way + 1] - graph.firstArc[way] > 1)
+        .toArray();
   }
 
   private boolean step(Grade worst, int step, boolean notesOnlyChoices) {

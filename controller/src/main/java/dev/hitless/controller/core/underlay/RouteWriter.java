@@ -1,27 +1,28 @@
 package dev.hitless.controller.core.underlay;
 
-import dev.hitless.controller.core.switches.AgentSessions;
-import java.util.stream.Collectors;
 import dev.hitless.controller.core.event.CoreCounters;
+import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.controller.core.switches.AgentSessions;
+import dev.hitless.policy.RouteTable;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchLabels;
+import dev.hitless.protocol.RouteOrders;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.OptionalLong;
-import dev.hitless.wire.agent.Order;
-import dev.hitless.controller.core.event.Outbox;
-import dev.hitless.wire.agent.Report;
-import dev.hitless.protocol.RouteOrders;
-import dev.hitless.policy.RouteTable;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.SwitchLabels;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Brings the switches to a {@link RoutePlan}, a round at a time. It begins again whenever the plan
  * changes, or a switch turns out to hold something else than it last confirmed.
@@ -114,7 +115,9 @@ final class RouteWriter {
       nextLookMs = out.nowMs() + LOOK_EVERY_MS;
       SwitchLabels labels = plan.topology().fabric().labels();
       unsent.stream().filter(this::isReady).toList().forEach(id -> sendRound(id, labels.of(id)));
-      unwritable.stream().filter(this::isReady).toList()
+      unwritable.stream()
+          .filter(this::isReady)
+          .toList()
           .forEach(id -> send(id, labels.of(id), List.of(), () -> unwritable.remove(id)));
       if (out.nowMs() - progressMs > PATIENCE_MS) {
         progressMs = out.nowMs();
@@ -133,17 +136,30 @@ final class RouteWriter {
   }
 
   private void beginNextRound() {
-    behind.entrySet().removeIf(
+    behind
+        .entrySet()
+        .removeIf(
             each -> {
               Target target = target(each.getKey());
               PlannedRoutes routes = each.getValue();
-              if (!target.isWriting && (routes.nextRound(round + 1) == RoutePlan.END || target.digest.equals(OptionalLong.of(routes.digest())))) {
+              if (!target.isWriting
+                  && (routes.nextRound(round + 1) == RoutePlan.END
+                      || target.digest.equals(OptionalLong.of(routes.digest())))) {
                 target.holds = routes.digest();
               }
               return target.holds == routes.digest();
             });
-    int next = behind.values().stream().mapToInt(routes -> routes.nextRound(round + 1)).min().orElse(RoutePlan.END);
-    begin(next, behind.entrySet().stream().filter(each -> each.getValue().nextRound(next) == next).map(Map.Entry::getKey).toList());
+    int next =
+        behind.values().stream()
+            .mapToInt(routes -> routes.nextRound(round + 1))
+            .min()
+            .orElse(RoutePlan.END);
+    begin(
+        next,
+        behind.entrySet().stream()
+            .filter(each -> each.getValue().nextRound(next) == next)
+            .map(Map.Entry::getKey)
+            .toList());
   }
 
   private void begin(int next, List<SwitchId> switches) {
@@ -164,8 +180,12 @@ final class RouteWriter {
   private void sendRound(SwitchId id, int label) {
     unsent.remove(id);
     long number = roundNumber;
-    List<RouteTable.Run> runs = round < 0 ? List.of() : Objects.requireNonNull(behind.get(id)).in(round);
-    send(id, label, runs,
+    List<RouteTable.Run> runs =
+        round < 0 ? List.of() : Objects.requireNonNull(behind.get(id)).in(round);
+    send(
+        id,
+        label,
+        runs,
         () -> {
           if (number == roundNumber) {
             awaited.remove(id);
@@ -179,7 +199,9 @@ final class RouteWriter {
     target.isWriting = true;
     target.holds = runs.isEmpty() ? target.holds : 0;
     out.count(CoreCounters.Name.ROUTE_ORDERS);
-    sessions.send(id, Order.newBuilder().setSetRoutes(RouteOrders.write(label, runs)),
+    sessions.send(
+        id,
+        Order.newBuilder().setSetRoutes(RouteOrders.write(label, runs)),
         answer -> {
           target.isWriting = false;
           if (answer.filter(Report::hasRouted).isPresent()) {

@@ -1,24 +1,24 @@
 package dev.hitless.controller.core.underlay;
 
-import java.util.SortedSet;
-import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.controller.core.switches.AgentSessions;
-import dev.hitless.ledger.state.Applied;
-import dev.hitless.policy.Epoch;
-import dev.hitless.policy.Fabric;
-import dev.hitless.protocol.Feature;
-import java.util.HashSet;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Ledger;
-import dev.hitless.wire.ledger.LedgerRecord;
-import dev.hitless.controller.core.cluster.LedgerReplica;
-import dev.hitless.controller.core.links.LinkStates;
-import org.jspecify.annotations.Nullable;
-import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.policy.Epoch;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
-import java.util.Set;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.Feature;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.LedgerRecord;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps the routes true of the fabric and its links. The owner of shard 0 does this, and keeps
  * nothing in the ledger: its successor works the same routes out again, and finds them in place. A
@@ -83,7 +83,7 @@ public final class Underlay {
     Ledger ledger = replica.ledger();
     followOwnership(ledger);
     recordWantedTargets(ledger);
-if (ledger.fabric().labels().isEmpty()) {
+    if (ledger.fabric().labels().isEmpty()) {
       return;
     }
     if (out.nowMs() >= nextLookMs) {
@@ -99,7 +99,10 @@ if (ledger.fabric().labels().isEmpty()) {
   }
 
   private void followOwnership(Ledger ledger) {
-    if (!replica.hasJoined() || !replica.owns(0) || sessions.quarantines().isHeld() || sessions.awaitsAgents()) {
+    if (!replica.hasJoined()
+        || !replica.owns(0)
+        || sessions.quarantines().isHeld()
+        || sessions.awaitsAgents()) {
       writer = null;
     } else if (writer == null || !ownedSince.equals(ledger.ownership().since(0))) {
       ownedSince = ledger.ownership().since(0);
@@ -109,23 +112,26 @@ if (ledger.fabric().labels().isEmpty()) {
     }
   }
 
-private void recordWantedTargets(Ledger ledger) {
-SortedSet<SwitchId> wanted = sessions.wantedTargets();
-if (proposal != null || wanted.isEmpty()) {
-return;
-}
-wanted.removeIf(id -> ledger.fabric().labels().isTarget(id) || ledger.fabric().find(id).isEmpty());
-if (!wanted.isEmpty() && ledger.has(Feature.UNDERLAY)) {
-var record = AdminRecord.newBuilder().setReadRevision(ledger.adminRevision());
-wanted.forEach(id -> record.getRouteToBuilder().addSwitches(id.value()));
-proposal = replica.propose(LedgerRecord.newBuilder().setAdmin(record), _ -> proposal = null);
-}
-}
+  private void recordWantedTargets(Ledger ledger) {
+    SortedSet<SwitchId> wanted = sessions.wantedTargets();
+    if (proposal != null || wanted.isEmpty()) {
+      return;
+    }
+    wanted.removeIf(
+        id -> ledger.fabric().labels().isTarget(id) || ledger.fabric().find(id).isEmpty());
+    if (!wanted.isEmpty() && ledger.has(Feature.UNDERLAY)) {
+      var record = AdminRecord.newBuilder().setReadRevision(ledger.adminRevision());
+      wanted.forEach(id -> record.getRouteToBuilder().addSwitches(id.value()));
+      proposal = replica.propose(LedgerRecord.newBuilder().setAdmin(record), _ -> proposal = null);
+    }
+  }
 
   /** Every controller does, so that a successor holds back the same links. */
   private void followLinks(Ledger ledger) {
     LinkStates links = sessions.linkStates();
-    if (seenLinkChanges != links.changes() || seenAdminRevision != ledger.adminRevision() || out.nowMs() >= damper.nextChangeMs()) {
+    if (seenLinkChanges != links.changes()
+        || seenAdminRevision != ledger.adminRevision()
+        || out.nowMs() >= damper.nextChangeMs()) {
       seenLinkChanges = links.changes();
       seenAdminRevision = ledger.adminRevision();
       down = new HashSet<>(links.down().keySet());
@@ -139,7 +145,9 @@ proposal = replica.propose(LedgerRecord.newBuilder().setAdmin(record), _ -> prop
   }
 
   private void planIfChanged(RouteWriter current, Fabric fabric) {
-    var now = new Topology(fabric, down, flapping, Set.copyOf(current.unwritable()), current.unlabelled());
+    var now =
+        new Topology(
+            fabric, down, flapping, Set.copyOf(current.unwritable()), current.unlabelled());
     if (now.equals(planned)) {
       return;
     }
@@ -148,7 +156,11 @@ proposal = replica.propose(LedgerRecord.newBuilder().setAdmin(record), _ -> prop
     planned = now;
     isPlanning = true;
     workers.submit(
-        new JobScheduler.Job<>(WORKERS_TURN, NO_TENANT, () -> writer == current, () -> RoutePlan.of(now),
+        new JobScheduler.Job<>(
+            WORKERS_TURN,
+            NO_TENANT,
+            () -> writer == current,
+            () -> RoutePlan.of(now),
             plan -> {
               isPlanning = false;
               plannedMs = out.nowMs();

@@ -1,13 +1,14 @@
 package dev.hitless.controller.core.underlay;
 
 import dev.hitless.policy.Fabric;
-import java.util.HashMap;
-import java.util.Map;
 import dev.hitless.policy.Port;
-import java.util.Random;
-import java.util.Set;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchLabels;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+
 /** Fabrics of many shapes. */
 final class Topologies {
   private final Fabric.Builder fabric = new Fabric.Builder();

@@ -161,7 +161,7 @@ final class EventWriter implements Closeable {
     details(match.details());
     numbers(action.output(), action.vlan(), action.setDscp());
     stage(action.next());
-name(action.towards());
+    name(action.towards());
   }
 
   private void stage(Stage stage) throws IOException {

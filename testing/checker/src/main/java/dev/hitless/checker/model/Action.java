@@ -16,19 +16,19 @@ public record Action(int output, int vlan, int setDscp, Stage next, String towar
   }
 
   public Action(int output, int vlan, int setDscp, Stage next) {
-this(output, vlan, setDscp, next, "");
-}
+    this(output, vlan, setDscp, next, "");
+  }
 
-public static Action carryTo(String switchId) {
-return new Action(NONE, NONE, NONE, Stage.UNNAMED, switchId);
-}
+  public static Action carryTo(String switchId) {
+    return new Action(NONE, NONE, NONE, Stage.UNNAMED, switchId);
+  }
 
-/** Whether the fabric takes the packet to the switch {@link #towards}, which is else empty. */
-public boolean carries() {
-return !towards.isEmpty();
-}
+  /** Whether the fabric takes the packet to the switch {@link #towards}, which is else empty. */
+  public boolean carries() {
+    return !towards.isEmpty();
+  }
 
-public static Action forward(int port) {
+  public static Action forward(int port) {
     return new Action(port, NONE, NONE);
   }
 

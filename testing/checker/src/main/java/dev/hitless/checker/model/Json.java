@@ -180,12 +180,13 @@ public final class Json {
       return new Action(Action.NONE, Action.NONE, Action.NONE, next);
     }
     if (node.has("towards")) {
-if (node.size() > (node.has("setDscp") ? 2 : 1) || node.path("towards").asText().isEmpty()) {
-throw new IllegalArgumentException("the action " + node + " must only name a switch");
-}
-return Action.carryTo(node.path("towards").asText().intern()).settingDscp(number(node, "setDscp"));
-}
-var action = new Action(number(node, "output"), vlan(node), number(node, "setDscp"));
+      if (node.size() > (node.has("setDscp") ? 2 : 1) || node.path("towards").asText().isEmpty()) {
+        throw new IllegalArgumentException("the action " + node + " must only name a switch");
+      }
+      return Action.carryTo(node.path("towards").asText().intern())
+          .settingDscp(number(node, "setDscp"));
+    }
+    var action = new Action(number(node, "output"), vlan(node), number(node, "setDscp"));
     if (node.path("drop").asBoolean() != action.drops()) {
       throw new IllegalArgumentException("the action " + node + " must either drop or output");
     }

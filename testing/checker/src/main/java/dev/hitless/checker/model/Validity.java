@@ -81,10 +81,13 @@ public final class Validity {
         && (stage == Match.ANY || !within(action.next().number(), stage + 1, LAST_STAGE))) {
       return "leads to no later stage";
     }
-    if (action.carries() && (action.towards().equals(rule.switchId()) || !fabric.capacities().containsKey(action.towards()))) {
-return "sends towards no other switch";
-}
-boolean forwards = !action.drops() && !action.carries() && !action.goesOn() && !action.delivers();
+    if (action.carries()
+        && (action.towards().equals(rule.switchId())
+            || !fabric.capacities().containsKey(action.towards()))) {
+      return "sends towards no other switch";
+    }
+    boolean forwards =
+        !action.drops() && !action.carries() && !action.goesOn() && !action.delivers();
     if (forwards && fabric.peer(rule.switchId(), action.output()) == null) {
       return "sends to a port that has no link";
     }

@@ -18,8 +18,9 @@ import java.util.stream.Stream;
 public final class Walker {
   private static final int MAX_HOPS = 256;
 
-/** That of a packet which the fabric has carried. No rule names it. */
-private static final int NO_PORT = 0;
+  /** That of a packet which the fabric has carried. No rule names it. */
+  private static final int NO_PORT = 0;
+
   private static final int FEW_RULES = 1_000;
 
   private record Question(Attachment entry, Packet packet, int version) {}
@@ -79,7 +80,10 @@ private static final int NO_PORT = 0;
                 : named;
         return new Walk(steps, Fate.DELIVERED, here, dscp, exit);
       }
-      Fabric.Port next = action.carries() ? new Fabric.Port(action.towards(), NO_PORT) : fabric.peer(here, action.output());
+      Fabric.Port next =
+          action.carries()
+              ? new Fabric.Port(action.towards(), NO_PORT)
+              : fabric.peer(here, action.output());
       if (next == null) {
         return new Walk(steps, Fate.DENIED, here, dscp);
       }

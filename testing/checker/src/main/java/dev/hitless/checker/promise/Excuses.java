@@ -23,10 +23,11 @@ record Excuses(RunFacts facts) {
     if (during(probe, walk.lastSwitch(), isDown)) {
       return true;
     }
-    if (walk.steps().stream().anyMatch(step -> step.getFirst().action().carries()) && mayHaveMetAFailure(probe, isDown)) {
-return true;
-}
-for (Port exit : walk.exits()) {
+    if (walk.steps().stream().anyMatch(step -> step.getFirst().action().carries())
+        && mayHaveMetAFailure(probe, isDown)) {
+      return true;
+    }
+    for (Port exit : walk.exits()) {
       Port peer = facts.fabric().peer(exit.switchId(), exit.number());
       if (during(probe, exit.switchId(), isDown)
           || (peer != null && (isCut(probe, exit) || isCut(probe, peer)))) {
@@ -41,12 +42,16 @@ for (Port exit : walk.exits()) {
   }
 
   /** A carried probe may cross any switch. A cut excuses it only while it is being made. */
-private boolean mayHaveMetAFailure(Probe probe, Predicate<Outage> isDown) {
-Predicate<Outage> isFreshCut = outage -> outage.kind() == Kind.LINK_CUT && probe.sentNanos() <= outage.fromNanos() + LONGEST_FLIGHT_NANOS;
-return facts.fabric().capacities().keySet().stream().anyMatch(id -> during(probe, id, isDown.or(isFreshCut)));
-}
+  private boolean mayHaveMetAFailure(Probe probe, Predicate<Outage> isDown) {
+    Predicate<Outage> isFreshCut =
+        outage ->
+            outage.kind() == Kind.LINK_CUT
+                && probe.sentNanos() <= outage.fromNanos() + LONGEST_FLIGHT_NANOS;
+    return facts.fabric().capacities().keySet().stream()
+        .anyMatch(id -> during(probe, id, isDown.or(isFreshCut)));
+  }
 
-private boolean isCut(Probe probe, Port end) {
+  private boolean isCut(Probe probe, Port end) {
     return during(
         probe,
         end.switchId(),

@@ -165,9 +165,9 @@ final class LineWriter implements Closeable {
     }
     ifPresent("setDscp", action.setDscp());
     if (action.carries()) {
-json.writeStringField("towards", action.towards());
-}
-ifPresent("output", action.output());
+      json.writeStringField("towards", action.towards());
+    }
+    ifPresent("output", action.output());
     ifPresent("vlan", action.vlan());
     json.writeEndObject();
   }

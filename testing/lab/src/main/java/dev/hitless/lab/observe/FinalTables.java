@@ -65,11 +65,11 @@ public final class FinalTables implements FlowSink {
   }
 
   private final String switchId;
-private final List<String> labelled;
+  private final List<String> labelled;
   private final Map<Integer, Slice> slices = new HashMap<>();
 
   FinalTables(String switchId, List<String> labelled) {
-this.labelled = labelled;
+    this.labelled = labelled;
     this.switchId = switchId;
   }
 

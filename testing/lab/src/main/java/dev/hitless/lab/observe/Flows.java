@@ -1,6 +1,5 @@
 package dev.hitless.lab.observe;
 
-import java.util.List;
 import dev.hitless.checker.model.Action;
 import dev.hitless.checker.model.Attachment;
 import dev.hitless.checker.model.Details;
@@ -16,6 +15,7 @@ import dev.hitless.openflow.flow.FlowAction.GotoTable;
 import dev.hitless.openflow.flow.FlowAction.Output;
 import dev.hitless.openflow.flow.FlowAction.SetField;
 import dev.hitless.openflow.flow.FlowAction.WriteMetadata;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -118,13 +118,15 @@ public final class Flows {
   }
 
   /** The list has the switches in the order of their labels, from 1. */
-private static Action action(Flow flow, List<String> labelled) {
-if (!flow.actions().isEmpty() && flow.actions().getFirst() instanceof FlowAction.Load load) {
-long address = load.applyTo(0);
-int label = (int) (address >>> 31 & 0x1ff | address >>> 42 << 9);
-String target = label >= 1 && label <= labelled.size() ? labelled.get(label - 1) : "label " + label;
-return Action.carryTo(target).settingDscp(written(flow, Field.IP_DSCP).map(Long::intValue).orElse(Action.NONE));
-}
+  private static Action action(Flow flow, List<String> labelled) {
+    if (!flow.actions().isEmpty() && flow.actions().getFirst() instanceof FlowAction.Load load) {
+      long address = load.applyTo(0);
+      int label = (int) (address >>> 31 & 0x1ff | address >>> 42 << 9);
+      String target =
+          label >= 1 && label <= labelled.size() ? labelled.get(label - 1) : "label " + label;
+      return Action.carryTo(target)
+          .settingDscp(written(flow, Field.IP_DSCP).map(Long::intValue).orElse(Action.NONE));
+    }
     if (!flow.actions().isEmpty()
         && flow.actions().getLast() instanceof FlowAction.Resubmit(int next)
         && next == RULES) {

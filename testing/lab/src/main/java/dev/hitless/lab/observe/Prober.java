@@ -91,7 +91,9 @@ public final class Prober {
     Sent sent = recent.get(slot(trace.probeId()));
     if (sent != null && sent.id() == trace.probeId()) {
       sent.ended().set(true);
-      recorder.record(names -> Traces.ended(sent.line(), sent.nanos(), traced, trace, names, recorder.labelled()));
+      recorder.record(
+          names ->
+              Traces.ended(sent.line(), sent.nanos(), traced, trace, names, recorder.labelled()));
     }
   }
 

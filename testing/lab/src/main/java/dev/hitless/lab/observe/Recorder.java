@@ -1,12 +1,12 @@
 package dev.hitless.lab.observe;
 
-import java.util.List;
 import dev.hitless.checker.history.DiskHistory;
 import dev.hitless.checker.history.Event;
 import dev.hitless.checker.model.Fabric;
 import dev.hitless.lab.LabException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -33,7 +33,7 @@ public final class Recorder implements AutoCloseable {
   }
 
   private final DiskHistory history;
-private final List<String> labelled;
+  private final List<String> labelled;
   private final Map<Integer, String> names = new ConcurrentHashMap<>();
   private final Queue<Numbered> unnamed = new ConcurrentLinkedQueue<>();
   private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
@@ -48,7 +48,7 @@ private final List<String> labelled;
           new ThreadPoolExecutor.CallerRunsPolicy());
 
   public Recorder(Path dir, Fabric fabric) {
-labelled = Labels.switchesOf(fabric);
+    labelled = Labels.switchesOf(fabric);
     try {
       history = DiskHistory.create(dir, fabric);
     } catch (IOException e) {
@@ -57,10 +57,10 @@ labelled = Labels.switchesOf(fabric);
   }
 
   List<String> labelled() {
-return labelled;
-}
+    return labelled;
+  }
 
-/** Writes on the caller's thread. */
+  /** Writes on the caller's thread. */
   public void record(Event event) {
     try {
       history.record(event);

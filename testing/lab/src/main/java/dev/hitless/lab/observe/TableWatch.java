@@ -156,7 +156,9 @@ public final class TableWatch {
     Map<TenantRule, Long> gone = new HashMap<>();
     for (Flow flow : in(Flows.RULES, change.removed())) {
       table.size--;
-      TenantRule rule = new TenantRule(Flows.tenant(flow), Flows.rule(change.switchId(), flow, recorder.labelled()));
+      TenantRule rule =
+          new TenantRule(
+              Flows.tenant(flow), Flows.rule(change.switchId(), flow, recorder.labelled()));
       Long since = table.versionedSince.remove(rule);
       if (since != null) {
         gone.put(rule, since);
@@ -164,7 +166,9 @@ public final class TableWatch {
     }
     for (Flow flow : in(Flows.RULES, change.added())) {
       table.size++;
-      TenantRule rule = new TenantRule(Flows.tenant(flow), Flows.rule(change.switchId(), flow, recorder.labelled()));
+      TenantRule rule =
+          new TenantRule(
+              Flows.tenant(flow), Flows.rule(change.switchId(), flow, recorder.labelled()));
       Long since = gone.remove(rule);
       if (Flows.isVersioned(flow)) {
         table.versionedSince.put(rule, since == null ? change.timeNanos() : since);

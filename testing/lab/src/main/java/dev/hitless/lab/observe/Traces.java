@@ -20,11 +20,18 @@ final class Traces {
   private Traces() {}
 
   static Event.Probe ended(
-      ProbeLine line, long sentNanos, boolean traced, Trace trace, IntFunction<String> names, List<String> labelled) {
+      ProbeLine line,
+      long sentNanos,
+      boolean traced,
+      Trace trace,
+      IntFunction<String> names,
+      List<String> labelled) {
     List<Event.Hop> hops = new ArrayList<>();
     for (Hop hop : trace.hops()) {
       for (Flow hit : hop.hits()) {
-        hops.add(new Event.Hop(names.apply(Flows.tenant(hit)), Flows.rule(hop.switchId(), hit, labelled)));
+        hops.add(
+            new Event.Hop(
+                names.apply(Flows.tenant(hit)), Flows.rule(hop.switchId(), hit, labelled)));
       }
     }
     return new Event.Probe(

@@ -1,6 +1,5 @@
 package dev.hitless.simulation.check;
 
-import dev.hitless.simulation.reference.Intent;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
@@ -14,6 +13,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.simulation.reference.Intent;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -49,7 +49,8 @@ final class CollectionWatch {
       Check.NO_COMMITTED_FLOW_REMOVED.require(
           ranMicros.getOrDefault(on.id(), Long.MIN_VALUE) >= endedMicros
               || tenant.on(on.id()).wasEvictedWith(version)
-              || !(isCarried(tenant.history().carriedBy(version)) || mayPassOn(on, tenant.history().carriedBy(version).on(on.id()))),
+              || !(isCarried(tenant.history().carriedBy(version))
+                  || mayPassOn(on, tenant.history().carriedBy(version).on(on.id()))),
           () ->
               "%s's version %d went, and %s may still hold its packets"
                   .formatted(tenant.history(), version, on.id()));
@@ -66,8 +67,9 @@ final class CollectionWatch {
                         && on.links().containsKey(to.port()));
   }
 
-/** Then its packets may be on any switch. */
-private static boolean isCarried(Intent version) {
-return version.rules().stream().anyMatch(item -> item.entry() instanceof Rule(_, _, Action.Towards _));
-}
+  /** Then its packets may be on any switch. */
+  private static boolean isCarried(Intent version) {
+    return version.rules().stream()
+        .anyMatch(item -> item.entry() instanceof Rule(_, _, Action.Towards _));
+  }
 }

@@ -29,7 +29,10 @@ final class FenceWatch {
   void answered(SwitchId on, Order order, Report report, long decidedMicros) {
     if (report.hasFenced() && order.hasWrite()) {
       engine.reach(RarePath.STALE_WRITE_REJECTED);
-    } else if (report.hasWritten() || report.hasSurveyed() || report.hasSliceList() || report.hasRouted()) {
+    } else if (report.hasWritten()
+        || report.hasSurveyed()
+        || report.hasSliceList()
+        || report.hasRouted()) {
       Check.OLD_EPOCH_REJECTED.require(
           !acceptedNewer(on, order.getEpoch(), -1, decidedMicros),
           () ->

@@ -135,10 +135,12 @@ final class Flows {
   }
 
   private static Action output(Flow rule) {
-if (rule.actions().getFirst() instanceof FlowAction.Load load) {
-long address = load.applyTo(0);
-return new Action.ToLabel((int) (address >>> 31 & 0x1ff | address >>> 42 << 9), (int) valueSet(rule, Field.IP_DSCP, Action.Output.KEEP_DSCP));
-}
+    if (rule.actions().getFirst() instanceof FlowAction.Load load) {
+      long address = load.applyTo(0);
+      return new Action.ToLabel(
+          (int) (address >>> 31 & 0x1ff | address >>> 42 << 9),
+          (int) valueSet(rule, Field.IP_DSCP, Action.Output.KEEP_DSCP));
+    }
     if (rule.actions().contains(new FlowAction.Resubmit(RULES))) {
       return new Action.NextStage(
           (int) valueSet(rule, Field.REG2, 0),

@@ -274,7 +274,7 @@ public final class AgentProcess {
       }
       case Effect.AwaitFlowCache(long number) -> connection.awaitFlowCache(number);
       case Effect.RunBfd _ -> {}
-case Effect.SendFrames(var frames) -> connection.sendFrames(frames);
+      case Effect.SendFrames(var frames) -> connection.sendFrames(frames);
       case Effect.EndStream(long id, _) -> find(id).ifPresent(this::end);
       case Effect.Replaced() -> {
         engine.reach(RarePath.AGENT_DEMOTED);

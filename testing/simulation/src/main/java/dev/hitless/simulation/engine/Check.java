@@ -20,8 +20,8 @@ public enum Check {
   STALE_SWITCH_IS_CUT_OFF,
   /** A link opens only after an answer, and an agent closes one without carrier within 2 s. */
   OPEN_LINK_IS_PROVEN,
-/** Routes change without a loop or a gap, go around what fails or drains, and otherwise stay. */
-UNDERLAY_CARRIES,
+  /** Routes change without a loop or a gap, go around what fails or drains, and otherwise stay. */
+  UNDERLAY_CARRIES,
   /** An agent mends what another has written within 2 s, and answers nothing until it has. */
   FOREIGN_WRITE_MENDED,
   /** A switch that holds commits which the ledger has lost is quarantined, and never written to. */

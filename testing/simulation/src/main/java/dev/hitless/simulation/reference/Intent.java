@@ -67,14 +67,21 @@ public final class Intent {
   /** With a range of ports as the blocks that the switch must hold. */
   public Set<Entry> flowsOn(SwitchId id) {
     return flowsBySwitch.computeIfAbsent(
-        id, _ -> on(id).stream().map(Intent::withoutName).flatMap(Blocks::of).collect(toCollection(LinkedHashSet::new)));
+        id,
+        _ ->
+            on(id).stream()
+                .map(Intent::withoutName)
+                .flatMap(Blocks::of)
+                .collect(toCollection(LinkedHashSet::new)));
   }
 
   private static Entry withoutName(Entry entry) {
-return entry instanceof Rule(int priority, Match match, Action.Towards to) ? new Rule(priority, match, new Action.ToLabel(to.label(), to.setDscp())) : entry;
-}
+    return entry instanceof Rule(int priority, Match match, Action.Towards to)
+        ? new Rule(priority, match, new Action.ToLabel(to.label(), to.setDscp()))
+        : entry;
+  }
 
-/** How much of the rule table it takes. */
+  /** How much of the rule table it takes. */
   public int ruleCountOn(SwitchId id) {
     return (int) flowsOn(id).stream().filter(Rule.class::isInstance).count();
   }
@@ -125,9 +132,9 @@ return entry instanceof Rule(int priority, Match match, Action.Towards to) ? new
 
   /** The switch that the item sends to, if it is a rule that outputs onto a link. */
   public static Optional<SwitchId> nextHop(Item item, Fabric fabric) {
-if (item.entry() instanceof Rule(_, _, Action.Towards to)) {
-return Optional.of(to.target());
-}
+    if (item.entry() instanceof Rule(_, _, Action.Towards to)) {
+      return Optional.of(to.target());
+    }
     return item.entry() instanceof Rule(_, _, Action.Output to) && !to.delivers()
         ? fabric
             .find(item.on())

@@ -25,9 +25,9 @@ public record Packet(
   record State(int stage, int srcGroups, int dstGroups) {}
 
   /** That of a packet which the underlay has brought. */
-public static final int NO_PORT = 0;
+  public static final int NO_PORT = 0;
 
-public Packet arrivingAt(int port, int markedDscp) {
+  public Packet arrivingAt(int port, int markedDscp) {
     return new Packet(port, ipSrc, ipDst, ipProto, dstPort, markedDscp, laterFragment, syn);
   }
 

@@ -77,9 +77,16 @@ public record Paths(Fabric cabling, Intent one, Intent other) {
       Optional<Rule> rule = one.ruleFor(hop.on(), hop.packet());
       if (!one.winners(hop.on(), hop.packet()).equals(other.winners(hop.on(), hop.packet()))) {
         return false;
-      } else if (rule.map(Rule::action).orElse(Action.DROP) instanceof Action.Towards(SwitchId target, _, int mark)) {
-hop = new Hop(target, hop.packet().arrivingAt(Packet.NO_PORT, mark == Action.Output.KEEP_DSCP ? hop.packet().dscp() : mark));
-} else if (!(rule.map(Rule::action).orElse(Action.DROP) instanceof Action.Output to)) {
+      } else if (rule.map(Rule::action).orElse(Action.DROP)
+          instanceof Action.Towards(SwitchId target, _, int mark)) {
+        hop =
+            new Hop(
+                target,
+                hop.packet()
+                    .arrivingAt(
+                        Packet.NO_PORT,
+                        mark == Action.Output.KEEP_DSCP ? hop.packet().dscp() : mark));
+      } else if (!(rule.map(Rule::action).orElse(Action.DROP) instanceof Action.Output to)) {
         return true;
       } else if (to.delivers()) {
         return one.attachmentAt(hop.on(), to.port(), to.vlan())

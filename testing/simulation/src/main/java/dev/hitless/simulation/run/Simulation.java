@@ -43,7 +43,7 @@ public final class Simulation {
 
   private static final int QUEUE_TRIAL_EVERY = 5;
 
-private static final int UNDERLAY_TRIAL_EVERY = Integer.getInteger("u", 5);
+  private static final int UNDERLAY_TRIAL_EVERY = 5;
 
   /** One seed in so many begins at the level of the release before, and raises it in the storm. */
   private static final int RAISE_EVERY = 4;
@@ -81,11 +81,11 @@ private static final int UNDERLAY_TRIAL_EVERY = Integer.getInteger("u", 5);
       engine.coverage().addAll(sidesEngine.coverage());
       new InterfaceTrial(new Engine(seed, timeline)).play();
       if (seed % UNDERLAY_TRIAL_EVERY == 1) {
-var underlayEngine = new Engine(-seed, timeline);
-new Simulation(underlayEngine, false).playOverUnderlay();
-engine.coverage().addAll(underlayEngine.coverage());
-}
-if (seed % QUEUE_TRIAL_EVERY == 0) {
+        var underlayEngine = new Engine(-seed, timeline);
+        new Simulation(underlayEngine, false).playOverUnderlay();
+        engine.coverage().addAll(underlayEngine.coverage());
+      }
+      if (seed % QUEUE_TRIAL_EVERY == 0) {
         var queueEngine = new Engine(seed, timeline);
         new QueueTrial(queueEngine).play();
         engine.coverage().addAll(queueEngine.coverage());
@@ -127,25 +127,25 @@ if (seed % QUEUE_TRIAL_EVERY == 0) {
   }
 
   /** The same storm for tenants that use {@code towards}, and then the underlay's own trials. */
-private void playOverUnderlay() {
-engine.note("underlay trial", scenario::toString);
-var settling = new Settling(cluster, referee, operators);
-var trial = new UnderlayTrial(cluster, referee, operators, administrator, settling);
-cluster.start();
-administrator.putWholeFabric();
-trial.playFirstUse();
-new Traffic(cluster, referee).start();
-storm();
-settling.await("after the faults stopped");
-administrator.putWholeFabric();
-operators.lookUpEveryCommit();
-settling.await("after every switch was put back in the fabric");
-operators.beginNothingUnasked();
-trial.playChanges();
-cluster.controllers().forEach(ControllerNode::crash);
-}
+  private void playOverUnderlay() {
+    engine.note("underlay trial", scenario::toString);
+    var settling = new Settling(cluster, referee, operators);
+    var trial = new UnderlayTrial(cluster, referee, operators, administrator, settling);
+    cluster.start();
+    administrator.putWholeFabric();
+    trial.playFirstUse();
+    new Traffic(cluster, referee).start();
+    storm();
+    settling.await("after the faults stopped");
+    administrator.putWholeFabric();
+    operators.lookUpEveryCommit();
+    settling.await("after every switch was put back in the fabric");
+    operators.beginNothingUnasked();
+    trial.playChanges();
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
 
-private void play(Optional<Finale.Kind> finale) {
+  private void play(Optional<Finale.Kind> finale) {
     engine.note("scenario", scenario::toString);
     if (raises) {
       cluster.log().foundAt(FormatLevel.SECOND_RELEASE);

@@ -1,41 +1,47 @@
 package dev.hitless.simulation.run;
 
-import dev.hitless.policy.Action;
-import dev.hitless.simulation.workload.Administrator;
-import dev.hitless.simulation.reference.Amendment;
-import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
-import dev.hitless.simulation.engine.Check;
-import dev.hitless.simulation.cluster.Cluster;
-import dev.hitless.simulation.cluster.ControllerNode;
-import dev.hitless.simulation.workload.Conversation;
-import dev.hitless.simulation.engine.Dice;
-import dev.hitless.simulation.engine.Engine;
-import dev.hitless.policy.Fabric;
-import dev.hitless.wire.api.FabricSpec;
-import dev.hitless.protocol.FabricSpecs;
-import java.util.HashSet;
-import dev.hitless.simulation.reference.Item;
-import java.util.List;
-import dev.hitless.policy.Match;
-import java.util.Objects;
-import dev.hitless.simulation.workload.Operators;
-import java.util.Optional;
-import dev.hitless.policy.Port;
-import dev.hitless.simulation.check.Referee;
-import dev.hitless.simulation.check.RouteWalks;
-import dev.hitless.policy.Rule;
-import java.util.Set;
-import dev.hitless.wire.peer.Stage;
-import java.util.stream.Stream;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.SwitchLabels;
-import dev.hitless.simulation.check.TenantHistory;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchLabels;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.check.RouteWalks;
+import dev.hitless.simulation.check.TenantHistory;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Dice;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.reference.Amendment;
+import dev.hitless.simulation.reference.Item;
+import dev.hitless.simulation.workload.Administrator;
+import dev.hitless.simulation.workload.Conversation;
+import dev.hitless.simulation.workload.Operators;
+import dev.hitless.wire.api.FabricSpec;
+import dev.hitless.wire.peer.Stage;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
 /** Holds the underlay to its promises while nothing is broken that would excuse it. */
-record UnderlayTrial(Cluster cluster, Referee referee, Operators operators, Administrator administrator, Settling settling) {
+record UnderlayTrial(
+    Cluster cluster,
+    Referee referee,
+    Operators operators,
+    Administrator administrator,
+    Settling settling) {
   /** A link that has failed often is held back for 64 s. */
   private static final long LONGEST_HOLD_MICROS = 70 * SECOND;
 
@@ -46,19 +52,25 @@ record UnderlayTrial(Cluster cluster, Referee referee, Operators operators, Admi
     SwitchId from = ends.getFirst();
     SwitchId to = ends.getLast();
     SwitchLabels labels = cabling().labelled(SwitchLabels.NONE).labels();
-    var rule = new Rule(2, Match.ALL, new Action.Towards(to, labels.of(to), Action.Output.KEEP_DSCP));
+    var rule =
+        new Rule(2, Match.ALL, new Action.Towards(to, labels.of(to), Action.Output.KEEP_DSCP));
     TenantHistory tenant = referee.histories().getFirst();
     cluster.site(ends.get(1)).frozen().lastFor(dice().oneOf(0, 1) * SECOND);
-    Conversation commit = operators.submit(tenant, Amendment.putting(List.of(new Item(from, rule))), Stage.COMMITTED);
+    Conversation commit =
+        operators.submit(tenant, Amendment.putting(List.of(new Item(from, rule))), Stage.COMMITTED);
     engine().runUntil(() -> commit.answer().isPresent(), 20 * SECOND);
-    require(commit.answer().filter(answer -> answer.hasCommitted()).isPresent(), "the first commit got " + commit.answer());
+    require(
+        commit.answer().filter(answer -> answer.hasCommitted()).isPresent(),
+        "the first commit got " + commit.answer());
     require(walks().walk(from, to).isPresent(), "a rule was committed before its route worked");
     operators.submit(tenant, Amendment.replacingWith(List.of()), Stage.COLLECTED);
     settling.await("after the first use of the underlay");
   }
 
   void playChanges() {
-    require(runUntil(() -> allPaths().allMatch(Optional::isPresent), 20 * SECOND), "some switch has no way to another after the storm");
+    require(
+        runUntil(() -> allPaths().allMatch(Optional::isPresent), 20 * SECOND),
+        "some switch has no way to another after the storm");
     engine().runFor(5 * SECOND);
     switch (dice().between(0, 3)) {
       case 0 -> cutALink();
@@ -98,43 +110,70 @@ record UnderlayTrial(Cluster cluster, Referee referee, Operators operators, Admi
   }
 
   private void cutALink() {
-    spareLink().ifPresent(end -> {
-          cluster.site(end.switchId()).unplugCable(end.number(), 6 * SECOND);
-          require(runUntil(() -> allPaths().allMatch(Optional::isPresent), 5 * SECOND), "no way was found around " + end);
-          engine().runFor(6 * SECOND);
-        });
+    spareLink()
+        .ifPresent(
+            end -> {
+              cluster.site(end.switchId()).unplugCable(end.number(), 6 * SECOND);
+              require(
+                  runUntil(() -> allPaths().allMatch(Optional::isPresent), 5 * SECOND),
+                  "no way was found around " + end);
+              engine().runFor(6 * SECOND);
+            });
   }
 
   /** Once it has failed a few times, it may go on doing so without any route leading over it. */
   private void flapALink() {
-    spareLink().ifPresent(end -> {
-          Port peer = Objects.requireNonNull(cabling().require(end.switchId()).links().get(end.number())).peer();
-          engine().runFor(LONGEST_HOLD_MICROS);
-          for (int flap = 0; flap < 6; flap++) {
-            cluster.site(end.switchId()).unplugCable(end.number(), SECOND / 2);
-            engine().runFor(4 * SECOND);
-            require(flap < 3 || allPaths().allMatch(path -> path.filter(ports -> !ports.contains(end) && !ports.contains(peer)).isPresent()), "frames don't go around " + end + ", which flaps");
-          }
-        });
+    spareLink()
+        .ifPresent(
+            end -> {
+              Port peer =
+                  Objects.requireNonNull(
+                          cabling().require(end.switchId()).links().get(end.number()))
+                      .peer();
+              engine().runFor(LONGEST_HOLD_MICROS);
+              for (int flap = 0; flap < 6; flap++) {
+                cluster.site(end.switchId()).unplugCable(end.number(), SECOND / 2);
+                engine().runFor(4 * SECOND);
+                require(
+                    flap < 3
+                        || allPaths()
+                            .allMatch(
+                                path ->
+                                    path.filter(
+                                            ports -> !ports.contains(end) && !ports.contains(peer))
+                                        .isPresent()),
+                    "frames don't go around " + end + ", which flaps");
+              }
+            });
   }
 
   /** One without which the fabric is still in one piece. */
   private Optional<Port> spareLink() {
-    List<Port> ends = FabricSpecs.write(cabling()).getLinksList().stream().map(link -> FabricSpecs.port(link.getA())).toList();
-    return dice().shuffled(ends).stream().filter(end -> isConnected(cabling().toBuilder().unlink(end).build())).findFirst();
+    List<Port> ends =
+        FabricSpecs.write(cabling()).getLinksList().stream()
+            .map(link -> FabricSpecs.port(link.getA()))
+            .toList();
+    return dice().shuffled(ends).stream()
+        .filter(end -> isConnected(cabling().toBuilder().unlink(end).build()))
+        .findFirst();
   }
 
   private boolean isConnected(Fabric fabric) {
     var seen = new HashSet<>(Set.of(cluster.scenario().switchIds().getFirst()));
     for (var next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
-      fabric.require(next.remove()).links().values().stream().map(link -> link.peer().switchId()).filter(seen::add).forEach(next::add);
+      fabric.require(next.remove()).links().values().stream()
+          .map(link -> link.peer().switchId())
+          .filter(seen::add)
+          .forEach(next::add);
     }
     return seen.size() == fabric.switches().size();
   }
 
   private Stream<Optional<List<Port>>> allPaths() {
     List<SwitchId> ids = cluster.scenario().switchIds();
-    return ids.stream().flatMap(from -> ids.stream().filter(to -> !to.equals(from)).map(to -> walks().walk(from, to)));
+    return ids.stream()
+        .flatMap(
+            from -> ids.stream().filter(to -> !to.equals(from)).map(to -> walks().walk(from, to)));
   }
 
   private boolean runUntil(BooleanSupplier condition, long limitMicros) {

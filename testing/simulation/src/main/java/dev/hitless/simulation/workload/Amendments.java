@@ -108,7 +108,10 @@ final class Amendments {
       Item source = endpoint(base);
       put.add(source);
       for (SwitchId at = source.on(); towards.containsKey(at); ) {
-        put.add(new Item(at, new Rule(priority, match, carriedOr(output(towards.get(at), 0), at, target.on()))));
+        put.add(
+            new Item(
+                at,
+                new Rule(priority, match, carriedOr(output(towards.get(at), 0), at, target.on()))));
         at = Intent.nextHop(put.getLast(), fabric).orElseThrow();
       }
     }
@@ -254,15 +257,24 @@ final class Amendments {
   private Item redirected(Item item) {
     List<Integer> ports =
         fabric.find(item.on()).map(on -> List.copyOf(on.links().keySet())).orElse(List.of());
-    return ports.isEmpty() ? item : doing(item, carriedOr(output(dice.oneOf(ports), 0), item.on(), fabric.labels().isEmpty() ? item.on() : anySwitch()));
+    return ports.isEmpty()
+        ? item
+        : doing(
+            item,
+            carriedOr(
+                output(dice.oneOf(ports), 0),
+                item.on(),
+                fabric.labels().isEmpty() ? item.on() : anySwitch()));
   }
 
   /** Only a fabric that has an underlay already gets rules that use it. */
-private Action carriedOr(Action explicit, SwitchId from, SwitchId to) {
-return fabric.labels().isEmpty() || from.equals(to) || dice.percent(25) ? explicit : new Action.Towards(to, fabric.labels().of(to), ((Action.Output) explicit).setDscp());
-}
+  private Action carriedOr(Action explicit, SwitchId from, SwitchId to) {
+    return fabric.labels().isEmpty() || from.equals(to) || dice.percent(25)
+        ? explicit
+        : new Action.Towards(to, fabric.labels().of(to), ((Action.Output) explicit).setDscp());
+  }
 
-private static Item doing(Item item, Action action) {
+  private static Item doing(Item item, Action action) {
     return new Item(item.on(), new Rule(ruleOf(item).priority(), ruleOf(item).match(), action));
   }
 

@@ -1,6 +1,5 @@
 package dev.hitless.simulation.workload;
 
-import dev.hitless.policy.Port;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
@@ -11,6 +10,7 @@ import dev.hitless.openflow.frame.Probe;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.check.Journey;
 import dev.hitless.simulation.check.Referee;
@@ -149,12 +149,12 @@ public final class Traffic {
   }
 
   private void hop(Journey journey, SwitchId on, Packet packet, byte[] frame, int hops) {
-hop(journey, new Port(on, packet.inPort()), packet, frame, hops);
-}
+    hop(journey, new Port(on, packet.inPort()), packet, frame, hops);
+  }
 
-private void hop(Journey journey, Port in, Packet packet, byte[] frame, int hops) {
-SwitchId on = in.switchId();
-if (!referee.hasOneHistory()) {
+  private void hop(Journey journey, Port in, Packet packet, byte[] frame, int hops) {
+    SwitchId on = in.switchId();
+    if (!referee.hasOneHistory()) {
       return;
     }
     Verdict verdict = cluster.site(on).forward(in.number(), frame);
@@ -167,11 +167,17 @@ if (!referee.hasOneHistory()) {
         Objects.requireNonNull(cluster.scenario().cabling().require(on).links().get(left.port()));
     int dscp = (int) Headers.of(left.frame()).get(Field.IP_DSCP);
     Optional<SwitchId> target = journey.targetFrom(on, packet);
-if (target.isPresent()) {
-carry(journey, link.peer(), target.get(), packet.arrivingAt(Packet.NO_PORT, dscp), left.frame(), hops + 1);
-return;
-}
-Packet next = packet.arrivingAt(link.peer().number(), dscp);
+    if (target.isPresent()) {
+      carry(
+          journey,
+          link.peer(),
+          target.get(),
+          packet.arrivingAt(Packet.NO_PORT, dscp),
+          left.frame(),
+          hops + 1);
+      return;
+    }
+    Packet next = packet.arrivingAt(link.peer().number(), dscp);
     long heldMicros =
         dice.percent(30) ? dice.spread(MILLISECOND, 10 * SECOND) : dice.between(10, 500);
     if (heldMicros > (1 + cluster.scenario().tuning().graceMs()) * MILLISECOND) {
@@ -181,19 +187,29 @@ Packet next = packet.arrivingAt(link.peer().number(), dscp);
         heldMicros, () -> hop(journey, link.peer().switchId(), next, left.frame(), hops + 1));
   }
 
-private void carry(Journey journey, Port in, SwitchId target, Packet packet, byte[] frame, int hops) {
-engine.after(dice.percent(15) ? dice.spread(MILLISECOND, 10 * SECOND) : dice.between(10, 500), () -> {
-SwitchId on = in.switchId();
-if (on.equals(target)) {
-hop(journey, in, packet, frame, hops);
-} else if (hops < MAX_HOPS && referee.hasOneHistory()) {
-Verdict verdict = cluster.site(on).forward(in.number(), frame);
-journey.judgeInTransit(on, verdict);
-for (Verdict.Departure left : verdict.departures()) {
-Fabric.LinkEnd link = cluster.scenario().cabling().require(on).links().get(left.port());
-carry(journey, Objects.requireNonNull(link).peer(), target, packet, left.frame(), hops + 1);
-}
-}
-});
-}
+  private void carry(
+      Journey journey, Port in, SwitchId target, Packet packet, byte[] frame, int hops) {
+    engine.after(
+        dice.percent(15) ? dice.spread(MILLISECOND, 10 * SECOND) : dice.between(10, 500),
+        () -> {
+          SwitchId on = in.switchId();
+          if (on.equals(target)) {
+            hop(journey, in, packet, frame, hops);
+          } else if (hops < MAX_HOPS && referee.hasOneHistory()) {
+            Verdict verdict = cluster.site(on).forward(in.number(), frame);
+            journey.judgeInTransit(on, verdict);
+            for (Verdict.Departure left : verdict.departures()) {
+              Fabric.LinkEnd link =
+                  cluster.scenario().cabling().require(on).links().get(left.port());
+              carry(
+                  journey,
+                  Objects.requireNonNull(link).peer(),
+                  target,
+                  packet,
+                  left.frame(),
+                  hops + 1);
+            }
+          }
+        });
+  }
 }

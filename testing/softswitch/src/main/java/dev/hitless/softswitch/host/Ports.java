@@ -78,7 +78,8 @@ final class Ports {
     }
     boolean traced = Probe.idOf(arrived.bytes()).isPresent();
     long timeNanos = traced ? WallClock.nanos() : 0;
-    Verdict verdict = Pipeline.process(datapath.tables(), this::isLive, arrived.port(), arrived.bytes());
+    Verdict verdict =
+        Pipeline.process(datapath.tables(), this::isLive, arrived.port(), arrived.bytes());
     ProbeHops journey =
         traced ? arrived.journey().plus(hop(arrived, timeNanos, verdict)) : ProbeHops.NONE;
     String id = arrived.switchId();
@@ -101,11 +102,11 @@ final class Ports {
   }
 
   /** This switch has no BFD, and is simply told of a cut. */
-private boolean isLive(int port) {
-return links.containsKey(port) && !cut.get(port);
-}
+  private boolean isLive(int port) {
+    return links.containsKey(port) && !cut.get(port);
+  }
 
-private static Hop hop(Frame arrived, long timeNanos, Verdict verdict) {
+  private static Hop hop(Frame arrived, long timeNanos, Verdict verdict) {
     long tracedTables = Probe.tracedTablesOf(arrived.bytes());
     List<Flow> hits = new ArrayList<>(verdict.hits());
     hits.removeIf(flow -> (tracedTables >>> flow.table() & 1) == 0);

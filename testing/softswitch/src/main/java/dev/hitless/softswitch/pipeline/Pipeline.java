@@ -1,8 +1,6 @@
 package dev.hitless.softswitch.pipeline;
 
 import dev.hitless.openflow.flow.Bits;
-import java.util.Comparator;
-import java.util.function.IntPredicate;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
@@ -13,7 +11,9 @@ import dev.hitless.softswitch.pipeline.Verdict.Departure;
 import dev.hitless.softswitch.table.FlowTables;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * One frame's way through the tables. It ends because a goto can only name a later table, and only
@@ -24,7 +24,7 @@ public final class Pipeline {
   private static final int MAX_RESUBMITS = 64;
 
   private final Packet packet;
-private final IntPredicate isLive;
+  private final IntPredicate isLive;
   private final List<Flow> hits = new ArrayList<>();
   private final List<Departure> departures = new ArrayList<>(1);
   private int inPort;
@@ -32,18 +32,18 @@ private final IntPredicate isLive;
   private FrameFate ifNoDeparture = FrameFate.DROPPED;
 
   private Pipeline(IntPredicate isLive, int inPort, byte[] frame) {
-this.isLive = isLive;
+    this.isLive = isLive;
     this.inPort = inPort;
     this.packet = new Packet(inPort, frame);
   }
 
   /** Counts the frame on the entries that it hits, and leaves the array as it is. */
   public static Verdict process(FlowTables tables, int inPort, byte[] frame) {
-return process(tables, _ -> true, inPort, frame);
-}
+    return process(tables, _ -> true, inPort, frame);
+  }
 
-/** The same, on a switch of which only some ports work. */
-public static Verdict process(FlowTables tables, IntPredicate isLive, int inPort, byte[] frame) {
+  /** The same, on a switch of which only some ports work. */
+  public static Verdict process(FlowTables tables, IntPredicate isLive, int inPort, byte[] frame) {
     if (frame.length < Headers.ETHERNET_BYTES) {
       return new Verdict(List.of(), List.of(), FrameFate.MALFORMED, 0, frame);
     }
@@ -99,8 +99,14 @@ public static Verdict process(FlowTables tables, IntPredicate isLive, int inPort
         case FlowAction.Meter _, FlowAction.Note _ -> {}
         case FlowAction.ReplyToArp(long mac) -> packet.replyToArp(mac);
         case FlowAction.Load load -> load(load);
-case FlowAction.ChooseLive choice -> load(new FlowAction.Load(Field.METADATA, FlowAction.ChooseLive.OFFSET, FlowAction.ChooseLive.BITS, choose(choice)));
-case FlowAction.OutputToLive _ -> throw new IllegalStateException("it is never accepted");
+        case FlowAction.ChooseLive choice ->
+            load(
+                new FlowAction.Load(
+                    Field.METADATA,
+                    FlowAction.ChooseLive.OFFSET,
+                    FlowAction.ChooseLive.BITS,
+                    choose(choice)));
+        case FlowAction.OutputToLive _ -> throw new IllegalStateException("it is never accepted");
         case FlowAction.Resubmit(int next) -> {
           return ++resubmits > MAX_RESUBMITS ? FINISHED : next;
         }
@@ -112,21 +118,25 @@ case FlowAction.OutputToLive _ -> throw new IllegalStateException("it is never a
     return FINISHED;
   }
 
-private void load(FlowAction.Load load) {
-long value = load.applyTo(packet.headers().get(load.field()));
-if (load.field() == Field.METADATA) {
-packet.writeMetadata(value, -1L);
-} else {
-packet.set(load.field(), value);
-}
-}
+  private void load(FlowAction.Load load) {
+    long value = load.applyTo(packet.headers().get(load.field()));
+    if (load.field() == Field.METADATA) {
+      packet.writeMetadata(value, -1L);
+    } else {
+      packet.set(load.field(), value);
+    }
+  }
 
-/** By the highest random weight, so that a port that fails moves only its own connections. */
-private int choose(FlowAction.ChooseLive choice) {
-Bits headers = packet.headers();
-long ports = packet.isFragment() ? 0 : headers.get(Field.SRC_PORT) ^ headers.get(Field.DST_PORT);
-long addresses = headers.get(Field.IPV4_SRC) ^ headers.get(Field.IPV4_DST);
-long hash = HashCommon.murmurHash3(addresses << 32 | ports << 16 | choice.basis());
-return choice.ports().stream().filter(isLive::test).max(Comparator.comparingLong(port -> HashCommon.murmurHash3(hash + port))).orElse(FlowAction.ChooseLive.NO_PORT);
-}
+  /** By the highest random weight, so that a port that fails moves only its own connections. */
+  private int choose(FlowAction.ChooseLive choice) {
+    Bits headers = packet.headers();
+    long ports =
+        packet.isFragment() ? 0 : headers.get(Field.SRC_PORT) ^ headers.get(Field.DST_PORT);
+    long addresses = headers.get(Field.IPV4_SRC) ^ headers.get(Field.IPV4_DST);
+    long hash = HashCommon.murmurHash3(addresses << 32 | ports << 16 | choice.basis());
+    return choice.ports().stream()
+        .filter(isLive::test)
+        .max(Comparator.comparingLong(port -> HashCommon.murmurHash3(hash + port)))
+        .orElse(FlowAction.ChooseLive.NO_PORT);
+  }
 }

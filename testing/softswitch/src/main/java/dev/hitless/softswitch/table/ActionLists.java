@@ -37,10 +37,10 @@ final class ActionLists {
   private static final int NOTED_WORD = -4;
 
   // These two are followed by words as a note is.
-private static final int LOAD = -20;
-private static final int CHOOSE_LIVE = -21;
+  private static final int LOAD = -20;
+  private static final int CHOOSE_LIVE = -21;
 
-/** Plus the field's ordinal. */
+  /** Plus the field's ordinal. */
   private static final int SET_FIELD = 9;
 
   // A cell is one long and four ints.
@@ -68,8 +68,16 @@ private static final int CHOOSE_LIVE = -21;
             case FlowAction.Meter(int id) -> prepend(METER, id, list);
             case FlowAction.ReplyToArp(long mac) -> prepend(REPLY_TO_ARP, mac, list);
             case FlowAction.Note(List<Long> words) -> prependWords(NOTE, words, list);
-case FlowAction.Load(Field field, int offset, int bits, long value) -> prependWords(LOAD, List.of((long) field.ordinal() << 16 | (long) offset << 8 | bits, value), list);
-case FlowAction.ChooseLive(List<Integer> ports, int basis) -> prependWords(CHOOSE_LIVE, Stream.concat(Stream.of(basis), ports.stream()).map(Long::valueOf).toList(), list);
+            case FlowAction.Load(Field field, int offset, int bits, long value) ->
+                prependWords(
+                    LOAD,
+                    List.of((long) field.ordinal() << 16 | (long) offset << 8 | bits, value),
+                    list);
+            case FlowAction.ChooseLive(List<Integer> ports, int basis) ->
+                prependWords(
+                    CHOOSE_LIVE,
+                    Stream.concat(Stream.of(basis), ports.stream()).map(Long::valueOf).toList(),
+                    list);
             case FlowAction.OutputToLive _ ->
                 throw new IllegalStateException("it is never accepted");
             case FlowAction.GotoTable(int table) -> prepend(GOTO_TABLE, table, list);
@@ -117,11 +125,11 @@ case FlowAction.ChooseLive(List<Integer> ports, int basis) -> prependWords(CHOOS
       list = prepend(NOTED_WORD, word, list);
     }
     return prepend(kind, words.size(), list);
-}
+  }
 
-private Stream<Long> words(int cell) {
-return Stream.iterate(rest(cell), this::rest).limit(operand(cell)).map(this::operand);
-}
+  private Stream<Long> words(int cell) {
+    return Stream.iterate(rest(cell), this::rest).limit(operand(cell)).map(this::operand);
+  }
 
   private FlowAction action(int cell) {
     long operand = operand(cell);
@@ -133,14 +141,15 @@ return Stream.iterate(rest(cell), this::rest).limit(operand(cell)).map(this::ope
       case SET_IN_PORT -> new FlowAction.SetInPort((int) operand);
       case METER -> new FlowAction.Meter((int) operand);
       case REPLY_TO_ARP -> new FlowAction.ReplyToArp(operand);
-      case NOTE ->
-          new FlowAction.Note(
-              words(cell).toList());
-case LOAD -> {
-int place = (int) operand(rest(cell));
-yield new FlowAction.Load(FIELDS[place >> 16], place >> 8 & 0xff, place & 0xff, operand(rest(rest(cell))));
-}
-case CHOOSE_LIVE -> new FlowAction.ChooseLive(words(cell).skip(1).map(Long::intValue).toList(), (int) operand(rest(cell)));
+      case NOTE -> new FlowAction.Note(words(cell).toList());
+      case LOAD -> {
+        int place = (int) operand(rest(cell));
+        yield new FlowAction.Load(
+            FIELDS[place >> 16], place >> 8 & 0xff, place & 0xff, operand(rest(rest(cell))));
+      }
+      case CHOOSE_LIVE ->
+          new FlowAction.ChooseLive(
+              words(cell).skip(1).map(Long::intValue).toList(), (int) operand(rest(cell)));
       case RESUBMIT -> new FlowAction.Resubmit((int) operand);
       case GOTO_TABLE -> new FlowAction.GotoTable((int) operand);
       case METADATA_VALUE -> new FlowAction.WriteMetadata(operand, operand(rest(cell)));

@@ -83,11 +83,11 @@ public final class Validation {
         case FlowAction.ReplyToArp _ ->
             OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ARP_OP));
         case FlowAction.Load _ -> {}
-case FlowAction.ChooseLive(List<Integer> ports, _) -> {
-noted += ports.size();
-OpenFlowError.TOO_MANY_ACTIONS.unless(noted <= MAX_NOTED_WORDS);
-}
-// This switch has no bonds.
+        case FlowAction.ChooseLive(List<Integer> ports, _) -> {
+          noted += ports.size();
+          OpenFlowError.TOO_MANY_ACTIONS.unless(noted <= MAX_NOTED_WORDS);
+        }
+        // This switch has no bonds.
         case FlowAction.OutputToLive _ -> throw OpenFlowError.BAD_ACTION.exception();
         case FlowAction.GotoTable(int next) ->
             OpenFlowError.BAD_GOTO.unless(last && next > table && FlowTables.exists(next));
