@@ -1,4 +1,4 @@
-"""`strict-chaos --excuse-slowness` excuses slowness, and nothing else."""
+"""`strict-chaos --for-check` passes only if the lab has reported that it passed."""
 
 import json
 import os
@@ -19,14 +19,6 @@ for word; do
   before=$word
 done
 """
-SLOW = {
-    "failures": ["dropped: 1"],
-    "findings": ["dropped (no loss): a probe"],
-    "unobserved": [],
-    "commits": {"committed": 3000},
-    "probes": {"sent": 200_000, "excused": 10},
-    "faults": [{"name": "rebootSwitches"}],
-}
 
 
 class StrictChaosTest(unittest.TestCase):
@@ -37,28 +29,18 @@ class StrictChaosTest(unittest.TestCase):
         hitless.chmod(0o755)
         settings = {"HITLESS": str(hitless), "CODE": str(of_lab), "REPORT": json.dumps(report) if report else ""}
         return subprocess.run(
-            [ROOT / "scripts/strict-chaos", "--excuse-slowness"],
+            [ROOT / "scripts/strict-chaos", "--for-check"],
             env=os.environ | settings | {"TMPDIR": folder, "OMP_NUM_THREADS": "32"},  # nproc says the latter.
             capture_output=True,
             check=False,
         ).returncode
 
-    def test_a_run_that_was_only_slow_passes(self) -> None:
-        self.assertEqual(self.exit_code(1, SLOW), 0)
+    def test_a_run_with_no_finding_passes(self) -> None:
+        self.assertEqual(self.exit_code(0, {"findings": []}), 0)
+
+    def test_a_dropped_probe_fails(self) -> None:
+        self.assertEqual(self.exit_code(1, {"findings": ["dropped (no loss): a probe"]}), 1)
 
     def test_a_run_without_a_report_fails(self) -> None:
         for code in 0, 1, 2, 137:
             self.assertEqual(self.exit_code(code, None), 1)
-
-    def test_all_else_fails(self) -> None:
-        for change in (
-            {"unobserved": ["the lab lost probes"]},
-            {"failures": ["dropped: 1", "c1 wasn't ready in time"]},
-            {"failures": ["c1 exited by itself with status 1: oops"]},
-            {"findings": ["mixed (one version per packet): a probe"]},
-            {"commits": {"committed": 0}},
-            {"probes": {"sent": 10, "excused": 10}},
-            {"faults": []},
-        ):
-            with self.subTest(change):
-                self.assertEqual(self.exit_code(1, SLOW | change), 1)
