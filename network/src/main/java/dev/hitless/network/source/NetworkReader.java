@@ -18,7 +18,8 @@ public final class NetworkReader {
    * @throws NetworkException at the first mistake
    */
   public static Network read(String file, String text) {
-    YamlValue root = YamlValue.parse(file, text).withKeys("tenant", "endpoints", "rules", "paths");
+    YamlValue root =
+        YamlValue.parse(file, text).withKeys("tenant", "subnets", "endpoints", "rules", "paths");
     TenantId tenant = root.require("tenant", "acme").as(TenantId::new);
     List<Endpoint> endpoints = EndpointReader.read(root);
     var reader = new ClauseReader(endpoints.stream().map(Endpoint::name).toList());
@@ -49,8 +50,9 @@ public final class NetworkReader {
   /** A version's source may be any text. */
   public static boolean isNetworkOf(String tenant, String text) {
     try {
-      endpointsOf(tenant, text);
-      return tenantOf(tenant, text).value().equals(tenant);
+      YamlValue file = YamlValue.parse(tenant, text);
+      EndpointReader.read(file);
+      return file.require("tenant", "acme").text().equals(tenant);
     } catch (NetworkException _) {
       return false;
     }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one version of a policy does with one packet.
  *
- * @param steps for each hop the rules that may win: several only if they have the same action
+ * @param steps for each hop and stage the rules that may win: several only if they have the same
+ *     action
  * @param lastSwitch where it ends
  * @param dscp what it carries at the end
  * @param exit where it is delivered, if it is
@@ -21,6 +22,8 @@ public record Walk(
 
   public enum Fate {
     NOT_ADMITTED,
+    /** Its source is not among its attachment's addresses. */
+    FOREIGN_SOURCE,
     /** It reaches a switch where this version has no rules at all. */
     NO_RULES,
     NO_MATCH,
@@ -34,6 +37,7 @@ public record Walk(
   public List<Fabric.Port> exits() {
     return steps.stream()
         .map(List::getFirst)
+        .filter(rule -> !rule.action().goesOn())
         .map(rule -> new Fabric.Port(rule.switchId(), rule.action().output()))
         .toList();
   }
