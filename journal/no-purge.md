@@ -71,7 +71,17 @@ Its trial of stale packets was stopped before it ended. In [the project's guest]
 | 3 | 50 to 130 | 100; 118 | 305 | **96%** (79 to 108) | 98 / 256 | 0 of 6,685 |
 
 In runs 1 and 2 the daemon shared one session, and so one share of the scheduler, with the controllers and agents, whose work for the commits came out of its time. In run 3 it had its own, as it has in the script now. That run was stopped after its first row.
-**So the goal of 85% is shown with 100 cached flows, in one run, and not with more.** A cache of 100,000 was never reached, since the starved daemon lowered its own limit. The purge was not measured with this script. The larger rows need a quiet machine.
+
+Two later runs of `9ef1648d` had 16 otherwise idle AMD EPYC cores each:
+
+| flows offered; cached | Mbit/s alone | kept beside commits: medians (range of ten rounds) | commits at 20 a second, ms: p50 / p99 | one at a time | mixed or stale |
+|---|---|---|---|---|---|
+| 100; 118 | 278, 280 | 69%, 69% (63 to 95) | 101 / 213, 75 / 156 | 58 / 115, 62 / 124 | 0 of 10,065 |
+| 10,000; 10,018 | 328, 357 | **78%, 70%** (60 to 90) | 176 / 255, 167 / 239 | 97 / 126, 90 / 116 | 0 of 13,293 |
+| 100,000; 44,700 | 289, 299 | 58%, 51% (45 to 114) | 430 / 1,202, 385 / 857 | 268 / 390, 213 / 396 | 0 of 23,680 |
+
+**So the goal of 85% is missed**, and run 3's 96% was not repeated. The loss is the same with 100 flows as with 10,000, so the cache is not its cause. On this datapath
+one thread both forwards and serves OpenFlow. A cache of 100,000 was never reached, since the daemon lowered its own limit. The purge was not measured with this script, nor the kernel datapath, which forwards without that thread.
 
 ## What is left
 
