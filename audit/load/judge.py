@@ -33,6 +33,7 @@ FINDINGS = {  # name: the promises of journal/runs/verdicts.md that it breaks
 REFUSALS = {"INVALID", "CONFLICT", "TABLE_FULL", "SWITCH_UNREACHABLE", "TIMED_OUT", "CANCELLED", "QUOTA"}
 STATES = {"COMMITTED": 1, "IN_FORCE": 2, "COLLECTED": 3}
 SLACK, REBUILD, ENOUGH = 2, 5, 7  # Seconds: beyond a deadline; for a rebooted switch; of a working cluster, in which a commit must succeed.
+NEWER_FIELDS = ("hasSource", "rollbackTo")  # Of a version. The release before leaves them out.
 NEVER = float("inf")
 
 
@@ -274,7 +275,8 @@ class Judge:
         for c in self.ok("history", "watch"):
             last = {} if c["body"].get("missedSome") else last
             for v in c["body"].get("versions", c["body"].get("commits")):
-                if v != self.history.get((v["tenant"], v["version"])):
+                final = self.history.get((v["tenant"], v["version"]), {})
+                if {field: final[field] for field in NEWER_FIELDS if field in final} | v != final:
                     self.find("wrong-read", c["t1"], f"a {c['what']} showed {v}, and the last history {self.history.get((v['tenant'], v['version']))}")
                 if c["what"] == "watch":
                     self.counts["commits watched"] += 1
