@@ -206,6 +206,15 @@ class GroupsTest {
   }
 
   @Test
+  void aGatewayMayHaveAnAddressOfItsOwnInsideItsPrefix() {
+    String gateway =
+        host("gw", 1, 1, "").replace("address: 10.0.1.7", "addresses: [10.0.0.1, 0.0.0.0/0]");
+
+    assertThat(mostEntries(compile(machines(1) + gateway, "- allow: {from: any, to: any}")))
+        .isBetween(1, 20);
+  }
+
+  @Test
   void aNameCanMeanOnlyOneThing() {
     assertThatThrownBy(() -> compile(machines(1) + host("db", 1, 0, "m0"), ""))
         .hasMessageStartingWith("net.yaml:5: m0 is both a group and an endpoint");

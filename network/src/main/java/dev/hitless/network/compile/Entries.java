@@ -2,36 +2,50 @@ package dev.hitless.network.compile;
 
 import dev.hitless.network.source.Effort;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Edit;
 import dev.hitless.policy.Entry;
-import dev.hitless.policy.Rule;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The policy that is being compiled. It refuses a file that takes too much work or memory. */
 final class Entries {
-  private final Change.Builder policy = new Change.Builder();
-  private final Set<Map.Entry<SwitchId, Rule>> shared = new HashSet<>();
+  /** A rule takes several times more memory until it is packed into a slice. */
+  private static final int MAX_UNPACKED = 20_000;
+
+  private final SortedMap<SwitchId, Edit> packed = new TreeMap<>();
   private final Effort effort;
+  private Change.Builder unpacked = new Change.Builder();
+  private int count;
 
   Entries(Effort effort) {
     this.effort = effort;
   }
 
   void put(SwitchId on, Entry entry) {
-    effort.spend(Effort.PER_ITEM);
-    policy.put(on, entry);
-  }
-
-  /** For a rule that many paths share, and that is the same whichever of them puts it. */
-  void putOnce(SwitchId on, Rule rule) {
-    if (shared.add(Map.entry(on, rule))) {
-      put(on, rule);
+    effort.spend(Effort.PER_ENTRY);
+    unpacked.put(on, entry);
+    if (++count % MAX_UNPACKED == 0) {
+      pack();
     }
   }
 
+  private void pack() {
+    unpacked
+        .build(true)
+        .edits()
+        .forEach(
+            (id, edit) ->
+                packed.merge(
+                    id,
+                    edit,
+                    (earlier, later) -> new Edit(Slice.EMPTY, earlier.put().with(later.put()))));
+    unpacked = new Change.Builder();
+  }
+
   Change asWholePolicy() {
-    return policy.build(true);
+    pack();
+    return new Change(packed, true);
   }
 }

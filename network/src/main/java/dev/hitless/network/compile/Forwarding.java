@@ -8,17 +8,24 @@ import dev.hitless.network.compile.Routes.Hop;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The rules that carry an allowed packet on from the switch where it entered. */
 final class Forwarding {
   private final Routes routes;
   private final Optional<SwitchId> waypoint;
   private final Entries policy;
+  private final Set<Port> sendingToWaypoint = new HashSet<>();
+  private final Map<Prefix, Set<SwitchId>> sendingTo = new HashMap<>();
 
   Forwarding(PlacedNetwork placement, Entries policy) {
     this.routes = placement.routes();
@@ -37,17 +44,22 @@ final class Forwarding {
     PlacedNetwork.requireConnected(routes, source, turn);
     PlacedNetwork.requireConnected(routes, target, turn);
     List<Hop> approach = routes.path(source.switchId(), turn);
-    for (int i = 1; i < approach.size(); i++) {
+    for (int i = 1; i < approach.size() && sendingToWaypoint.add(approach.get(i - 1).in()); i++) {
       Match arriving = from(approach.get(i - 1).in().number());
       Hop next = approach.get(i);
-      policy.putOnce(next.out().switchId(), new Rule(TO_WAYPOINT, arriving, onto(next)));
+      policy.put(next.out().switchId(), new Rule(TO_WAYPOINT, arriving, onto(next)));
     }
     List<Hop> departure = routes.path(turn, target.switchId());
     var bound = new Match(ANY, Prefix.ANY, target.address(), ANY, ANY, ANY, ANY);
     int priority = TO_DESTINATION + target.address().length();
+    Set<SwitchId> laid = sendingTo.computeIfAbsent(target.address(), _ -> new HashSet<>());
     for (int i = approach.isEmpty() ? 1 : 0; i <= departure.size(); i++) {
       SwitchId at = i == 0 ? turn : departure.get(i - 1).in().switchId();
-      policy.putOnce(at, new Rule(priority, bound, step(departure, i, target)));
+      if (!laid.add(at)) {
+        // The paths to one target form a tree, so the rest is there too.
+        break;
+      }
+      policy.put(at, new Rule(priority, bound, step(departure, i, target)));
     }
     return approach.isEmpty() ? step(departure, 0, target) : onto(approach.getFirst());
   }

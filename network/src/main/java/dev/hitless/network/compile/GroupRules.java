@@ -31,7 +31,7 @@ import java.util.stream.Collectors;
  * clause, but none for each pair. A switch gets only what its own endpoints' packets can meet.
  */
 final class GroupRules {
-  private static final int STEPS_PER_TARGET = 100;
+  private static final int STEPS_TO_KEEP = 100;
 
   private final Regions regions;
   private final Entries policy;
@@ -58,6 +58,7 @@ final class GroupRules {
                       regions.of(step.clause().from()).intersects(own)
                           && regions.anyEndpointHas(step.clause().to()))
               .toList();
+      effort.spend((long) STEPS_TO_KEEP * met.size());
       if (!met.isEmpty()) {
         parts.add(
             new Part(part.number(), part.judgesReplies(), part.sources(), part.targets(), met));
@@ -81,11 +82,19 @@ final class GroupRules {
               both.and(regions.holdersOf(regions.of(sides.getLast())));
               onBothSides.or(both);
             });
+    var edges = new ArrayList<GroupRules>();
     for (List<Endpoint> senders :
         network.endpoints().stream()
             .collect(Collectors.groupingBy(Endpoint::switchId, TreeMap::new, Collectors.toList()))
             .values()) {
-      var edge = new GroupRules(plan, senders, policy, effort);
+      edges.add(new GroupRules(plan, senders, policy, effort));
+    }
+    // Nearly every target takes two entries on each switch that reaches it.
+    effort.foresee(
+        2
+            * Effort.PER_ENTRY
+            * edges.stream().mapToLong(edge -> edge.targets().cardinality()).sum());
+    for (GroupRules edge : edges) {
       edge.byPort
           .keySet()
           .forEach(port -> edge.put(Priorities.DENY_THE_REST, Forwarding.from(port), Action.DROP));
@@ -244,19 +253,25 @@ final class GroupRules {
     }
   }
 
-  private void sendOn(Forwarding forwarding, BitSet onBothSides) {
+  /** The regions of the endpoints that its senders may reach. */
+  private BitSet targets() {
     var reached = new BitSet();
     allowedBy(parts).stream()
         .map(Clause::to)
         .distinct()
         .forEach(side -> reached.or(regions.of(side)));
-    BitSet targets = regions.holdersOf(reached);
+    return regions.holdersOf(reached);
+  }
+
+  private void sendOn(Forwarding forwarding, BitSet onBothSides) {
+
+    BitSet targets = targets();
     var table = new PrefixTable<Action>();
     targets.stream()
         .mapToObj(regions::holderOf)
         .forEach(
             target -> {
-              effort.spend(STEPS_PER_TARGET);
+              effort.spend(STEPS_TO_KEEP);
               table.put(target.address(), forwarding.connect(senders.getFirst(), target));
             });
     table

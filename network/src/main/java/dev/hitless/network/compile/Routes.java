@@ -7,13 +7,16 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One tenant's shortest paths. Among equal next hops the one with the highest hash wins (rendezvous
@@ -23,40 +26,91 @@ final class Routes {
   /** A link, in the direction of travel. */
   record Hop(Port out, Port in) {}
 
-  private final TenantId tenant;
-  private final Set<SwitchId> crossable = new HashSet<>();
-  private final Map<SwitchId, List<Hop>> usableHops = new HashMap<>();
-  private final Map<SwitchId, Map<SwitchId, Integer>> distancesByTarget = new HashMap<>();
-  private final Map<List<SwitchId>, Hop> chosen = new HashMap<>();
+  private static final int UNREACHED = Integer.MAX_VALUE;
+
+  private final long tenantHash;
+  private final LinkGraph graph;
+  private final Policy routed;
+  private final BitSet avoided = new BitSet();
+  private final BitSet crossable = new BitSet();
+  private final Map<SwitchId, Tree> trees = new HashMap<>();
+
+  /** The paths to one switch. */
+  private final class Tree {
+    final int root;
+    final long hash;
+    final int[] distances = new int[graph.nodes().size()];
+    final @Nullable Hop[] chosen = new Hop[distances.length];
+
+    Tree(SwitchId target) {
+      root = graph.numberOf(target);
+      hash = absorb(tenantHash, target + " ");
+      Arrays.fill(distances, UNREACHED);
+      distances[root] = 0;
+      var frontier = new ArrayDeque<>(List.of(root));
+      while (!frontier.isEmpty()) {
+        int at = frontier.remove();
+        LinkGraph.Node node = graph.nodes().get(at);
+        for (int link = 0; link < node.peers().length; link++) {
+          int peer = node.peers()[link];
+          if (distances[peer] == UNREACHED && isUsable(node, link)) {
+            distances[peer] = distances[at] + 1;
+            if (crossable.get(peer)) {
+              frontier.add(peer);
+            }
+          }
+        }
+      }
+    }
+
+    Hop nextHop(int from) {
+      if (chosen[from] instanceof Hop known) {
+        return known;
+      }
+      LinkGraph.Node node = graph.nodes().get(from);
+      long highest = Long.MIN_VALUE;
+      for (int link = 0; link < node.peers().length; link++) {
+        int peer = node.peers()[link];
+        if (distances[peer] < distances[from]
+            && (peer == root || crossable.get(peer))
+            && isUsable(node, link)) {
+          long rank = rank(hash, node.links().get(link).name());
+          if (chosen[from] == null || rank > highest) {
+            highest = rank;
+            chosen[from] = node.links().get(link).hop();
+          }
+        }
+      }
+      return Objects.requireNonNull(chosen[from]);
+    }
+  }
 
   /**
    * A path may begin or end at a switch that drains.
    *
    * @param routed the switches and links that it sends over count as not draining
    */
-  Routes(Fabric fabric, TenantId tenant, Set<SwitchId> avoided, Policy routed) {
-    this.tenant = tenant;
-    for (Fabric.Switch each : fabric.switches()) {
-      if (avoided.contains(each.id())) {
-        continue;
-      }
-      if (!each.draining() || routed.sliceOn(each.id()).sendsTo(_ -> true)) {
-        crossable.add(each.id());
-      }
-      var hops = new ArrayList<Hop>();
-      each.links()
-          .forEach(
-              (port, link) -> {
-                var hop = new Hop(new Port(each.id(), port), link.peer());
-                if (!avoided.contains(hop.in().switchId())
-                    && (!link.draining()
-                        || sendsFrom(routed, hop.out())
-                        || sendsFrom(routed, hop.in()))) {
-                  hops.add(hop);
-                }
-              });
-      usableHops.put(each.id(), hops);
+  Routes(Fabric fabric, TenantId tenant, Set<SwitchId> toAvoid, Policy routed) {
+    tenantHash = absorb(0, tenant + " ");
+    graph = LinkGraph.of(fabric);
+    this.routed = routed;
+    toAvoid.forEach(id -> avoided.set(graph.numberOf(id)));
+    for (int number = 0; number < graph.nodes().size(); number++) {
+      Fabric.Switch each = graph.nodes().get(number).spec();
+      crossable.set(
+          number,
+          !avoided.get(number)
+              && (!each.draining() || routed.sliceOn(each.id()).sendsTo(_ -> true)));
     }
+  }
+
+  private boolean isUsable(LinkGraph.Node node, int index) {
+    LinkGraph.Link link = node.links().get(index);
+    return !avoided.get(node.peers()[index])
+        && (!node.hasDrainingLink()
+            || !link.draining()
+            || sendsFrom(routed, link.hop().out())
+            || sendsFrom(routed, link.hop().in()));
   }
 
   private static boolean sendsFrom(Policy policy, Port port) {
@@ -64,68 +118,45 @@ final class Routes {
   }
 
   boolean mayCross(SwitchId id) {
-    return crossable.contains(id);
+    return crossable.get(graph.numberOf(id));
   }
 
   boolean connects(SwitchId from, SwitchId to) {
-    return distancesTo(to).containsKey(from);
+    return treeOf(to).distances[graph.numberOf(from)] != UNREACHED;
   }
 
   /** The tenant's pick among switches that would do equally well. */
   SwitchId pick(Collection<SwitchId> candidates) {
-    return candidates.stream().max(Comparator.comparingLong(this::hash)).orElseThrow();
+    return candidates.stream()
+        .max(Comparator.comparingLong(id -> rank(tenantHash, id.toString())))
+        .orElseThrow();
   }
 
   /** The paths to one target form a tree. Requires that the two are connected. */
   List<Hop> path(SwitchId from, SwitchId to) {
+    Tree tree = treeOf(to);
     var path = new ArrayList<Hop>();
     for (SwitchId at = from; !at.equals(to); at = path.getLast().in().switchId()) {
-      path.add(chosen.computeIfAbsent(List.of(at, to), ends -> nextHop(ends.getFirst(), to)));
+      path.add(tree.nextHop(graph.numberOf(at)));
     }
     return path;
   }
 
-  private Hop nextHop(SwitchId from, SwitchId to) {
-    Map<SwitchId, Integer> distances = distancesTo(to);
-    int here = distances.getOrDefault(from, 0);
-    return hopsFrom(from).stream()
-        .filter(hop -> distances.getOrDefault(hop.in().switchId(), here) < here)
-        .filter(hop -> hop.in().switchId().equals(to) || mayCross(hop.in().switchId()))
-        .max(Comparator.comparingLong(hop -> hash(to + " " + hop.out())))
-        .orElseThrow();
+  private Tree treeOf(SwitchId target) {
+    return trees.computeIfAbsent(target, Tree::new);
   }
 
-  private Map<SwitchId, Integer> distancesTo(SwitchId target) {
-    return distancesByTarget.computeIfAbsent(target, this::searchFrom);
-  }
-
-  private Map<SwitchId, Integer> searchFrom(SwitchId target) {
-    var distances = new HashMap<>(Map.of(target, 0));
-    var frontier = new ArrayDeque<>(List.of(target));
-    while (!frontier.isEmpty()) {
-      SwitchId at = frontier.remove();
-      Integer next = distances.getOrDefault(at, 0) + 1;
-      for (Hop hop : hopsFrom(at)) {
-        if (distances.putIfAbsent(hop.in().switchId(), next) == null
-            && mayCross(hop.in().switchId())) {
-          frontier.add(hop.in().switchId());
-        }
-      }
-    }
-    return distances;
-  }
-
-  private List<Hop> hopsFrom(SwitchId id) {
-    return usableHops.getOrDefault(id, List.of());
+  private static long rank(long start, String choice) {
+    return absorb(start, choice) * 0xbf58476d1ce4e5b9L;
   }
 
   // Changing this reroutes every tenant at its next apply.
-  private long hash(Object choice) {
-    long hash = 0;
-    for (char letter : (tenant + " " + choice).toCharArray()) {
-      hash = (hash + letter) * 0x9e3779b97f4a7c15L;
+  private static long absorb(long start, String text) {
+    long hash = start;
+    for (int i = 0; i < text.length(); i++) {
+      hash = (hash + text.charAt(i)) * 0x9e3779b97f4a7c15L;
       hash ^= hash >>> 29;
     }
-    return hash * 0xbf58476d1ce4e5b9L;
+    return hash;
   }
 }

@@ -1,14 +1,19 @@
 package dev.hitless.network.source;
 
+import dev.hitless.policy.Change;
+
 /**
  * Bounds the time and the memory that one file may take, since controllers compile what anybody
  * sends. A step is roughly ten nanoseconds.
  */
 public final class Effort {
-  /** For whatever is kept in memory: a value that is read, a clause, or a rule. */
+  /** For whatever is kept in memory: a clause, or a member of a set. */
   public static final int PER_ITEM = 500;
 
   private static final long STEPS = 1_000_000_000;
+
+  /** No change may have more rules and attachments than this leaves. */
+  public static final long PER_ENTRY = STEPS / Change.MAX_ENTRIES;
 
   private final SourceLocation start;
   private long left = STEPS;
@@ -18,9 +23,15 @@ public final class Effort {
   }
 
   public void spend(long steps) {
+    foresee(steps);
     left -= steps;
-    if (left < 0) {
-      throw start.error("this network is too large to compile. Split it into several tenants");
+  }
+
+  /** Refuses now what would be refused after that work. */
+  public void foresee(long steps) {
+    if (left < steps) {
+      throw start.error(
+          "this network is too large to compile. Let fewer switches reach so many endpoints, or split it into several tenants");
     }
   }
 }
