@@ -1,0 +1,15 @@
+# Three kinds of repeat still grew when the cluster was late
+<!-- topic: Overload and recovery -->
+
+`lab generate ramp --scale 0.02 --seed 7602 --seconds 8 --rate 3000` ran on eight cores that other work shared, so only its counts mean much. It did 540 commits a second when offered 1,000, and 489 when offered 1,500.
+Nothing was refused and no shard moved. But the client made 6,432 hedges, though no controller had failed. In [a run with one busy tenant](windows-share-waves.md), one controller sent calls to their owner again 7,578 times for 2,200 that it answered.
+
+| what grew | why | now |
+|---|---|---|
+| Hedges | A call was late after 200 ms. Under overload all are, so the whole budget of a tenth was spent, on calls that only join the first at the same owner | A call is not late while its controller goes on finishing calls that waited a third as long or more |
+| Calls sent to their owner again | Every open call went again every 2 s, in case it was lost | After the first repeat to an owner, a call waits 5 ms for each open call. So those come to 200 a second at most |
+| The client's own thread | It looked at every open call every 10 ms | It looks at 1,000 for each 10 ms, and at all at once when a controller comes or goes |
+
+With up to 200 open calls nothing has changed. With thousands, a call that is lost twice waits longer, at worst until its 503.
+
+**Not built.** Numbering the messages between controllers would show when one is lost, but an owner also drops calls on purpose, so the timer would have to stay. A budget of repeats would have gone to the oldest calls every time.
