@@ -6,9 +6,12 @@ import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.cli.session.TextFiles;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.Difference;
+import dev.hitless.wire.api.LinkList;
+import dev.hitless.wire.api.ListLinksRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.TableUse;
 import java.nio.file.Path;
@@ -46,6 +49,15 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
         session().call(OperatorGrpc.getCommitMethod(), request.setValidateOnly(true).build());
     ChangeFile.warn(this, checked.getWarningsList());
     print(checked, () -> describe(checked));
+    if (session().has(Feature.LINKS_START_CLOSED)) {
+      LinkList down =
+          session()
+              .call(
+                  OperatorGrpc.getListLinksMethod(),
+                  ListLinksRequest.newBuilder().setDown(true).build());
+      DownLinkWarnings.of(checked.getPlan().getDifference().getPut().getRulesList(), down)
+          .forEach(err()::println);
+    }
     if (saved != null) {
       CommitRequest.Builder plan = exactly(request, checked).setBaseVersion(checked.getVersion());
       if (checked.hasVersionTag()) {

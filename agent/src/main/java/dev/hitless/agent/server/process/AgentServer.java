@@ -1,6 +1,8 @@
 package dev.hitless.agent.server.process;
 
+import com.google.common.base.Suppliers;
 import dev.hitless.agent.server.disk.WriteLog;
+import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.server.stream.ConnectWait;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
@@ -11,11 +13,13 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -54,10 +58,6 @@ final class AgentServer implements AutoCloseable {
     disk =
         Executors.newFixedThreadPool(
             Math.min(MAX_DISK_THREADS, assignments.size()), new DefaultThreadFactory("disk", true));
-    Set<SwitchId> maySucceed = ConcurrentHashMap.newKeySet();
-    assignments.forEach(each -> maySucceed.add(each.id()));
-    var rehearsed =
-        CompletableFuture.supplyAsync(() -> AgentWarmUp.run(() -> !maySucceed.isEmpty()), disk);
     var redialer = new ReconnectPacer(linkLoops, assignments.size());
     facilities =
         new SharedResources(
@@ -68,8 +68,7 @@ final class AgentServer implements AutoCloseable {
             new ConnectWait(),
             witness,
             rereadPeriod,
-            rehearsed,
-            maySucceed::remove);
+            Suppliers.memoize(() -> CompletableFuture.runAsync(AgentWarmUp::run, disk)));
     List<TakeoverQueue> turnstiles =
         Stream.generate(() -> new TakeoverQueue(loops.next())).limit(threads).toList();
     for (AgentSettings assignment : assignments) {
@@ -84,6 +83,22 @@ final class AgentServer implements AutoCloseable {
   AgentLifecycle.State stateOf(SwitchId id) {
     AgentLifecycle station = stations.get(id);
     return station == null ? AgentLifecycle.State.STARTING : station.state();
+  }
+
+  /** An agent whose thread hangs counts as not serving. */
+  Map<SwitchId, List<Sample>> sample() {
+    var asked = new TreeMap<SwitchId, CompletableFuture<List<Sample>>>();
+    stations.forEach(
+        (id, station) ->
+            asked.put(id, station.sample().completeOnTimeout(List.of(), 3, TimeUnit.SECONDS)));
+    var all = new TreeMap<SwitchId, List<Sample>>();
+    asked.forEach(
+        (id, answer) -> {
+          var samples = new ArrayList<>(answer.join());
+          samples.add(new Sample(Sample.Metric.SERVING, "", samples.isEmpty() ? 0 : 1));
+          all.put(id, samples);
+        });
+    return all;
   }
 
   /** Starts a fresh agent, unless one is running. */

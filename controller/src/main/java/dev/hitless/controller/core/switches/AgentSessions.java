@@ -10,6 +10,7 @@ import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.event.StreamId;
+import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Port;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The streams from the agents. It puts the epoch on every order, and lets none out on a stream
@@ -51,6 +53,7 @@ public final class AgentSessions {
   private final SurveyScheduler surveys;
   private final SuspectSlices doubts;
   private final CablingReports links;
+  private final LinkStates linkStates;
   private final LinkDrains drains;
   private final SwitchDowntimes silences = new SwitchDowntimes();
   private final Map<SwitchId, AgentSession> lines = new LinkedHashMap<>();
@@ -78,6 +81,7 @@ public final class AgentSessions {
     witnesses = new LedgerWitnesses(replica);
     doubts = new SuspectSlices(replica, this::reaches);
     links = new CablingReports(replica);
+    linkStates = new LinkStates(replica, out);
     drains =
         new LinkDrains(
             replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(_ -> reaches(id)));
@@ -204,7 +208,12 @@ public final class AgentSessions {
   }
 
   public List<String> linkAlarms() {
-    return links.alarms(this::reaches);
+    return Stream.concat(links.alarms(this::reaches).stream(), linkStates.alarms().stream())
+        .toList();
+  }
+
+  public LinkStates linkStates() {
+    return linkStates;
   }
 
   public SwitchDowntimes silences() {
@@ -291,6 +300,7 @@ public final class AgentSessions {
 
   private void onCabling(AgentSession line, Cabling cabling) {
     changes += links.onReport(line.switchId, cabling) ? 1 : 0;
+    linkStates.onReport(line.switchId, cabling);
     if (!stateOf(line.switchId).has(CONFIRMS_NOTHING)) {
       forgetUnbelieved(line);
     }
@@ -404,6 +414,7 @@ public final class AgentSessions {
       lines.remove(line.switchId);
       setOpen(line, false);
       links.onLost(line.switchId);
+      linkStates.onLost(line.switchId);
       forgetUnbelieved(line);
       line.awaited.values().forEach(then -> then.accept(Optional.empty()));
     }
@@ -506,6 +517,7 @@ public final class AgentSessions {
   }
 
   public void flush() {
+    linkStates.flush();
     silences.advance(out.nowMs(), replica.isInTouch() && !doubtsLedger() && !quarantines.isHeld());
     upgrades.expire(out.nowMs() - replica.lagMs());
     if ((awaitsAgents() || doubtsLedger()) && replica.isInTouch()) {

@@ -7,12 +7,15 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Fabric;
+import dev.hitless.wire.api.LinkStatus;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,7 @@ public final class CoreMeters {
       int quarantined,
       long rules,
       double fullest,
+      List<LinkStatus.State> downLinks,
       long clockSkewMs,
       boolean clockWrong) {}
 
@@ -51,6 +55,7 @@ public final class CoreMeters {
     }
     addLedger();
     addActivity();
+    addLinks();
     gauge(
         "clock.skew.seconds",
         "How far the furthest controller's clock is from this one's",
@@ -78,6 +83,18 @@ public final class CoreMeters {
         "pins",
         "Pairs of a tenant and a silent edge that keeps old versions live",
         sample -> sample.unfinished.stream().mapToInt(tenant -> tenant.pins().size()).sum());
+  }
+
+  private void addLinks() {
+    for (LinkStatus.State state :
+        EnumSet.range(LinkStatus.State.SILENT, LinkStatus.State.NO_CARRIER)) {
+      Gauge.builder(
+              "hitless.links.down",
+              () -> value(sample -> Collections.frequency(sample.downLinks, state)))
+          .tag("state", state.name().toLowerCase(Locale.ROOT))
+          .description("Links that carry nothing")
+          .register(meters);
+    }
   }
 
   private void addActivity() {
@@ -127,6 +144,7 @@ public final class CoreMeters {
             ledger.quarantines().current().size(),
             rules,
             fullest,
+            List.copyOf(core.links().down().values()),
             core.clocks().skewMs(),
             core.clocks().isWrong());
   }
