@@ -83,7 +83,8 @@ final class ClientRequest<R> {
     } else if (!unrepeatable
         && nowNanos - notBeforeNanos >= 0
         && !(isPaced(nowNanos) && dispatcher.retries().isSpent())) {
-      Optional<ControllerChannel> next = dispatcher.best(waitingOn, lastFailedAt);
+      Optional<ControllerChannel> next =
+          dispatcher.best(waitingOn, lastFailedAt, payload.whole().tenant());
       if (next.isPresent() && attempts.count() == 0) {
         send(next.get(), payload.whole(), nowNanos);
       } else if (next.isPresent()) {

@@ -3,6 +3,7 @@ package dev.hitless.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.Timestamp;
+import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.DeadlineHeader;
 import dev.hitless.protocol.RequestIdHeader;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -52,6 +54,8 @@ final class ControllerChannel {
   private final ControllerClock clock = new ControllerClock();
   private int unanswered;
   private boolean keepsRequestIds;
+  private boolean usesBulk;
+  private List<Boolean> ownsShard = List.of();
 
   ControllerChannel(URI address, ClientSettings settings, Executor dispatcher) {
     this.address = address;
@@ -79,6 +83,11 @@ final class ControllerChannel {
     return keepsRequestIds;
   }
 
+  /** As it last said. A wrong guess costs only the forwarding. */
+  boolean owns(TenantId tenant) {
+    return !ownsShard.isEmpty() && ownsShard.get(tenant.shard(ownsShard.size()));
+  }
+
   void tick(boolean busy) {
     if (health.tick(busy, unanswered > 0)) {
       // gRPC would wait up to two minutes before dialling a controller that has come back.
@@ -98,6 +107,9 @@ final class ControllerChannel {
             System.nanoTime());
       }
       keepsRequestIds = reply.answer().get().getKeepsRequestIds();
+      ownsShard = reply.answer().get().getOwnsShardList();
+      // After a restart, the next large request shouldn't wait for a handshake.
+      bulk.getState(usesBulk && reply.answer().get().getReady());
       health.onPong(reply.answer().get().getReady());
       return;
     }
@@ -114,6 +126,7 @@ final class ControllerChannel {
   <R> void send(
       EncodedRequest<R> request, Duration limit, Duration lifetime, Consumer<Reply<R>> onReply) {
     unanswered++;
+    usesBulk |= request.size() >= BULK_BYTES;
     long sentNanos = System.nanoTime();
     start(
         request.size() < BULK_BYTES ? main : bulk,

@@ -3,6 +3,7 @@ package dev.hitless.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.hitless.client.ControllerHealth.State;
+import dev.hitless.policy.TenantId;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -86,7 +87,7 @@ final class Dispatcher {
     retries.onTick();
     budget.onTick();
     links.forEach(link -> link.tick(idleTicks < BUSY_FOR_TICKS));
-    if (!contact.isDone() && best(List.of(), null).isPresent()) {
+    if (!contact.isDone() && best(List.of(), null, Optional.empty()).isPresent()) {
       completions.execute(() -> contact.complete(null));
     }
     long readyBefore = readyLinks;
@@ -104,13 +105,19 @@ final class Dispatcher {
     }
   }
 
-  /** The healthiest controller that answers, and of those the one with the least unanswered. */
+  /**
+   * The healthiest controller that answers, and of those the tenant's owner, or else the least
+   * busy.
+   */
   Optional<ControllerChannel> best(
-      List<ControllerChannel> excluded, @Nullable ControllerChannel disliked) {
+      List<ControllerChannel> excluded,
+      @Nullable ControllerChannel disliked,
+      Optional<TenantId> tenant) {
     Comparator<ControllerChannel> preference =
         Comparator.<ControllerChannel, State>comparing(link -> link.health().state())
             .thenComparing(link -> link != disliked)
             .thenComparing(link -> !link.health().isStalled())
+            .thenComparing(link -> tenant.filter(link::owns).isPresent())
             .thenComparingInt(link -> -link.unanswered());
     ControllerChannel best = null;
     for (int i = 0; i < links.size(); i++) {

@@ -1,6 +1,10 @@
 package dev.hitless.client;
 
 import com.google.protobuf.MessageLite;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.GetCommitRequest;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import java.io.ByteArrayInputStream;
@@ -15,7 +19,8 @@ record EncodedRequest<R>(
     MethodDescriptor<byte[], R> method,
     byte[] bytes,
     RetrySafety effect,
-    Optional<String> requestId) {
+    Optional<String> requestId,
+    Optional<TenantId> tenant) {
   private static final MethodDescriptor.Marshaller<byte[]> AS_IS =
       new MethodDescriptor.Marshaller<>() {
         @Override
@@ -34,13 +39,27 @@ record EncodedRequest<R>(
         method.toBuilder(AS_IS, method.getResponseMarshaller()).build(),
         request.toByteArray(),
         RetrySafety.of(method, request),
-        Optional.empty());
+        Optional.empty(),
+        tenantOf(request));
+  }
+
+  /** Of a call that only the tenant's owner can answer. A bad name is left to the controller. */
+  private static Optional<TenantId> tenantOf(MessageLite request) {
+    try {
+      return switch (request) {
+        case CommitRequest commit -> Optional.of(new TenantId(commit.getTenant()));
+        case GetCommitRequest lookup -> Optional.of(new TenantId(lookup.getTenant()));
+        default -> Optional.empty();
+      };
+    } catch (InvalidPolicyException _) {
+      return Optional.empty();
+    }
   }
 
   /** With that request id in its header, if it is a call that takes one there. */
   EncodedRequest<R> under(String id) {
     return effect == RetrySafety.BY_REQUEST_ID
-        ? new EncodedRequest<>(method, bytes, effect, Optional.of(id))
+        ? new EncodedRequest<>(method, bytes, effect, Optional.of(id), tenant)
         : this;
   }
 

@@ -26,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -52,6 +53,7 @@ final class FakeController extends OperatorGrpc.OperatorImplBase implements Serv
   final Queue<Received> received = new ConcurrentLinkedQueue<>();
   volatile Behaviour behaviour = COMMIT;
   volatile boolean ready = true;
+  volatile List<Boolean> ownsShard = List.of();
   volatile String authorization = "";
   volatile boolean keepsRequestIds;
   volatile Duration clockError = Duration.ZERO;
@@ -117,6 +119,7 @@ final class FakeController extends OperatorGrpc.OperatorImplBase implements Serv
           answer.onNext(
               Pong.newBuilder()
                   .setReady(ready)
+                  .addAllOwnsShard(ownsShard)
                   .setKeepsRequestIds(keepsRequestIds)
                   .setClock(
                       Timestamp.newBuilder()

@@ -66,6 +66,19 @@ class HitlessClientTest {
   }
 
   @Test
+  void commitsGoToTheirTenantsOwnerAndFollowIt() {
+    for (FakeController owner : cluster) {
+      cluster.forEach(each -> each.ownsShard = List.of(each == owner));
+      // Without an owner they would go round, and never reach one controller so often in a row.
+      for (int inARow = 0; inARow < 50; ) {
+        int before = owner.received.size();
+        commitAll(1);
+        inARow = owner.received.size() > before ? inARow + 1 : 0;
+      }
+    }
+  }
+
+  @Test
   void anEndlessPatienceStopsNeitherItsCallNorAnother() {
     assertThat(client.commit(CHANGE, Duration.ofMillis(Long.MAX_VALUE)))
         .succeedsWithin(LONG)

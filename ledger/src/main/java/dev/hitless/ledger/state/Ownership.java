@@ -79,7 +79,7 @@ public final class Ownership {
 
   /** Known from the name alone, so that even a tenant's first commit has an owner. */
   public int shardOf(TenantId tenant) {
-    return (tenant.value().hashCode() * 0x9e3779b1 >>> 8) % shardCount();
+    return tenant.shard(shardCount());
   }
 
   public boolean includes(ControllerId controller, long incarnation) {

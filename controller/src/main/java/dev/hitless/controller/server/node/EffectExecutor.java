@@ -112,6 +112,7 @@ final class EffectExecutor implements CoreLoop.Outside {
         parts.times().epochChanged(map.epoch().value());
       }
       epoch = map.epoch();
+      parts.health().setOwners(map.owners());
       logger.info(
           "epoch {}: this controller owns {} of {} shards",
           epoch,

@@ -139,6 +139,7 @@ public final class OperatorApi {
         .setKeepsRequestIds(Feature.ADMIN_REQUEST_IDS.isOnAt(parts.health().level()))
         .setFormatLevel(parts.health().level())
         .setReady(parts.health().isReady())
+        .addAllOwnsShard(parts.health().ownsShard())
         .setClock(Timestamps.fromMillis(System.currentTimeMillis()))
         .build();
   }

@@ -41,6 +41,7 @@ public final class Readiness {
   private volatile long leaderChangedNanos = System.nanoTime();
   private volatile boolean leaving;
   private volatile int level;
+  private volatile List<Boolean> ownsShard = List.of();
   private volatile boolean closed;
   private volatile List<String> restrictions = List.of();
   private final Deque<Effect.Alarm> alarms = new ArrayDeque<>();
@@ -70,6 +71,14 @@ public final class Readiness {
     leaderChangedNanos = System.nanoTime();
     hasLeader = leader.isPresent();
     leads = leader.equals(Optional.of(self));
+  }
+
+  public void setOwners(List<ControllerId> byShard) {
+    ownsShard = byShard.stream().map(self::equals).toList();
+  }
+
+  List<Boolean> ownsShard() {
+    return ownsShard;
   }
 
   public void setLevel(int formatLevel) {
