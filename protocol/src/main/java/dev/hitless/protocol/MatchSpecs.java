@@ -94,13 +94,12 @@ final class MatchSpecs {
     return Optional.empty();
   }
 
+  /** To ask for each wide field would take reflection. */
   private static boolean isWide(MatchSpec spec) {
-    for (WideField each : WIDE_FIELDS) {
-      if (spec.hasField(each.descriptor())) {
-        return true;
-      }
-    }
-    return false;
+    MatchSpec.Builder rest =
+        spec.toBuilder().clearInPort().clearIpSrc().clearIpDst().clearIpProto().clearSrcPort();
+    rest.clearDstPort().clearDscp().clearLaterFragment().clearOpensConnection();
+    return rest.build().getSerializedSize() > 0;
   }
 
   static Match read(MatchSpec spec) {

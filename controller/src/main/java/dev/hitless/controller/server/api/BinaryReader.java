@@ -21,10 +21,12 @@ final class BinaryReader {
   static Message read(ByteString bytes, Message prototype, LongConsumer charge) {
     Descriptor type = prototype.getDescriptorForType();
     try {
-      int items = inspect(type, bytes.newCodedInput());
+      // A body arrives in pieces, and those would be read as a stream, at half the speed.
+      byte[] whole = bytes.toByteArray();
+      int items = inspect(type, CodedInputStream.newInstance(whole));
       RequestLimits.requireListItems(items);
       charge.accept((long) items * RequestLimits.BYTES_PER_ITEM);
-      return prototype.getParserForType().parseFrom(bytes);
+      return prototype.getParserForType().parseFrom(whole);
     } catch (IOException e) {
       throw ProblemException.invalid(
           "the request is no %s: %s".formatted(type.getName(), e.getMessage()));

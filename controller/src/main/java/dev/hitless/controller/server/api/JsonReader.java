@@ -2,16 +2,17 @@ package dev.hitless.controller.server.api;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.hitless.wire.api.CommitRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -23,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * builds a tree of the whole body first, and doesn't say which of 200,000 rules is at fault.
  */
 public final class JsonReader {
-  private static final JsonFactory JSON =
-      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+  private static final JsonFactory JSON = new JsonFactory();
 
   /** So that a line of a workload's commits.jsonl can be posted as it is. */
   private static final Set<String> WORKLOAD_FIELDS = Set.of("atMs", "class", "expect");
@@ -59,7 +59,7 @@ public final class JsonReader {
   /** The text of a field at the body's top level. It builds nothing of the others. */
   static Optional<String> skim(InputStream body, Predicate<String> isWanted) throws IOException {
     try (JsonParser parser = JSON.createParser(body)) {
-      parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).nextToken();
+      parser.nextToken();
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         if (parser.nextToken() != JsonToken.VALUE_NULL && isWanted.test(name)) {
           return Optional.ofNullable(parser.getText());
@@ -76,6 +76,7 @@ public final class JsonReader {
 
   private Message.Builder readObject(Message.Builder into) throws IOException {
     require(parser.hasToken(JsonToken.START_OBJECT), "must be a JSON object");
+    Map<String, FieldDescriptor> fields = RequestFields.byName(into.getDescriptorForType());
     var given = new BitSet();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       JsonToken value = parser.nextToken();
@@ -83,11 +84,16 @@ public final class JsonReader {
         require(value != null && value.isScalarValue(), "must be a string or a number");
         continue;
       }
-      FieldDescriptor field =
-          RequestFields.named(into.getDescriptorForType(), name)
-              .orElseThrow(() -> invalid(RequestFields.unknownIn(into.getDescriptorForType())));
-      require(!given.get(field.getIndex()), "is given twice, in two spellings");
-      given.set(field.getIndex());
+      FieldDescriptor field = fields.get(name);
+      if (field == null) {
+        throw invalid(RequestFields.unknownIn(into.getDescriptorForType()));
+      }
+      int spelling = 2 * field.getIndex() + (name.equals(field.getJsonName()) ? 0 : 1);
+      if (given.get(spelling)) {
+        throw new JsonParseException(parser, "Duplicate field '" + name + "'");
+      }
+      require(!given.get(spelling ^ 1), "is given twice, in two spellings");
+      given.set(spelling);
       if (value == JsonToken.VALUE_NULL) {
         continue;
       }
@@ -111,6 +117,12 @@ public final class JsonReader {
 
   private Object readValue(Message.Builder owner, FieldDescriptor field) throws IOException {
     JsonToken token = parser.currentToken();
+    if (token == JsonToken.VALUE_NUMBER_INT
+        && field.getType() == FieldDescriptor.Type.UINT32
+        && parser.getNumberType() == JsonParser.NumberType.INT
+        && parser.getIntValue() >= 0) {
+      return parser.getIntValue();
+    }
     return switch (field.getJavaType()) {
       case MESSAGE -> readObject(owner.newBuilderForField(field)).build();
       case STRING -> {

@@ -6,22 +6,35 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Fields of requests by their names, and their values from text: in a body, path or query. */
 final class RequestFields {
   private static final int LONGEST_NUMBER = 30;
+  private static final Map<Descriptor, Map<String, FieldDescriptor>> BY_TYPE =
+      new ConcurrentHashMap<>();
 
   private RequestFields() {}
 
   static Optional<FieldDescriptor> named(Descriptor type, String name) {
-    for (int i = 0; i < type.getFieldCount(); i++) {
-      FieldDescriptor field = type.getField(i);
-      if (field.getJsonName().equals(name) || field.getName().equals(name)) {
-        return Optional.of(field);
-      }
+    return Optional.ofNullable(byName(type).get(name));
+  }
+
+  /** Each field under both of its spellings. */
+  static Map<String, FieldDescriptor> byName(Descriptor type) {
+    return BY_TYPE.computeIfAbsent(type, RequestFields::index);
+  }
+
+  private static Map<String, FieldDescriptor> index(Descriptor type) {
+    var fields = new HashMap<String, FieldDescriptor>();
+    for (FieldDescriptor field : type.getFields()) {
+      fields.put(field.getName(), field);
+      fields.put(field.getJsonName(), field);
     }
-    return Optional.empty();
+    return fields;
   }
 
   static String unknownIn(Descriptor type) {
