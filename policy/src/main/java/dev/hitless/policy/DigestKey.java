@@ -2,7 +2,6 @@ package dev.hitless.policy;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -25,10 +24,35 @@ public record DigestKey(long high, long low) {
     return hash("seal " + statement);
   }
 
+  /**
+   * SipHash-2-4 of their big-endian bytes, as {@link #function} has it, but without making those.
+   */
   long hash(long[] words) {
-    var bytes = ByteBuffer.allocate(words.length * Long.BYTES);
-    bytes.asLongBuffer().put(words);
-    return function().hashBytes(bytes.array()).asLong();
+    long v0 = high ^ 0x736f6d6570736575L;
+    long v1 = low ^ 0x646f72616e646f6dL;
+    long v2 = high ^ 0x6c7967656e657261L;
+    long v3 = low ^ 0x7465646279746573L;
+    long length = (long) words.length * Long.BYTES << 56;
+    // The four closing rounds are two more steps, with a word of 0.
+    for (int at = 0; at < words.length + 3; at++) {
+      long word =
+          at < words.length ? Long.reverseBytes(words[at]) : at == words.length ? length : 0;
+      v2 ^= at == words.length + 1 ? 0xff : 0;
+      v3 ^= word;
+      for (int round = 0; round < 2; round++) {
+        v0 += v1;
+        v2 += v3;
+        v1 = (v1 << 13 | v1 >>> 51) ^ v0;
+        v3 = (v3 << 16 | v3 >>> 48) ^ v2;
+        v0 = (v0 << 32 | v0 >>> 32) + v3;
+        v2 += v1;
+        v1 = (v1 << 17 | v1 >>> 47) ^ v2;
+        v3 = (v3 << 21 | v3 >>> 43) ^ v0;
+        v2 = v2 << 32 | v2 >>> 32;
+      }
+      v0 ^= word;
+    }
+    return v0 ^ v1 ^ v2 ^ v3;
   }
 
   private long hash(String text) {

@@ -13,6 +13,11 @@ public record Edit(Slice delete, Slice put) {
     return slice.edited(delete, put);
   }
 
+  /** The exact edit that this one comes to on that slice. It costs as much as the edit is large. */
+  Edit exactFor(Slice slice) {
+    return between(slice.withIdentities(delete.with(put)), put);
+  }
+
   public Edit inverse() {
     return new Edit(put, delete);
   }

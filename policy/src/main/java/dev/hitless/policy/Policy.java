@@ -15,6 +15,7 @@ public final class Policy {
   private final SwitchId[] switches;
   private final Slice[] slices;
   private final int[] changedAt;
+  private final int edgeCount;
 
   /** Only a guess at the next search, so threads may overwrite each other's. */
   private int lastFound;
@@ -24,6 +25,11 @@ public final class Policy {
     this.switches = switches;
     this.slices = slices;
     this.changedAt = changedAt;
+    int edges = 0;
+    for (Slice slice : slices) {
+      edges += slice.attachmentCount() > 0 ? 1 : 0;
+    }
+    edgeCount = edges;
   }
 
   public Version version() {
@@ -44,6 +50,10 @@ public final class Policy {
       }
     }
     return edges;
+  }
+
+  public int edgeCount() {
+    return edgeCount;
   }
 
   public Slice sliceOn(SwitchId switchId) {
@@ -97,7 +107,7 @@ public final class Policy {
             (id, edit) -> {
               Slice before = sliceOn(id);
               edits.put(
-                  id, Edit.between(before, change.replace() ? edit.put() : edit.applyTo(before)));
+                  id, change.replace() ? Edit.between(before, edit.put()) : edit.exactFor(before));
             });
     edits.values().removeIf(Edit::isEmpty);
     return new Change(edits, false);

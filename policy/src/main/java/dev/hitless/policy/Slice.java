@@ -431,6 +431,20 @@ public final class Slice implements Iterable<Entry> {
     return edited(other, EMPTY);
   }
 
+  /** The entries here whose identity the other slice has too. */
+  Slice withIdentities(Slice other) {
+    var found = new SliceAppender(Math.min(size(), other.size()));
+    int mine = 0;
+    for (int theirs = 0; theirs < other.size() && mine < size(); theirs++) {
+      int index = search(mine, other, theirs);
+      if (index >= 0) {
+        found.add(words, extensions(), index, 1);
+      }
+      mine = index < 0 ? -1 - index : index + 1;
+    }
+    return found.slice();
+  }
+
   /** This slice with those entries put in, replacing any of the same identity. */
   public Slice with(Slice put) {
     return edited(EMPTY, put);

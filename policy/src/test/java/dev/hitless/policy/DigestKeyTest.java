@@ -2,6 +2,9 @@ package dev.hitless.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class DigestKeyTest {
@@ -22,5 +25,19 @@ class DigestKeyTest {
     assertThat(slice.digest(PUBLISHED)).isNotEqualTo(slice.digest(other));
     assertThat(slice.digest(other)).isEqualTo(Slice.of(rule).digest(other));
     assertThat(slice.digest(PUBLISHED)).isEqualTo(Slice.of(rule).digest(PUBLISHED));
+  }
+
+  @Test
+  void wordsOfAnyNumberHashAsTheirBytesDo() {
+    for (int count = 0; count < 100; count++) {
+      long[] words = new Random(count).longs(count).toArray();
+      var bytes = ByteBuffer.allocate(count * Long.BYTES);
+      bytes.asLongBuffer().put(words);
+      assertThat(PUBLISHED.hash(words))
+          .isEqualTo(
+              Hashing.sipHash24(PUBLISHED.high(), PUBLISHED.low())
+                  .hashBytes(bytes.array())
+                  .asLong());
+    }
   }
 }

@@ -35,6 +35,8 @@ class SliceTest {
     Slice after = new Edit(Slice.of(delete), Slice.of(put)).applyTo(Slice.of(before));
 
     assertThat(after).containsExactlyInAnyOrderElementsOf(model.values());
+    assertThat(new Edit(Slice.of(delete), Slice.of(put)).exactFor(Slice.of(before)))
+        .isEqualTo(Edit.between(Slice.of(before), after));
     assertThat(after.digest(new DigestKey(1, 2)))
         .isEqualTo(Slice.of(model.values()).digest(new DigestKey(1, 2)));
   }
