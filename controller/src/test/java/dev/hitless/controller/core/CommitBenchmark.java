@@ -108,7 +108,7 @@ final class CommitBenchmark {
       Change change = builder.build(false);
       receive(change);
       commit("r" + number, change);
-      for (int ms = 0; ms < 12_000 / (live - 1) - 3 * SPREAD_MS; ms += 50) {
+      for (int ms = 0; ms < 13_000 / (live - 1) - 3 * SPREAD_MS; ms += 50) {
         bench.standStill(47);
         bench.run(3);
       }

@@ -46,6 +46,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's state. Only {@link #apply} changes it, and every replica that applies the same
@@ -67,6 +68,10 @@ public final class Ledger {
   private final OutcomeTrail refusedCommits;
   private final AdminCallOutcomes calls;
   private Ownership ownership;
+
+  // Every order carries both seals. They are worked out once after each record.
+  private @Nullable Mark sealedMark;
+  private long ownEpochSeal;
 
   /** Takes up the state that the store holds. */
   public Ledger(Store store) {
@@ -90,6 +95,8 @@ public final class Ledger {
 
   public Applied apply(LedgerRecord record) {
     Applied applied = carryOut(record);
+    sealedMark = null;
+    ownEpochSeal = 0;
     if (!(applied instanceof Applied.Stale)) {
       marks.add(record, ownership.epoch());
     }
@@ -419,9 +426,18 @@ public final class Ledger {
   /** The newest mark, as switches are given it. */
   public Mark markForSwitches() {
     Mark newest = marks.newest();
-    return has(Feature.SEALED_MARKS)
-        ? newest.toBuilder().setSeal(sealOf(newest, ownership.level())).build()
-        : newest;
+    if (sealedMark == null) {
+      sealedMark =
+          has(Feature.SEALED_MARKS)
+              ? newest.toBuilder().setSeal(sealOf(newest, ownership.level())).build()
+              : newest;
+    }
+    return sealedMark;
+  }
+
+  public long sealOfOwnEpoch() {
+    ownEpochSeal = ownEpochSeal == 0 ? sealOfEpoch(ownership.epoch()) : ownEpochSeal;
+    return ownEpochSeal;
   }
 
   /**

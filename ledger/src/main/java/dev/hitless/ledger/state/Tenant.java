@@ -210,6 +210,23 @@ public final class Tenant {
         : prepared;
   }
 
+  /** The switches whose slices may differ from an earlier state's. Empty if any may. */
+  @SuppressWarnings("ReferenceEquality") // What a record doesn't change is shared.
+  public Optional<List<SwitchId>> switchesChangedSince(Tenant earlier) {
+    if (revision != earlier.revision + 1
+        || live != earlier.live
+        || stamps != earlier.stamps
+        || !pins.equals(earlier.pins)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        open()
+            .or(earlier::open)
+            .filter(_ -> open != earlier.open)
+            .map(Wave::touched)
+            .orElse(List.of()));
+  }
+
   /** What that switch would hold with the given policy prepared. */
   LiveSlice sliceOn(SwitchId switchId, Policy prepared) {
     var policies = new ArrayList<>(live);
@@ -556,8 +573,12 @@ public final class Tenant {
   }
 
   private static SortedSet<SwitchId> without(SortedSet<SwitchId> set, Predicate<SwitchId> gone) {
+    if (set.isEmpty() || set.stream().noneMatch(gone)) {
+      return set;
+    }
     var rest = new TreeSet<>(set);
-    return rest.removeIf(gone) ? frozen(rest) : set;
+    rest.removeIf(gone);
+    return frozen(rest);
   }
 
   private static SortedSet<SwitchId> frozen(SortedSet<SwitchId> set) {

@@ -63,7 +63,10 @@ final class ChangeResolver {
       draft = ResolvedChange.of(call, basis, tenant, archive);
     } else {
       out.count(CoreCounters.Name.DRAFTS_OUTDATED, draft == null ? 0 : 1);
-      submit(tenant, basis, () -> ResolvedChange.of(call, basis, tenant, archive));
+      submit(
+          tenant,
+          basis,
+          () -> ResolvedChange.of(call, basis, tenant, archive).examinedIfWide(call));
       return Optional.empty();
     }
     return Optional.of(draft);

@@ -396,7 +396,7 @@ final class CommitWaiters {
       delivery.pendingFor(version).forEach(edge -> standing.addPendingSwitches(edge.value()));
     }
     standing.setEdgeCount(
-        Math.max(tenant.committed().edges().size(), standing.getPendingSwitchesCount()));
+        Math.max(tenant.committed().edgeCount(), standing.getPendingSwitchesCount()));
     return Answer.newBuilder().setCommitted(standing).build();
   }
 }

@@ -337,7 +337,7 @@ final class PendingCommits {
    * needs only the switches that it changes.
    */
   Optional<Begin> nextWave(Tenant tenant) {
-    int edges = tenant.committed().edges().size();
+    int edges = tenant.committed().edgeCount();
     var tokens = new LinkedHashSet<String>();
     long cost = 0;
     for (PendingCommit request : requests.values()) {

@@ -33,6 +33,12 @@ sealed interface ResolvedChange {
   int BYTES_PER_STEP = 4;
   int BYTES_PER_SWITCH = 12;
 
+  /** A change of more is worked out and examined by one job. Each switch misses the caches. */
+  int MAX_INLINE_SWITCHES = 128;
+
+  /** Some ten milliseconds, which a change that turns out not to fit may waste. */
+  int STEPS_WITH_THE_DRAFT = 2_000_000;
+
   /**
    * What a draft was worked out against.
    *
@@ -128,6 +134,7 @@ sealed interface ResolvedChange {
     PackedChange change = call.getChange();
     if (call.hasRollbackTo()
         || call.hasCompile()
+        || isWide(call)
         || !budget.trySpend(
             (long) STEPS_PER_SWITCH * change.getEditsCount() + base.switches().size())) {
       return false;
@@ -138,6 +145,20 @@ sealed interface ResolvedChange {
     }
     return budget.trySpend(steps + (change.getReplace() ? base.ruleCount() : 0))
         && budget.trySpend(STEPS_PER_WIDE_FLOW * wideFlowsOf(change, base));
+  }
+
+  private static boolean isWide(Call call) {
+    return call.getChange().getEditsCount() > MAX_INLINE_SWITCHES;
+  }
+
+  /** A flaw is left to be found again, since table space is judged first. */
+  default ResolvedChange examinedIfWide(Call call) {
+    return isWide(call) && this instanceof Edits edits
+        ? edits
+            .examineWithin(new WorkBudget(STEPS_WITH_THE_DRAFT))
+            .filter(Edits.class::isInstance)
+            .orElse(this)
+        : this;
   }
 
   /** They are all made again for each slice that changes. */

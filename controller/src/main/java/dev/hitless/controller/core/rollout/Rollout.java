@@ -28,7 +28,9 @@ import dev.hitless.wire.ledger.Verdict;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,10 @@ final class Rollout {
   private final RolloutAlarms alarms;
   private final RolloutTimes times;
   private Tenant tenant;
+
+  /** The request ids of the wave that is open, or else of the last that was proposed. */
+  private Set<String> inWave = Set.of();
+
   private LedgerReplica.@Nullable Proposal proposal;
 
   /** What that proposal does to the wave. */
@@ -122,6 +128,7 @@ final class Rollout {
     progress = new WaveProgress(replica, sessions, out, timer, delivery, backlog, tenant);
     alarms = new RolloutAlarms(replica, sessions, out, timer, delivery);
     times = new RolloutTimes(out);
+    tenant.open().map(Wave::steps).ifPresent(this::noteWave);
     out.count(CoreCounters.Name.WAVES_INHERITED, tenant.open().isPresent() ? 1 : 0);
   }
 
@@ -274,6 +281,7 @@ final class Rollout {
     switch (step.orElse(null)) {
       case WaveStep.Begin(var wave) -> {
         record.setBegin(wave);
+        noteWave(wave.getStepsList());
         progress.onBeginning();
       }
       case WaveStep.Commit _ -> record.setCommit(Commit.getDefaultInstance());
@@ -301,6 +309,10 @@ final class Rollout {
             });
   }
 
+  private void noteWave(List<Step> steps) {
+    inWave = steps.stream().map(Step::getRequestId).collect(Collectors.toSet());
+  }
+
   private Tenant follow() {
     Tenant latest = replica.ledger().tenantOrUnborn(tenant.id());
     if (latest.revision() != tenant.revision()) {
@@ -310,6 +322,7 @@ final class Rollout {
       tenant = latest;
       delivery.follow(latest);
       progress.follow(latest);
+      latest.open().map(Wave::steps).ifPresent(this::noteWave);
     }
     return tenant;
   }
@@ -363,12 +376,11 @@ final class Rollout {
 
   /** What a request that has no outcome yet is waiting for. */
   private CommitPhase phaseOf(String requestId) {
-    if (tenant.open().filter(open -> open.includes(requestId)).isPresent()) {
+    if (tenant.open().isPresent() && inWave.contains(requestId)) {
       return proposed.orElse(null) instanceof WaveStep.Commit
           ? CommitPhase.COMMITTING
           : CommitPhase.PREPARING;
-    } else if (proposed.orElse(null) instanceof WaveStep.Begin(var wave)
-        && wave.getStepsList().stream().anyMatch(step -> step.getRequestId().equals(requestId))) {
+    } else if (proposed.orElse(null) instanceof WaveStep.Begin && inWave.contains(requestId)) {
       return CommitPhase.BEGINNING;
     } else if (heldFor(requestId).isPresent()) {
       return CommitPhase.HELD_BACK;

@@ -75,8 +75,9 @@ final class SliceProgress {
   void follow(Tenant tenant, Proof current) {
     doubtfulStamps.removeIf(
         stamp -> tenant.live().stream().noneMatch(policy -> policy.version().equals(stamp)));
+    LiveSlice before = desired;
     desired = tenant.sliceOn(id);
-    long digest = desired.digest(tenant.number(), key);
+    long digest = desired.equals(before) ? desiredDigest : desired.digest(tenant.number(), key);
     if (digest != desiredDigest) {
       desiredDigest = digest;
       retryAtMs = 0;
@@ -85,6 +86,11 @@ final class SliceProgress {
     for (LiveSlice.Row row : desired.rows()) {
       edge |= row.slice().attachmentCount() > 0 && !tenant.version().isBefore(row.version());
     }
+    prove(current);
+  }
+
+  /** The tenant has a new state, in which this switch should hold what it should before. */
+  void prove(Proof current) {
     if (isSatisfied()) {
       proven = current;
     }

@@ -39,6 +39,14 @@ final class SliceWriter {
   /** Long enough for the flips that a commit waits for, and its answer, to be out of the way. */
   private static final long BYSTANDERS_WAIT_MS = 10;
 
+  /** A confirmation that is not the last of its round is looked at after this long at most. */
+  private static final long GATHER_MS = 10;
+
+  /** The writes that were sent together. To look at all switches after each would be quadratic. */
+  private static final class Round {
+    int unanswered;
+  }
+
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
@@ -47,6 +55,7 @@ final class SliceWriter {
   private final Map<SwitchId, SliceProgress> targets = new LinkedHashMap<>();
   private final UnaffectedEdges bystanders;
   private Tenant tenant;
+  private Fabric fabric = Fabric.EMPTY;
   private SliceProgress.Proof current;
   private Version stamped = Version.NONE;
   private Version inForce = Version.NONE;
@@ -79,15 +88,22 @@ final class SliceWriter {
     if (tenant.version().isBefore(next.version())) {
       committedMs = out.nowMs();
     }
+    Optional<List<SwitchId>> changed =
+        next == tenant ? Optional.empty() : next.switchesChangedSince(tenant);
     tenant = next;
     bystanders.follow(next);
     current = SliceProgress.Proof.of(next);
+    if (changed.isPresent() && fabric == replica.ledger().fabric()) {
+      changed.get().forEach(id -> target(id).follow(next, current));
+      targets.values().forEach(target -> target.prove(current));
+      return;
+    }
     next.untidy().forEach(this::target);
     next.pins().keySet().forEach(this::target);
     if (next.inForce().isBefore(next.version())) {
       next.committed().edges().forEach(this::target);
     }
-    Fabric fabric = replica.ledger().fabric();
+    fabric = replica.ledger().fabric();
     targets.keySet().removeIf(id -> fabric.find(id).isEmpty());
     targets.values().forEach(target -> target.follow(next, current));
   }
@@ -124,12 +140,13 @@ final class SliceWriter {
               id -> sessions.reaches(id) && find(id).map(SliceProgress::isSatisfied).orElse(true))
           .forEach(id -> suspect(id, false));
     }
+    var round = new Round();
     for (SliceProgress target : targets.values()) {
       if (isOwed(target)
           && !isPinnedShut(target.id)
           && timer.reached(target.retryAtMs())
           && !mayWait(target)) {
-        send(target);
+        send(target, round);
       } else if ((!target.isSatisfied() || isPinnedShut(target.id)) && !target.isWriting()) {
         sessions.upgrades().whenOver(target.id, onNews);
       }
@@ -154,7 +171,7 @@ final class SliceWriter {
     return pin != null && !pin.isWidened();
   }
 
-  private void send(SliceProgress target) {
+  private void send(SliceProgress target, Round round) {
     var held = new ArrayList<Slice>();
     if (target.needsWhole()) {
       LiveSlice.Size size = target.desired().size();
@@ -173,6 +190,7 @@ final class SliceWriter {
     SliceProgress.Proof proof = current;
     target.onSent(proof);
     writing++;
+    round.unanswered++;
     out.count(CoreCounters.Name.WRITES_SENT);
     sessions.send(
         target.id,
@@ -199,7 +217,11 @@ final class SliceWriter {
               sessions.doubts().onWrong(target.id, tenant.number());
             }
           }
-          onNews.run();
+          if (--round.unanswered > 0 && answer.filter(Report::hasWritten).isPresent()) {
+            timer.reached(out.nowMs() + GATHER_MS);
+          } else {
+            onNews.run();
+          }
         });
   }
 
@@ -325,12 +347,16 @@ final class SliceWriter {
 
   /** No edge stamps anything older. */
   Version stamped() {
-    stamped = raised(stamped, leastOfEdges(edge -> edge.proven().stamp())).max(tenant.inForce());
+    if (stamped.isBefore(tenant.version())) {
+      stamped = raised(stamped, leastOfEdges(edge -> edge.proven().stamp())).max(tenant.inForce());
+    }
     return stamped;
   }
 
   Version inForce() {
-    inForce = raised(inForce, leastOfEdges(this::inForceAt)).max(tenant.inForce());
+    if (inForce.isBefore(tenant.version())) {
+      inForce = raised(inForce, leastOfEdges(this::inForceAt)).max(tenant.inForce());
+    }
     return inForce;
   }
 

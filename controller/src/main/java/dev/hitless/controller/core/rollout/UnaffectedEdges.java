@@ -54,7 +54,7 @@ final class UnaffectedEdges {
   private Step search(Policy before, Policy after) {
     return new Step(
         after.version(),
-        before.edges().size() > tuning.fewEdges()
+        before.edgeCount() > tuning.fewEdges()
             ? AffectedEdges.of(before, after, replica.ledger().fabric())
             : Optional.empty());
   }

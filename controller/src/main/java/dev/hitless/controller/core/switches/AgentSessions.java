@@ -243,7 +243,7 @@ public final class AgentSessions {
             order
                 .setId(lastOrderId)
                 .setEpoch(replica.ledger().ownership().epoch().value())
-                .setEpochSeal(replica.ledger().sealOfEpoch(replica.ledger().ownership().epoch()))
+                .setEpochSeal(replica.ledger().sealOfOwnEpoch())
                 .setMark(replica.ledger().markForSwitches())
                 .build()));
   }

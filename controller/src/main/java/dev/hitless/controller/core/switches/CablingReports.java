@@ -123,8 +123,9 @@ public final class CablingReports {
 
   /** Whether that slice sends over an unproven link which the one before it doesn't use. */
   public boolean beginsToUse(SwitchId id, Slice before, Slice after) {
-    return unprovenAt(id).stream()
-        .anyMatch(port -> after.sendsTo(port::equals) && !before.sendsTo(port::equals));
+    return unproven.containsKey(id)
+        && unprovenAt(id).stream()
+            .anyMatch(port -> after.sendsTo(port::equals) && !before.sendsTo(port::equals));
   }
 
   /** Returns whether that is news. */

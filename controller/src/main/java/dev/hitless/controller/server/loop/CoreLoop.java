@@ -7,9 +7,11 @@ import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.CoreProgress;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
   private final Thread thread;
   private volatile boolean closed;
   private volatile CoreProgress progress = CoreProgress.NONE;
-  private volatile ClusterHealth verdict = ClusterHealth.NONE;
+  private final AtomicReference<@Nullable ClusterHealth> verdict = new AtomicReference<>();
   private @Nullable Outside outside;
   private long lastFlushNanos;
 
@@ -108,7 +110,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
 
   /** It passes the inbox by, so that the core never acts on an old verdict. Any thread. */
   void follow(ClusterHealth latest) {
-    verdict = latest;
+    verdict.set(latest);
   }
 
   private void run() {
@@ -134,7 +136,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
     if (outside != null) {
       long flushing = System.nanoTime();
       deliver(new Event.WallClockRead(System.currentTimeMillis()));
-      deliver(new Event.Judged(verdict));
+      Optional.ofNullable(verdict.getAndSet(null)).map(Event.Judged::new).ifPresent(this::deliver);
       outside.carryOut(core.flush(nowMs()), began);
       progress = core.progress();
       lastFlushNanos = System.nanoTime() - flushing;
