@@ -4,6 +4,8 @@
 none takes what another needs. The flows for ARP, connection tracking and an underlay were each tried by hand on Open vSwitch 3.1, but in other places than these. The places are
 reasoned from `PipelineLayout`, and have not been run.
 
+[The underlay as built](underlay.md) differs from this plan: it has no groups, looks labels up at pseudo-port 65,530, and uses the two flags for three layers.
+
 ## The problem
 
 | place | what is free |

@@ -73,32 +73,37 @@ class PathsIT {
   }
 
   @Test
-void aTenantOnTowardsNeedsNoCommitWhileAnyPathIsLeft() throws IOException {
-lab.run("apply -f " + carried("carried", 3)).succeeded();
-String packet = " carried --from leaf-1:1:3 --to 10.0.0.1";
+  void aTenantOnTowardsNeedsNoCommitWhileAnyPathIsLeft() throws IOException {
+    lab.run("apply -f " + carried("carried", 3)).succeeded();
+    String packet = " carried --from leaf-1:1:3 --to 10.0.0.1";
 
-for (int spine = 1; spine <= 2; spine++) {
-unplug(2, spine);
-String other = "spine-" + (3 - spine);
-eventually().untilAsserted(() -> assertThat(lab.run("probe" + packet).out()).contains(other, "Delivered at leaf-2"));
-assertThat(lab.run("trace" + packet).out()).contains("towards=leaf-2", "at leaf-2 port 1");
-plug(2, spine);
-allLinksAreUp();
-}
-unplug(2, 1);
-unplug(2, 2);
-eventually().until(() -> lab.run("trace" + packet).out().contains("no path that works"));
-plug(2, 1);
-plug(2, 2);
-eventually().until(() -> lab.run("probe" + packet).out().contains("Delivered at leaf-2"));
-assertThat(lab.run("status carried").out()).contains("version 1").doesNotContain("version 2");
-}
+    for (int spine = 1; spine <= 2; spine++) {
+      unplug(2, spine);
+      String other = "spine-" + (3 - spine);
+      eventually()
+          .untilAsserted(
+              () ->
+                  assertThat(lab.run("probe" + packet).out())
+                      .contains(other, "Delivered at leaf-2"));
+      assertThat(lab.run("trace" + packet).out()).contains("towards=leaf-2", "at leaf-2 port 1");
+      plug(2, spine);
+      allLinksAreUp();
+    }
+    unplug(2, 1);
+    unplug(2, 2);
+    eventually().until(() -> lab.run("trace" + packet).out().contains("no path that works"));
+    plug(2, 1);
+    plug(2, 2);
+    eventually().until(() -> lab.run("probe" + packet).out().contains("Delivered at leaf-2"));
+    assertThat(lab.run("status carried").out()).contains("version 1").doesNotContain("version 2");
+  }
 
-private Path carried(String tenant, int vlan) throws IOException {
-return change(tenant, vlan, "{'switch': 'leaf-1', 'priority': 1, 'action': {'towards': 'leaf-2'}}");
-}
+  private Path carried(String tenant, int vlan) throws IOException {
+    return change(
+        tenant, vlan, "{'switch': 'leaf-1', 'priority': 1, 'action': {'towards': 'leaf-2'}}");
+  }
 
-private Path explicit(String tenant, int vlan) throws IOException {
+  private Path explicit(String tenant, int vlan) throws IOException {
     return change(
         tenant,
         vlan,

@@ -1,11 +1,12 @@
 package dev.hitless.policy;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.ByteBuffer;
 
 class TowardsTest {
   private static final SwitchId FIRST = new SwitchId("leaf-0");
@@ -14,10 +15,15 @@ class TowardsTest {
 
   /** Even leaves hang on one spine, and odd ones on another. */
   private static Fabric pods(int leaves) {
-    var fabric = new Fabric.Builder().add(new SwitchId("spine-0"), 9, false).add(new SwitchId("spine-1"), 9, false);
+    var fabric =
+        new Fabric.Builder()
+            .add(new SwitchId("spine-0"), 9, false)
+            .add(new SwitchId("spine-1"), 9, false);
     for (int leaf = 0; leaf < leaves; leaf++) {
       var id = new SwitchId("leaf-" + leaf);
-      fabric.add(id, 9, false).link(new Port(id, 49), new Port(new SwitchId("spine-" + leaf % 2), leaf + 1), false);
+      fabric
+          .add(id, 9, false)
+          .link(new Port(id, 49), new Port(new SwitchId("spine-" + leaf % 2), leaf + 1), false);
     }
     return fabric.build().labelled(SwitchLabels.NONE);
   }
@@ -28,21 +34,32 @@ class TowardsTest {
 
   @Test
   void theLedgerKeepsTheNameAndASwitchGetsOnlyTheLabel() {
-    var rule = new Rule(1, Match.ALL, new Action.Towards(new SwitchId("a".repeat(63)), SwitchLabels.HIGHEST, 63));
+    var rule =
+        new Rule(
+            1,
+            Match.ALL,
+            new Action.Towards(new SwitchId("a".repeat(63)), SwitchLabels.HIGHEST, 63));
     Slice stored = Slice.fromBytes(ByteBuffer.wrap(Slice.of(rule).toBytes())).requireWellFormed();
 
     assertThat(stored).containsExactly(rule);
     assertThat(stored.sendsTo(_ -> true)).isFalse();
     assertThat(stored.asFlows().isWide()).isFalse();
-    assertThat(stored.asFlows()).containsExactly(new Rule(1, Match.ALL, new Action.ToLabel(SwitchLabels.HIGHEST, 63)));
+    assertThat(stored.asFlows())
+        .containsExactly(new Rule(1, Match.ALL, new Action.ToLabel(SwitchLabels.HIGHEST, 63)));
   }
 
   @Test
   void twoTargetsAreAmbiguousEvenBeforeTheyHaveRoutes() {
-    var fromAPort = new Match(1, Prefix.ANY, Prefix.ANY, Match.ANY, Match.ANY, Match.ANY, Match.ANY);
-    Change change = new Change.Builder().put(FIRST, towards(ITS_TWIN, Match.ALL)).put(FIRST, towards(OTHER_POD, fromAPort)).build(false);
+    var fromAPort =
+        new Match(1, Prefix.ANY, Prefix.ANY, Match.ANY, Match.ANY, Match.ANY, Match.ANY);
+    Change change =
+        new Change.Builder()
+            .put(FIRST, towards(ITS_TWIN, Match.ALL))
+            .put(FIRST, towards(OTHER_POD, fromAPort))
+            .build(false);
 
-    assertThatThrownBy(() -> Validation.check(pods(300), Policy.NONE, change)).hasMessageContaining("ambiguous");
+    assertThatThrownBy(() -> Validation.check(pods(300), Policy.NONE, change))
+        .hasMessageContaining("ambiguous");
   }
 
   @Test
@@ -50,7 +67,8 @@ class TowardsTest {
     Fabric fabric = pods(300);
     SwitchLabels labels = fabric.labels().targeting(List.of(FIRST), fabric);
 
-    assertThat(Stream.of(FIRST, ITS_TWIN, OTHER_POD).filter(labels::isTarget)).containsExactly(FIRST, ITS_TWIN);
+    assertThat(Stream.of(FIRST, ITS_TWIN, OTHER_POD).filter(labels::isTarget))
+        .containsExactly(FIRST, ITS_TWIN);
     assertThat(labels.targets().length() - labels.targets().nextSetBit(0)).isEqualTo(150);
   }
 
@@ -58,7 +76,11 @@ class TowardsTest {
   void aSwitchThatLeavesKeepsItsLabelFromOthers() {
     Fabric before = pods(4);
     var added = new SwitchId("new");
-    Fabric after = before.toBuilder().remove(FIRST).build().toBuilder().add(added, 9, false).add(FIRST, 9, false).build();
+    Fabric after =
+        before.toBuilder().remove(FIRST).build().toBuilder()
+            .add(added, 9, false)
+            .add(FIRST, 9, false)
+            .build();
 
     assertThat(after.labels().of(FIRST)).isEqualTo(before.labels().of(FIRST));
     assertThat(after.labels().of(added)).isEqualTo(7);

@@ -287,12 +287,12 @@ final class RestoreAttempt {
 
   private Step drain() {
     Fabric fabric = replica.ledger().fabric();
-SortedSet<SwitchId> switches = switchesOfFlipped();
-// The underlay may be carrying their packets anywhere.
-if (!fabric.labels().isEmpty() && !switches.isEmpty()) {
-fabric.switches().forEach(each -> switches.add(each.id()));
-}
-Footprint packets = Footprint.among(switches, fabric);
+    SortedSet<SwitchId> switches = switchesOfFlipped();
+    // The underlay may be carrying their packets anywhere.
+    if (!fabric.labels().isEmpty() && !switches.isEmpty()) {
+      fabric.switches().forEach(each -> switches.add(each.id()));
+    }
+    Footprint packets = Footprint.among(switches, fabric);
     drain = drains.begin(packets, out.nowMs(), replica.ledger()::distrusts, () -> {});
     return Step.DRAIN;
   }

@@ -52,7 +52,11 @@ class RoutePlanTest {
 
     long pairsDelivered() {
       return tables.keySet().stream()
-          .mapToLong(from -> tables.keySet().stream().filter(to -> !to.value().matches("(spine|core).*") && delivers(from, to)).count())
+          .mapToLong(
+              from ->
+                  tables.keySet().stream()
+                      .filter(to -> !to.value().matches("(spine|core).*") && delivers(from, to))
+                      .count())
           .sum();
     }
   }
@@ -70,9 +74,10 @@ class RoutePlanTest {
 
   @ParameterizedTest
   @MethodSource("usualFabrics")
-void onTheWayToALeafSwitchesGoAroundAnyOneLinkOrSwitchByThemselves(Fabric fabric) {
-assertThat(failures(fabric).filter(dead -> pairsLeftToTheControllers(fabric, dead) > 0)).isEmpty();
-}
+  void onTheWayToALeafSwitchesGoAroundAnyOneLinkOrSwitchByThemselves(Fabric fabric) {
+    assertThat(failures(fabric).filter(dead -> pairsLeftToTheControllers(fabric, dead) > 0))
+        .isEmpty();
+  }
 
   @Test
   void inAnIrregularFabricTheyLeaveLittleToTheControllers() {
