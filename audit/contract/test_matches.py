@@ -53,7 +53,26 @@ class Matches(Case):
     def test_the_audit_knows_every_field(self) -> None:
         message = _PROTO.read_text().partition("message MatchSpec {")[2].partition("\n}")[0]
         names = [re.sub(r"_(.)", lambda part: part[1].upper(), name) for name in re.findall(r"(\w+) = \d+", message)]
-        self.assertCountEqual(names, [*_FIELDS, "srcGroup", "dstGroup"])
+        self.assertCountEqual(names, [*_FIELDS, "srcGroup", "dstGroup", "reply", "related"])
+
+    def test_only_the_answer_to_a_delivered_packet_is_a_reply(self) -> None:
+        rules = [rule({"reply": True, "related": False}, self.deliver(setDscp=1), 200), rule(action=self.deliver(setDscp=2))]
+        self.commit(rules, [self.attachment()])
+        self.assert_holds(rules, [self.attachment()])
+        back: _Json = {"src": "10.0.2.7", "dst": "10.9.0.1"}
+        packets = [{}, {**back, "ports": (53, 1024)}, {**back, "ports": (53, 1025)}, {}]
+        self.assertEqual([2, 1, 2, 2], [self.arrival(**each)["dscp"] for each in packets])
+
+    def test_only_an_attachments_own_addresses_get_in(self) -> None:
+        subnet = {"prefix": "10.9.0.0/24", "gateway": "10.9.0.254", "dhcp": {"dns": ["10.9.0.53"], "mtu": 1400}}
+        attachment = self.attachment(addresses=["10.9.0.1", "10.8.0.0/16"], subnet=subnet)
+        self.commit([rule(action=self.deliver())], [attachment])
+        self.assertEqual([attachment], self.get(self.path)["attachments"])
+        self.send(src="10.9.0.2")
+        self.arrival(src="10.8.1.1")
+        self.arrival()
+        for fields, named in ({"untagged": True}, "untagged"), ({"subnet": subnet}, "addresses"), ({"vlan": 4095}, "4094"):
+            self.assert_refused(self.post([], [{**self.attachment(), **fields}]), "INVALID", "put.attachments[0]", named)
 
     def test_a_later_stage_sees_the_groups_that_earlier_ones_gave(self) -> None:
         rules = [

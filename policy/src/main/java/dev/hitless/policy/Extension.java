@@ -97,6 +97,15 @@ final class Extension {
     return conditions;
   }
 
+  boolean names(MatchField field) {
+    for (int at = 0; at < identityWords; at += WORDS_PER_CONDITION) {
+      if (words[at] == field.ordinal()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isNone() {
     return words.length == 0;
   }

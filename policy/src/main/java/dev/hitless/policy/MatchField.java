@@ -27,7 +27,9 @@ public enum MatchField {
   ICMP_CODE("icmpCode", 6, Form.NUMBER, 0, 255, ICMP),
   STAGE("stage", 6, Form.NUMBER, 0, Action.NextStage.HIGHEST),
   SRC_GROUP("srcGroup", 6, Form.BIT, 0, Action.NextStage.GROUPS - 1),
-  DST_GROUP("dstGroup", 6, Form.BIT, 0, Action.NextStage.GROUPS - 1);
+  DST_GROUP("dstGroup", 6, Form.BIT, 0, Action.NextStage.GROUPS - 1),
+  REPLY("reply", 6, Form.TRUTH, 0, 1),
+  RELATED("related", 6, Form.TRUTH, 0, 1);
 
   public static final List<MatchField> ALL = List.of(values());
 

@@ -182,6 +182,13 @@ public final class Slice implements Iterable<Entry> {
         .mapToObj(index -> (Rule) get(index));
   }
 
+  /** Whether some rule asks about a packet's connection, so that the switch must track them. */
+  public boolean tracksConnections() {
+    return wide != null
+        && Arrays.stream(wide.extensions)
+            .anyMatch(each -> each.names(MatchField.REPLY) || each.names(MatchField.RELATED));
+  }
+
   boolean isWideAt(int index) {
     return !extensionAt(index).isNone();
   }

@@ -11,6 +11,7 @@ import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PriorityOrderSplitter;
 import dev.hitless.agent.core.pipeline.RowsOutSplitter;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
+import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.agent.core.tables.PartitionDump;
@@ -193,6 +194,7 @@ final class DriftRepair {
     if (needsGuards && Feature.CACHE_KEY.isOnAt(level)) {
       fixtures = CacheKeyEntry.addTo(fixtures);
     }
+    fixtures = TrackerFlows.addTo(fixtures, tables.zones().anyInUse());
     return identification.addTo(
         MarkEntry.addTo(proofs.addTo(ports.addTo(fixtures)), tables.mark()));
   }
@@ -236,7 +238,7 @@ final class DriftRepair {
   private void setLimits(Runnable then) {
     limitsInDoubt = false;
     outbox.ask(
-        new Effect.SetLimits(capacity),
+        new Effect.SetLimits(capacity, tables.zones().inUse()),
         Event.LimitsSet.class,
         limits -> {
           ruleLimit = Math.min(capacity, limits.ruleLimit());
@@ -391,7 +393,7 @@ final class DriftRepair {
           refills &= suspicion.exists();
           if (entries > 0) {
             outbox.apply(
-                new Effect.Apply(bundle, foreign, pagedIn(bundle), splitter),
+                new Effect.Apply(bundle, foreign, pagedIn(bundle), splitter, List.of()),
                 () -> onMended.accept(entries),
                 error -> onRefusal.accept(reading, error));
           }

@@ -39,15 +39,17 @@ public sealed interface Effect {
    * @param paged the tenants whose rules may be spread over {@link Pages}
    * @param staging how the bundle may be split. Some of it may then have been applied in spite of a
    *     refusal, but nothing that is {@linkplain BundleSplitter#isIrrevocable irrevocable}
+   * @param newZones of the connection tracker, which are first emptied and given their limit
    */
   record Apply(
       List<FlowMod> bundle,
       List<ForeignFlow> foreign,
       Set<Integer> paged,
-      Optional<BundleSplitter> staging)
+      Optional<BundleSplitter> staging,
+      List<Integer> newZones)
       implements Request {
     public Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, Set<Integer> paged) {
-      this(bundle, foreign, paged, Optional.empty());
+      this(bundle, foreign, paged, Optional.empty(), List.of());
     }
 
     public Apply(List<FlowMod> bundle, List<ForeignFlow> foreign) {
@@ -56,10 +58,10 @@ public sealed interface Effect {
   }
 
   /**
-   * Sets {@link Layout#limit} on each table, if the switch can. Answered by {@link
-   * Event.LimitsSet}.
+   * Sets {@link Layout#limit} on each table, and a limit on those zones of the connection tracker,
+   * if the switch can. Answered by {@link Event.LimitsSet}.
    */
-  record SetLimits(int capacity) implements Request {}
+  record SetLimits(int capacity, List<Integer> zones) implements Request {}
 
   /** Undoes {@link Event.PortsShut}. Answered by {@link Event.Applied}. */
   record OpenPorts() implements Request {}

@@ -155,7 +155,8 @@ final class Fence {
     } else {
       Optional<BundleSplitter> staging =
           batch.staging().filter(_ -> !stagesWereRefused).map(BundleSplitter.class::cast);
-      var apply = new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle), staging);
+      var apply =
+          new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle), staging, batch.newZones());
       outbox.applyWrites(apply, () -> answer(batch), error -> takeBack(batch, error));
     }
   }

@@ -40,6 +40,7 @@ final class FlowCache {
         && !(keysHoldStamps
             && write.hasCommitted()
             && held instanceof InstalledSlice.Intact
+            && held.zone() == next.zone()
             && held.live().stamp().equals(next.live().stamp())
             && Set.copyOf(next.claims()).containsAll(held.claims())
             && showsTheSame(held.live(), next.live(), SliceWrites.stampOf(write.getCommitted())));

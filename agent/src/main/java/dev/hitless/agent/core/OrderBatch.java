@@ -6,6 +6,7 @@ import dev.hitless.agent.core.pipeline.FlowDiff;
 import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.agent.core.pipeline.StagedWriteSplitter;
+import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.agent.core.tables.TablePartition;
@@ -62,6 +63,7 @@ final class OrderBatch {
   private final List<Runnable> whenApplied = new ArrayList<>();
   private final Set<Integer> written = new HashSet<>();
   private final List<TenantNumber> staleInCache = new ArrayList<>();
+  private final List<Integer> newZones = new ArrayList<>();
   private final BatchCounts tally = new BatchCounts();
   private Optional<StagedWriteSplitter> staging = Optional.empty();
   private int peakRules;
@@ -92,6 +94,10 @@ final class OrderBatch {
   /** The tenants whose cached flows may contradict the bundle. */
   List<TenantNumber> staleInCache() {
     return staleInCache;
+  }
+
+  List<Integer> newZones() {
+    return newZones;
   }
 
   Optional<StagedWriteSplitter> staging() {
@@ -180,7 +186,14 @@ final class OrderBatch {
       return ReportBuilder.declined(
           Declined.Cause.MISMATCH, "doesn't hold the slice that was expected");
     }
-    PlacedSlice placement = held.place(desired.get(), settings.key());
+    OptionalInt zone =
+        desired.get().rows().stream().anyMatch(row -> row.slice().tracksConnections())
+            ? tables.zones().findFor(tenant, held.zone())
+            : OptionalInt.of(TrackerFlows.NO_ZONE);
+    if (zone.isEmpty()) {
+      return ReportBuilder.declined(Declined.Cause.FULL, "can track no more tenants' connections");
+    }
+    PlacedSlice placement = held.place(desired.get(), settings.key()).inZone(zone.getAsInt());
     InstalledSlice next = InstalledSlice.of(placement);
     Optional<Report.Builder> refusal = admit(tenant, next, settings.capacity());
     if (refusal.isPresent()) {
@@ -208,7 +221,16 @@ final class OrderBatch {
       }
     }
     tally.accept(diff, held instanceof InstalledSlice.Damaged);
+    boolean tracked = tables.zones().anyInUse();
     replace(tenant, held, next, settings, write.getBackground());
+    if (held.zone() != next.zone()) {
+      FlowDiff.between(
+              TrackerFlows.fixtures(tracked), TrackerFlows.fixtures(tables.zones().anyInUse()))
+          .addTo(bundle);
+      if (next.zone() != TrackerFlows.NO_ZONE) {
+        newZones.add(next.zone());
+      }
+    }
     whenApplied.add(() -> upkeep.ports().onWritten(held, next, write.getBackground()));
     return ReportBuilder.written();
   }

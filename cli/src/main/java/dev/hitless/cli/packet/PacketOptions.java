@@ -26,7 +26,11 @@ import picocli.CommandLine.Parameters;
 /** The packet that trace and probe follow, by the names of endpoints or by addresses. */
 final class PacketOptions {
   /** A packet, and the attachment where it enters. */
-  record Sending(Port entry, int vlan, Packet packet) {}
+  record Sending(Port entry, int vlan, Packet packet) {
+    Sending as(Packet.State state) {
+      return new Sending(entry, vlan, packet.as(state));
+    }
+  }
 
   private static final Pattern ATTACHMENT =
       Pattern.compile("([^:]+):([0-9]{1,5})(?::([0-9]{1,4}))?");

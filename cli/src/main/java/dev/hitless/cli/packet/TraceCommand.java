@@ -5,6 +5,7 @@ import dev.hitless.cli.packet.PacketOptions.Sending;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.trace.Handshake;
+import dev.hitless.network.trace.Packet;
 import dev.hitless.network.trace.PacketPath;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Fabric;
@@ -39,10 +40,19 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
   @Option(names = "--version", paramLabel = "N", description = "The latest if left out.")
   private @Nullable Integer version;
 
+  @Option(names = "--reply", description = "It answers a connection that the other side opened.")
+  private boolean reply;
+
+  @Option(names = "--related", description = "It is an ICMP error about a connection.")
+  private boolean related;
+
   @Override
   public Integer call() {
     TenantPolicy stored = session().policy(options.tenant(), version, false);
-    Sending sending = options.resolve(session(), stored);
+    Sending sending =
+        options
+            .resolve(session(), stored)
+            .as(related ? Packet.State.RELATED : reply ? Packet.State.REPLY : Packet.State.NONE);
     Fabric fabric = session().fabric();
     Policy policy = PolicyReader.whole(ClusterSession.itemsOf(stored));
     PacketPath journey =

@@ -43,7 +43,7 @@ public final class Handshake {
             policy,
             new Port(last.in().switchId(), delivery.port()),
             delivery.vlan(),
-            answer);
+            answer.as(Packet.State.REPLY));
     return back.ending() == PacketPath.Ending.DELIVERED
         ? Optional.empty()
         : Optional.of(

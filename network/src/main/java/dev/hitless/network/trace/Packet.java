@@ -11,7 +11,22 @@ import dev.hitless.policy.MatchField;
  * @param syn whether it is a TCP segment with SYN and without ACK
  */
 public record Packet(
-    int ipSrc, int ipDst, int ipProto, int srcPort, int dstPort, int dscp, Part part, boolean syn) {
+    int ipSrc,
+    int ipDst,
+    int ipProto,
+    int srcPort,
+    int dstPort,
+    int dscp,
+    Part part,
+    boolean syn,
+    State state) {
+  /** What the switch where it enters knows of its connection. */
+  public enum State {
+    NONE,
+    REPLY,
+    RELATED
+  }
+
   /** How much of its datagram a packet carries. */
   public enum Part {
     WHOLE,
@@ -19,6 +34,18 @@ public record Packet(
     /** A first fragment that ends before its TCP or UDP header does. */
     SHORT_FIRST_FRAGMENT,
     LATER_FRAGMENT
+  }
+
+  public Packet(
+      int ipSrc,
+      int ipDst,
+      int ipProto,
+      int srcPort,
+      int dstPort,
+      int dscp,
+      Part part,
+      boolean syn) {
+    this(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, part, syn, State.NONE);
   }
 
   public Packet(int ipSrc, int ipDst, int ipProto, int srcPort, int dstPort, int dscp, Part part) {
@@ -31,7 +58,11 @@ public record Packet(
   }
 
   public Packet as(Part newPart) {
-    return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, newPart, syn);
+    return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, newPart, syn, state);
+  }
+
+  public Packet as(State newState) {
+    return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, part, syn, newState);
   }
 
   boolean matches(Match match, Lookup lookup) {
@@ -50,6 +81,8 @@ public record Packet(
       case SRC_PORT -> srcPort;
       case DST_PORT -> dstPort;
       case DSCP -> dscp;
+      case REPLY -> state == State.REPLY ? 1 : 0;
+      case RELATED -> state == State.RELATED ? 1 : 0;
       case LATER_FRAGMENT -> part == Part.LATER_FRAGMENT ? Match.LATER : Match.NOT_LATER;
       case OPENS_CONNECTION -> syn ? 1 : 0;
       case ICMP_TYPE -> part == Part.SHORT_FIRST_FRAGMENT ? 0 : srcPort;

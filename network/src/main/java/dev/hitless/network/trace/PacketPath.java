@@ -83,6 +83,7 @@ public record PacketPath(List<Stop> stops, Ending ending) {
         return new PacketPath(stops, Ending.NO_LINK);
       }
       in = link.get().peer();
+      packet = packet.as(Packet.State.NONE);
       if (output.setDscp() != Action.Output.KEEP_DSCP) {
         packet = packet.withDscp(output.setDscp());
       }

@@ -25,6 +25,7 @@ import dev.hitless.openflow.wire.PacketCodec;
 import dev.hitless.openflow.wire.PortCodec;
 import dev.hitless.openflow.wire.SwitchConfigCodec;
 import dev.hitless.openflow.wire.TableFeaturesCodec;
+import dev.hitless.openflow.wire.ZoneFlushCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
@@ -159,6 +160,11 @@ public final class SwitchClient implements AutoCloseable {
   /** Fails with {@link dev.hitless.openflow.flow.OpenFlowError#METER_EXISTS} if it does. */
   public CompletableFuture<Void> addMeter(int id, int packetsPerSecond, int burst) {
     return confirm((out, xid) -> MeterCodec.writeAdd(out, xid, id, packetsPerSecond, burst));
+  }
+
+  /** Makes the connection tracker forget that zone. Open vSwitch lets even a slave do so. */
+  public CompletableFuture<Void> flushZone(int zone) {
+    return confirm((out, xid) -> ZoneFlushCodec.write(out, xid, zone));
   }
 
   /** Also deletes the entries that use it. */

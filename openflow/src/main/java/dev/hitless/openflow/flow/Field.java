@@ -40,7 +40,9 @@ public enum Field {
   /** No packet has both ARP's fields and IPv4's, so they share their bits. */
   ARP_OP(4, 32, 8, 21, Layer.ARP),
   ARP_SPA(3, 32, 32, 22, Layer.ARP),
-  ARP_TPA(3, 0, 32, 23, Layer.ARP);
+  ARP_TPA(3, 0, 32, 23, Layer.ARP),
+  /** Open vSwitch's extension: what {@link FlowAction.Track} has found, or 0. */
+  CT_STATE(5, 32, 8, 105, Layer.ANY);
 
   /** The header that a field is in. */
   enum Layer {
@@ -64,6 +66,9 @@ public enum Field {
   public static final int TCP_ACK = 0x10;
   public static final int FRAGMENT = 1;
   public static final int LATER = 2;
+  public static final int CT_NEW = 0x01;
+  public static final int CT_RELATED = 0x04;
+  public static final int CT_REPLY = 0x08;
 
   final int word;
   final int shift;
@@ -92,7 +97,7 @@ public enum Field {
   /** The size of a value on the wire. */
   public int bytes() {
     return switch (this) {
-      case IN_PORT -> Integer.BYTES;
+      case IN_PORT, CT_STATE -> Integer.BYTES;
       case ARP_OP -> Short.BYTES;
       default -> Math.ceilDiv(width, Byte.SIZE);
     };

@@ -125,6 +125,39 @@ public sealed interface FlowAction {
     }
   }
 
+  /**
+   * Open vSwitch's extension: looks up the packet's connection in that zone, sets {@link
+   * Field#CT_STATE}, and goes on in that table. It comes last.
+   */
+  record Track(int zone, int table) implements FlowAction {
+    @Override
+    public String toString() {
+      return "ct(table=%d,zone=%d)".formatted(table, zone);
+    }
+  }
+
+  /**
+   * Open vSwitch's extension: remembers the packet's connection, and clears {@link Field#CT_STATE}.
+   * The tracker gets a copy, since it may give back fragments of other packets too.
+   */
+  record CommitConnection(int zone) implements FlowAction {
+    /** The one in which the packet was tracked. */
+    public static final int SAME_ZONE = 0;
+
+    @Override
+    public String toString() {
+      return "clone(ct(commit,zone=%s)),ct_clear".formatted(zone == SAME_ZONE ? "ct_zone" : zone);
+    }
+  }
+
+  /** As {@link SetInPort}, with the last two bytes of the Ethernet source. */
+  record SetInPortFromSource() implements FlowAction {
+    @Override
+    public String toString() {
+      return "move:eth_src[0..15]->in_port";
+    }
+  }
+
   record WriteMetadata(long value, long mask) implements FlowAction {
     @Override
     public String toString() {

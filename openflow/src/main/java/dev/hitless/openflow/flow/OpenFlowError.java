@@ -12,6 +12,8 @@ public record OpenFlowError(int type, int code) {
   public static final OpenFlowError BAD_TYPE = known(1, 1, "unsupported message");
   public static final OpenFlowError BAD_MULTIPART = known(1, 2, "unsupported statistics");
   public static final OpenFlowError BAD_EXPERIMENTER = known(1, 3, "unsupported extension");
+  public static final OpenFlowError NO_TRACKER =
+      known(1, 4, "it can't track and limit connections, which rules with reply or related need");
   public static final OpenFlowError BAD_LENGTH = known(1, 6, "malformed message");
   public static final OpenFlowError BAD_STATISTICS_TABLE = known(1, 9, "no such table to read");
   public static final OpenFlowError IS_SLAVE = known(1, 10, "a slave may not write");

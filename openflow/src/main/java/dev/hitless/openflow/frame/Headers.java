@@ -26,7 +26,7 @@ public final class Headers {
   private static final int LOWEST_ETH_TYPE = 0x600;
   private static final int NO_ETH_TYPE = 0x5ff;
   private static final int TCP_FLAGS_AT = 13;
-  private static final int OFFSET_BITS = 0x1fff;
+  static final int OFFSET_BITS = 0x1fff;
 
   private Headers() {}
 

@@ -127,6 +127,12 @@ final class ActionCodec {
         ports.forEach(out::writeShort);
       }
       case FlowAction.Meter(int id) -> out.writeInt(METER << 16).writeInt(id);
+      case FlowAction.Track track -> HostActionCodec.write(out, track);
+      case FlowAction.SetInPortFromSource _ -> HostActionCodec.writeInPortFromSource(out);
+      case FlowAction.CommitConnection commit -> {
+        HostActionCodec.write(out, commit);
+        return;
+      }
       case FlowAction.Note note -> HostActionCodec.write(out, note);
       case FlowAction.ReplyToArp reply -> {
         HostActionCodec.write(out, reply);

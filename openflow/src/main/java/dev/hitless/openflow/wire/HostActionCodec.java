@@ -15,11 +15,19 @@ import org.jspecify.annotations.Nullable;
  * run of several, so each is read by guessing it from a few bytes and writing it again.
  */
 final class HostActionCodec {
+  private static final int MOVE = 6;
   private static final int NOTE = 8;
   private static final int PUSH = 27;
   private static final int POP = 28;
+  private static final int CONNTRACK = 35;
+  private static final int CLONE = 42;
+  private static final int CLEAR_CONNTRACK = 43;
+  private static final int COMMIT_FLAG = 1;
+  private static final int NO_TABLE = 0xff;
 
   // The headers of fields: class, number and bytes.
+  private static final int NXM_IN_PORT = 2;
+  private static final int NXM_CT_ZONE = 1 << 16 | 106 << 9 | 2;
   private static final int NXM_ETH_DST = 1 << 9 | 6;
   private static final int NXM_ETH_SRC = 2 << 9 | 6;
   private static final int NXM_ARP_SPA = 16 << 9 | 4;
@@ -29,6 +37,9 @@ final class HostActionCodec {
   private static final int OXM_ARP_SHA = 0x8000 << 16 | 24 << 9 | 6;
 
   private static final int NOTE_AT = 16;
+  private static final int MOVED_FIELD_AT = 16;
+  private static final int ZONE_AT = 16;
+  private static final int CLONED_AT = 16;
   private static final int ARP_REPLY_BYTES = 8 * 24 + 3 * 16;
 
   private HostActionCodec() {}
@@ -57,6 +68,35 @@ final class HostActionCodec {
     setField(out, MatchCodec.header(Field.ETH_SRC, 0, false), reply.mac() << 16);
   }
 
+  static void write(ByteBuf out, FlowAction.Track track) {
+    extension(
+        out,
+        CONNTRACK,
+        () -> out.writeShort(0).writeInt(0).writeShort(track.zone()).writeByte(track.table()));
+  }
+
+  static void write(ByteBuf out, FlowAction.CommitConnection commit) {
+    Runnable conntrack =
+        () -> {
+          out.writeShort(COMMIT_FLAG);
+          if (commit.zone() == FlowAction.CommitConnection.SAME_ZONE) {
+            out.writeInt(NXM_CT_ZONE).writeShort(Short.SIZE - 1);
+          } else {
+            out.writeInt(0).writeShort(commit.zone());
+          }
+          out.writeByte(NO_TABLE);
+        };
+    extension(out, CLONE, () -> extension(out.writeZero(6), CONNTRACK, conntrack));
+    extension(out, CLEAR_CONNTRACK, () -> {});
+  }
+
+  static void writeInPortFromSource(ByteBuf out) {
+    extension(
+        out,
+        MOVE,
+        () -> out.writeShort(Short.SIZE).writeInt(0).writeInt(NXM_ETH_SRC).writeInt(NXM_IN_PORT));
+  }
+
   /** Takes one of these actions off the buffer. Null, with nothing taken, if none comes next. */
   static @Nullable FlowAction read(ByteBuf in) {
     int at = in.readerIndex();
@@ -81,12 +121,31 @@ final class HostActionCodec {
               IntStream.range(NOTE_AT / Long.BYTES, run.getUnsignedShort(2) / Long.BYTES)
                   .mapToObj(word -> run.getLong(word * Long.BYTES))
                   .toList());
+      case MOVE ->
+          run.readableBytes() > MOVED_FIELD_AT && run.getInt(MOVED_FIELD_AT + 4) == NXM_IN_PORT
+              ? new FlowAction.SetInPortFromSource()
+              : null;
+      case CONNTRACK ->
+          run.readableBytes() > ZONE_AT
+              ? new FlowAction.Track(
+                  run.getUnsignedShort(ZONE_AT), run.getUnsignedByte(ZONE_AT + 2))
+              : null;
+      case CLONE ->
+          run.readableBytes() > CLONED_AT + ZONE_AT
+              ? guessCommit(run.skipBytes(CLONED_AT).slice())
+              : null;
       case PUSH ->
           run.readableBytes() < ARP_REPLY_BYTES
               ? null
               : new FlowAction.ReplyToArp(run.getLong(ARP_REPLY_BYTES - Long.BYTES) >>> 16);
       default -> null;
     };
+  }
+
+  private static FlowAction guessCommit(ByteBuf conntrack) {
+    boolean fromField = conntrack.getInt(ZONE_AT - 4) != 0;
+    return new FlowAction.CommitConnection(
+        fromField ? FlowAction.CommitConnection.SAME_ZONE : conntrack.getUnsignedShort(ZONE_AT));
   }
 
   private static void stack(ByteBuf out, int kind, int field) {

@@ -155,7 +155,9 @@ final class MatchCodec {
   }
 
   private static int classOf(Field field) {
-    return field.isRegister() || field == Field.IP_FRAG ? NICIRA_CLASS : BASIC_CLASS;
+    return field.isRegister() || field == Field.IP_FRAG || field == Field.CT_STATE
+        ? NICIRA_CLASS
+        : BASIC_CLASS;
   }
 
   private static int number(Field field, int ipProto) {

@@ -12,9 +12,11 @@ import java.util.Optional;
  * A live slice as it lies on one switch: each of its generations has a bit of the metadata.
  *
  * @param generations in the order of {@link LiveSlice#generations}
+ * @param zone where the switch tracks its connections, if any generation asks about them
  */
-public record PlacedSlice(LiveSlice live, List<Generation> generations) {
-  public static final PlacedSlice ABSENT = new PlacedSlice(LiveSlice.ABSENT, List.of());
+public record PlacedSlice(LiveSlice live, List<Generation> generations, int zone) {
+  public static final PlacedSlice ABSENT =
+      new PlacedSlice(LiveSlice.ABSENT, List.of(), TrackerFlows.NO_ZONE);
 
   /**
    * A distinct slice among the rows.
@@ -53,7 +55,7 @@ public record PlacedSlice(LiveSlice live, List<Generation> generations) {
         kept.add(new Generation(slice, bit, label));
       }
     }
-    return new PlacedSlice(LiveSlice.ABSENT, kept)
+    return new PlacedSlice(LiveSlice.ABSENT, kept, TrackerFlows.NO_ZONE)
         .next(desired, key, SliceReader.generationsNamedBy(rows));
   }
 
@@ -70,7 +72,11 @@ public record PlacedSlice(LiveSlice live, List<Generation> generations) {
           find(slice).orElseGet(() -> new Generation(slice, free, Generation.labelOf(slice, key))));
       taken |= placed.getLast().bit();
     }
-    return new PlacedSlice(desired, List.copyOf(placed));
+    return new PlacedSlice(desired, List.copyOf(placed), zone);
+  }
+
+  public PlacedSlice inZone(int other) {
+    return new PlacedSlice(live, generations, other);
   }
 
   private boolean isLarge() {

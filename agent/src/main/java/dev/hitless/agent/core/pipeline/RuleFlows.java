@@ -52,6 +52,10 @@ public final class RuleFlows {
               MatchField.ICMP_CODE,
               Field.ICMP_CODE));
 
+  /** These are bits of the tracker's state. */
+  private static final Map<MatchField, Integer> STATE_BITS =
+      new EnumMap<>(Map.of(MatchField.REPLY, Field.CT_REPLY, MatchField.RELATED, Field.CT_RELATED));
+
   private RuleFlows() {}
 
   /** The entry that the packets of all generations but the {@code lacking} ones see. */
@@ -71,11 +75,7 @@ public final class RuleFlows {
     match = narrowFragments(match, packets.laterFragment());
     match = narrow(match, Field.TCP_OPENING, packets.opensConnection() ? 1 : ANY);
     for (Condition condition : packets.wide()) {
-      Field field = Objects.requireNonNull(WIDE_FIELDS.get(condition.field()));
-      match =
-          condition.field().form() == MatchField.Form.BIT
-              ? match.with(field, -1, 1L << condition.first())
-              : match.with(field, condition.first(), condition.mask() & field.fullMask());
+      match = narrow(match, condition);
     }
     List<FlowAction> actions =
         switch (rule.action()) {
@@ -85,6 +85,19 @@ public final class RuleFlows {
         };
     return new Flow(
         PipelineLayout.RULES, rule.priority(), PipelineLayout.cookie(tenant), match, actions);
+  }
+
+  private static FlowMatch narrow(FlowMatch match, Condition wide) {
+    if (STATE_BITS.get(wide.field()) instanceof Integer bit) {
+      return match.with(
+          Field.CT_STATE,
+          match.value(Field.CT_STATE) | wide.first() * bit,
+          match.mask(Field.CT_STATE) | bit);
+    }
+    Field field = Objects.requireNonNull(WIDE_FIELDS.get(wide.field()));
+    return wide.field().form() == MatchField.Form.BIT
+        ? match.with(field, -1, 1L << wide.first())
+        : match.with(field, wide.first(), wide.mask() & field.fullMask());
   }
 
   private static FlowMatch narrow(FlowMatch match, Field field, int value) {
@@ -185,6 +198,12 @@ public final class RuleFlows {
 
   private static List<Condition> wideConditions(FlowMatch match) {
     var conditions = new ArrayList<Condition>(0);
+    STATE_BITS.forEach(
+        (named, bit) -> {
+          if ((match.mask(Field.CT_STATE) & bit) != 0) {
+            conditions.add(Condition.of(named, (match.value(Field.CT_STATE) & bit) / bit));
+          }
+        });
     WIDE_FIELDS.forEach(
         (named, field) -> {
           long free = field.fullMask() & ~match.mask(field);

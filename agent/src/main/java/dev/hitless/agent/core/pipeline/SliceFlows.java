@@ -37,7 +37,8 @@ public final class SliceFlows {
     return flows;
   }
 
-  static void forEach(TenantNumber tenant, PlacedSlice placement, Consumer<Flow> flows) {
+  static void forEach(TenantNumber tenant, PlacedSlice placement, Consumer<Flow> sink) {
+    Consumer<Flow> flows = TrackerFlows.inZone(placement.zone(), sink);
     addEntries(flows, Generation::slice, tenant, placement.generations());
     addRows(flows, tenant, placement);
     addEdge(flows, tenant, placement);
@@ -48,21 +49,26 @@ public final class SliceFlows {
    * flow in both, so it is set aside while still packed, and the cost follows the change.
    */
   public static FlowDiff between(TenantNumber tenant, PlacedSlice before, PlacedSlice after) {
+    if (before.zone() != after.zone()) {
+      return FlowDiff.between(of(tenant, before), of(tenant, after));
+    }
     if (isOnlyFlip(before.live(), after.live())
         && before.generations().equals(after.generations())) {
       return new FlowDiff(List.of(), List.of(stamp(tenant, after.live().stamp())), List.of());
     }
     var old = new ArrayList<Flow>();
     var fresh = new ArrayList<Flow>();
+    Consumer<Flow> toOld = TrackerFlows.inZone(before.zone(), old::add);
+    Consumer<Flow> toFresh = TrackerFlows.inZone(after.zone(), fresh::add);
     if (!before.generations().equals(after.generations())) {
       Function<Generation, Slice> varying = varyingPartsOf(before, after);
-      addEntries(old::add, varying, tenant, before.generations());
-      addEntries(fresh::add, varying, tenant, after.generations());
+      addEntries(toOld, varying, tenant, before.generations());
+      addEntries(toFresh, varying, tenant, after.generations());
     }
-    addRows(old::add, tenant, before);
-    addEdge(old::add, tenant, before);
-    addRows(fresh::add, tenant, after);
-    addEdge(fresh::add, tenant, after);
+    addRows(toOld, tenant, before);
+    addEdge(toOld, tenant, before);
+    addRows(toFresh, tenant, after);
+    addEdge(toFresh, tenant, after);
     return FlowDiff.between(old, fresh);
   }
 

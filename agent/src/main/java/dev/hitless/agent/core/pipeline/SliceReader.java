@@ -39,8 +39,9 @@ public final class SliceReader {
       return PipelineLayout.packetsOf(tenant).includes(flow.match());
     }
     try {
-      return AttachmentFlows.isPlainIngress(tenant, flow)
-          || HostFlows.isOneOf(tenant, AttachmentFlows.readIngress(flow), flow)
+      Flow untracked = TrackerFlows.untracked(flow);
+      return AttachmentFlows.isPlainIngress(tenant, untracked)
+          || HostFlows.isOneOf(tenant, AttachmentFlows.readIngress(flow), untracked)
           || IngressMark.isMarked(tenant, flow);
     } catch (InvalidPolicyException noSuchPlace) {
       return false;
@@ -67,7 +68,7 @@ public final class SliceReader {
     } catch (InvalidPolicyException unreadable) {
       return Optional.empty();
     }
-    return reader.placement();
+    return reader.placement(TrackerFlows.zoneAmong(flows));
   }
 
   /** Keeps no second copy, since a slice can have hundreds of thousands of flows. */
@@ -112,7 +113,7 @@ public final class SliceReader {
         PipelineLayout.labelIn(flow.cookie()));
   }
 
-  private Optional<PlacedSlice> placement() {
+  private Optional<PlacedSlice> placement(int zone) {
     if (rows.isEmpty() || rows.size() > LiveSlice.MAX_ROWS) {
       return Optional.empty();
     }
@@ -128,7 +129,7 @@ public final class SliceReader {
       liveRows.add(new LiveSlice.Row(row.version(), slice, row.series()));
     }
     var live = new LiveSlice(List.copyOf(liveRows), rows.getLast().open(), stamp);
-    return Optional.of(new PlacedSlice(live, List.copyOf(generations.values())));
+    return Optional.of(new PlacedSlice(live, List.copyOf(generations.values()), zone));
   }
 
   private Generation generationOf(Row row) {

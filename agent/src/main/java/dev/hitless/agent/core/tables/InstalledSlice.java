@@ -8,6 +8,7 @@ import dev.hitless.agent.core.pipeline.PlacedSlice.Generation;
 import dev.hitless.agent.core.pipeline.SliceFlows;
 import dev.hitless.agent.core.pipeline.SliceReader;
 import dev.hitless.agent.core.pipeline.StagedWriteSplitter;
+import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
@@ -47,6 +48,9 @@ public sealed interface InstalledSlice {
   /** Those that its rows set. */
   int generationBits();
 
+  /** As {@link PlacedSlice#zone}. */
+  int zone();
+
   /** Where the next slice goes. */
   PlacedSlice place(LiveSlice desired, DigestKey key);
 
@@ -77,7 +81,8 @@ public sealed interface InstalledSlice {
         only.label(),
         floor,
         stamp.version().value(),
-        stamp.series().value());
+        stamp.series().value(),
+        placement.zone());
   }
 
   static InstalledSlice read(TenantNumber tenant, List<Flow> flows) {
@@ -113,6 +118,11 @@ public sealed interface InstalledSlice {
     }
 
     @Override
+    default int zone() {
+      return placement().zone();
+    }
+
+    @Override
     default PlacedSlice place(LiveSlice desired, DigestKey key) {
       return placement().next(desired, key);
     }
@@ -129,7 +139,8 @@ public sealed interface InstalledSlice {
   }
 
   /** One open-ended row. Millions of slices are so at any time, hence the flat form. */
-  record Tidy(Slice slice, int bit, int label, int floor, int stamp, int series) implements Intact {
+  record Tidy(Slice slice, int bit, int label, int floor, int stamp, int series, int zone)
+      implements Intact {
     @Override
     public Usage usage() {
       return new Usage(slice.ruleCount(), slice.attachmentFlowCount(), 1);
@@ -140,7 +151,8 @@ public sealed interface InstalledSlice {
       var row = new LiveSlice.Row(new Version(floor), slice);
       return new PlacedSlice(
           new LiveSlice(List.of(row), true, new Stamp(new Version(stamp), new Version(series))),
-          List.of(new Generation(slice, bit, label)));
+          List.of(new Generation(slice, bit, label)),
+          zone);
     }
   }
 
@@ -191,6 +203,11 @@ public sealed interface InstalledSlice {
     @Override
     public int generationBits() {
       return SliceReader.generationsNamedBy(flows);
+    }
+
+    @Override
+    public int zone() {
+      return TrackerFlows.zoneAmong(flows);
     }
 
     @Override

@@ -40,6 +40,7 @@ public final class InstalledTables {
 
   private final Int2IntMap tenantByPlace = new Int2IntOpenHashMap();
   private final SortedMap<Integer, Integer> placesByPort = new TreeMap<>();
+  private final Zones zones = new Zones();
   private Usage usage = Usage.NONE;
   private Mark mark = Mark.getDefaultInstance();
   private Mark newestMark = mark;
@@ -51,6 +52,10 @@ public final class InstalledTables {
 
   public InstalledSlice of(TenantNumber tenant) {
     return holdings.getOrDefault(tenant.value(), InstalledSlice.NOTHING);
+  }
+
+  public Zones zones() {
+    return zones;
   }
 
   public Usage usage() {
@@ -152,6 +157,7 @@ public final class InstalledTables {
     InstalledSlice old = of(tenant);
     fingerprints.remove(tenant.value());
     usage = usage.replace(old.usage(), next.usage());
+    zones.replace(tenant, old.zone(), next.zone());
     if (summedUnder != null) {
       shardDigests[tenant.shard(shardDigests.length)] +=
           next.digest(tenant, summedUnder) - old.digest(tenant, summedUnder);

@@ -335,9 +335,26 @@ public final class Device implements AutoCloseable {
     return orRefused(
         all(apply.foreign(), client::deleteForeign)
             .thenCompose(_ -> meters.addThoseOf(apply.bundle()))
+            .thenCompose(_ -> prepare(apply.newZones()))
             .thenCompose(_ -> commit(apply))
             .whenComplete((_, _) -> silence.setEntriesUnderWay(0))
             .thenApply(_ -> new Event.Applied()));
+  }
+
+  /** The empty bundle keeps a demoted agent from emptying a zone that its successor uses. */
+  private CompletableFuture<Void> prepare(List<Integer> zones) {
+    return zones.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : client
+            .commit(List.of())
+            .thenCompose(_ -> all(zones, client::flushZone))
+            .exceptionallyCompose(
+                failure ->
+                    CompletableFuture.failedFuture(
+                        isRefusal(failure, OpenFlowError.BAD_EXPERIMENTER)
+                            ? OpenFlowError.NO_TRACKER.exception()
+                            : failure))
+            .thenCompose(_ -> vendor.limitConnections(zones));
   }
 
   /** The switch checks the role for each bundle, so a demoted agent gets no further. */
@@ -404,7 +421,7 @@ public final class Device implements AutoCloseable {
    * The limits that were read may have changed since: by the last master, or by an operator who
    * made room for a higher capacity. So each is set whatever it seems to be.
    */
-  public CompletableFuture<Event.Reply> setLimits(int capacity) {
+  public CompletableFuture<Event.Reply> setLimits(int capacity, List<Integer> zones) {
     List<Integer> tables = IntStream.range(0, PipelineLayout.TABLE_COUNT).boxed().toList();
     CompletableFuture<Void> known =
         ruleLimit() < capacity
@@ -413,6 +430,8 @@ public final class Device implements AutoCloseable {
     return known
         .thenCompose(
             _ -> all(tables, table -> setLimit(table, PipelineLayout.limit(table, capacity))))
+        // A switch that can set none has its next new zone refused.
+        .thenCompose(_ -> vendor.limitConnections(zones).exceptionally(_ -> null))
         .thenApply(_ -> new Event.LimitsSet(ruleLimit()));
   }
 

@@ -9,6 +9,7 @@ import dev.hitless.policy.SwitchId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ final class OpenVswitch implements Vendor {
   private final SwitchId id;
   private final BridgeSettings bridge;
   private final Revalidators revalidators;
+  private final ZoneLimits zoneLimits;
   private final BridgeKeeper keeper;
   private final BridgeWatch watch;
 
@@ -40,7 +42,9 @@ final class OpenVswitch implements Vendor {
       BridgeSettings bridge,
       Revalidators revalidators,
       BridgeKeeper keeper,
-      BridgeWatch watch) {
+      BridgeWatch watch,
+      ZoneLimits zoneLimits) {
+    this.zoneLimits = zoneLimits;
     this.keeper = keeper;
     this.id = id;
     this.bridge = bridge;
@@ -86,7 +90,13 @@ final class OpenVswitch implements Vendor {
                 }
                 keeper.keep(now);
               });
-      return new OpenVswitch(address.id(), bridge, revalidators, keeper, watch);
+      return new OpenVswitch(
+          address.id(),
+          bridge,
+          revalidators,
+          keeper,
+          watch,
+          new ZoneLimits(control, bridge.datapath()));
     } catch (IOException e) {
       throw new UnfitSwitchException(
           ("can't reach Open vSwitch's db.sock and control socket (%s), which the agent needs to"
@@ -104,6 +114,11 @@ final class OpenVswitch implements Vendor {
   @Override
   public CompletableFuture<Event.Reply> sync(Effect.SyncInterfaces request, SwitchClient client) {
     return new BridgeInterfaces(bridge.database(), bridge.name(), id).sync(request, client);
+  }
+
+  @Override
+  public CompletableFuture<Void> limitConnections(List<Integer> zones) {
+    return zoneLimits.set(zones);
   }
 
   @Override

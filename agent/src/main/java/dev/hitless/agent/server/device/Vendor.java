@@ -4,6 +4,7 @@ import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.policy.DatapathId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -19,6 +20,11 @@ interface Vendor extends AutoCloseable {
 
   /** Sets a table's limit if it can, and yields the limit that then holds. */
   CompletableFuture<Integer> limit(int table, int current, int wanted);
+
+  /** Bounds the connections that are tracked in each of those zones. */
+  default CompletableFuture<Void> limitConnections(List<Integer> zones) {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** Whether it may stop forwarding while it answers a dump or commits a bundle. */
   default boolean stallsForwarding() {

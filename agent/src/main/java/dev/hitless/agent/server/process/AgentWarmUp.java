@@ -133,7 +133,7 @@ final class AgentWarmUp {
           Effect.StoreGeneration _ ->
           new Event.Stored();
       case Effect.OpenPorts _ -> new Event.Applied();
-      case Effect.SetLimits(int capacity) -> new Event.LimitsSet(capacity);
+      case Effect.SetLimits(int capacity, _) -> new Event.LimitsSet(capacity);
       case Effect.Apply apply -> {
         ByteBuf wire = Unpooled.buffer();
         apply.bundle().forEach(mod -> FlowModCodec.writeBundled(wire, 1, 1, mod));

@@ -259,7 +259,7 @@ final class SwitchSession {
       case Effect.RequestRole(Role role, long generation) -> device.requestRole(role, generation);
       case Effect.Apply apply -> device.apply(apply);
       case Effect.OpenPorts _ -> device.openPorts();
-      case Effect.SetLimits(int capacity) -> device.setLimits(capacity);
+      case Effect.SetLimits(int capacity, var zones) -> device.setLimits(capacity, zones);
       case Effect.SyncInterfaces sync -> device.sync(sync);
       case Effect.ReadDisk _ -> onDisk(fence::read);
       case Effect.TakeOverDisk _ -> onDisk(fence::takeOver);

@@ -148,7 +148,7 @@ final class EventReader implements Closeable {
 
   private Details details() throws IOException {
     return flag()
-        ? new Details(number(), number(), flag(), number(), number(), stage())
+        ? new Details(number(), number(), flag(), number(), number(), stage(), number(), number())
         : Details.NONE;
   }
 

@@ -175,6 +175,7 @@ final class EventWriter implements Closeable {
     if (!details.equals(Details.NONE)) {
       numbers(details.lastSrcPort(), details.lastDstPort()).flag(details.opensConnection());
       numbers(details.icmpType(), details.icmpCode()).stage(details.stage());
+      numbers(details.reply(), details.related());
     }
   }
 

@@ -14,8 +14,11 @@ public record Details(
     boolean opensConnection,
     int icmpType,
     int icmpCode,
-    Stage stage) {
-  public static final Details NONE = new Details(ANY, ANY, false, ANY, ANY, Stage.UNNAMED);
+    Stage stage,
+    int reply,
+    int related) {
+  public static final Details NONE =
+      new Details(ANY, ANY, false, ANY, ANY, Stage.UNNAMED, ANY, ANY);
 
   boolean namesIcmp() {
     return icmpType != ANY || icmpCode != ANY;
@@ -25,11 +28,16 @@ public record Details(
     return hasRange() || opensConnection || namesIcmp();
   }
 
+  boolean namesConnection() {
+    return reply != ANY || related != ANY;
+  }
+
   boolean hasRange() {
     return lastSrcPort != ANY || lastDstPort != ANY;
   }
 
   Details endingAt(int srcPort, int dstPort) {
-    return new Details(srcPort, dstPort, opensConnection, icmpType, icmpCode, stage);
+    return new Details(
+        srcPort, dstPort, opensConnection, icmpType, icmpCode, stage, reply, related);
   }
 }

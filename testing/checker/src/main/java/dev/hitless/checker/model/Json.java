@@ -132,7 +132,9 @@ public final class Json {
         truth(match, "opensConnection") == 1,
         number(match, "icmpType"),
         number(match, "icmpCode"),
-        new Stage(number(match, "stage"), bit(match, "srcGroup"), bit(match, "dstGroup")));
+        new Stage(number(match, "stage"), bit(match, "srcGroup"), bit(match, "dstGroup")),
+        truth(match, "reply"),
+        truth(match, "related"));
   }
 
   private static int bit(JsonNode match, String field) {

@@ -76,9 +76,12 @@ public record Match(
     return new Match(inPort, ipSrc, ipDst, ipProto, srcPort, dstPort, mark, laterFragment, details);
   }
 
-  boolean matches(Packet packet, int arrivalPort, int currentDscp, Stage stage) {
+  /** No probe quotes a packet, so none is related. */
+  boolean matches(Packet packet, int arrivalPort, int currentDscp, Stage stage, boolean reply) {
     return ipDst.contains(packet.ipDst())
         && stage.meets(details.stage())
+        && admits(details.reply(), reply ? 1 : 0)
+        && admits(details.related(), 0)
         && ipSrc.contains(packet.ipSrc())
         && admits(inPort, arrivalPort)
         && admits(ipProto, packet.ipProto())
@@ -96,6 +99,8 @@ public record Match(
         && ipSrc.overlaps(other.ipSrc)
         && agree(inPort, other.inPort)
         && agree(details.stage().number(), other.details.stage().number())
+        && agree(details.reply(), other.details.reply())
+        && agree(details.related(), other.details.related())
         && agree(ipProto, other.ipProto)
         && srcPorts().meets(other.srcPorts())
         && dstPorts().meets(other.dstPorts())
@@ -200,6 +205,8 @@ public record Match(
   public String toString() {
     var fields = new StringJoiner(" ", "{", "}");
     show(fields, "stage", details.stage(), Stage.UNNAMED);
+    show(fields, "reply", details.reply(), ANY);
+    show(fields, "related", details.related(), ANY);
     show(fields, "inPort", inPort, ANY);
     show(fields, "ipSrc", ipSrc, Prefix.ANY);
     show(fields, "ipDst", ipDst, Prefix.ANY);

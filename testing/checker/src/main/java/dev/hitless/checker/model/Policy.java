@@ -1,12 +1,14 @@
 package dev.hitless.checker.model;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ public final class Policy {
   private final Map<Entry, Timeline> timelines = new LinkedHashMap<>();
   private final Map<String, List<Timeline>> rulesBySwitch = new HashMap<>();
   private final Map<Level, List<Timeline>> rulesByLevel = new HashMap<>();
+  private final Map<String, List<Timeline>> askingAboutConnections = new HashMap<>();
   private @Nullable WrittenRules written;
   private int version;
 
@@ -64,6 +67,21 @@ public final class Policy {
     return timeline == null ? null : timeline.at(inVersion);
   }
 
+  /** The versions that have a rule on that switch which asks about a packet's connection. */
+  public BitSet versionsTrackingOn(String switchId) {
+    var tracking = new BitSet();
+    for (Timeline timeline : askingAboutConnections.getOrDefault(switchId, List.of())) {
+      IntStream.rangeClosed(1, version)
+          .filter(each -> timeline.at(each) != null)
+          .forEach(tracking::set);
+    }
+    return tracking;
+  }
+
+  public boolean everTracked() {
+    return !askingAboutConnections.isEmpty();
+  }
+
   public boolean everHad(Entry entry) {
     Timeline timeline = timelines.get(entry.identity());
     return timeline != null && timeline.everWas(entry);
@@ -95,6 +113,11 @@ public final class Policy {
     var timeline = new Timeline(identity);
     if (identity instanceof Rule rule) {
       rulesBySwitch.computeIfAbsent(rule.switchId(), _ -> new ArrayList<>()).add(timeline);
+      if (rule.match().details().namesConnection()) {
+        askingAboutConnections
+            .computeIfAbsent(rule.switchId(), _ -> new ArrayList<>())
+            .add(timeline);
+      }
       var level = new Level(rule.switchId(), rule.priority());
       rulesByLevel.computeIfAbsent(level, _ -> new ArrayList<>()).add(timeline);
     }

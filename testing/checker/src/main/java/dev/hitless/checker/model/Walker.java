@@ -19,9 +19,9 @@ public final class Walker {
   private static final int MAX_HOPS = 256;
   private static final int FEW_RULES = 1_000;
 
-  private record Question(Attachment entry, Packet packet, int version) {}
+  private record Question(Attachment entry, Packet packet, int version, boolean reply) {}
 
-  private record Arrival(Fabric.Port at, Packet packet, int dscp, Stage stage) {}
+  private record Arrival(Fabric.Port at, Packet packet, int dscp, Stage stage, boolean reply) {}
 
   private final Fabric fabric;
   private final Policy policy;
@@ -35,7 +35,12 @@ public final class Walker {
   }
 
   public Walk walk(Attachment entry, Packet packet, int version) {
-    return walks.computeIfAbsent(new Question(entry, packet, version), this::follow);
+    return walk(entry, packet, version, false);
+  }
+
+  /** Only the switch where it enters can know a packet for a reply. */
+  public Walk walk(Attachment entry, Packet packet, int version, boolean reply) {
+    return walks.computeIfAbsent(new Question(entry, packet, version, reply), this::follow);
   }
 
   private Walk follow(Question question) {
@@ -54,7 +59,10 @@ public final class Walker {
     Stage stage = Stage.ON_ARRIVAL;
     for (int hops = 0; hops < MAX_HOPS; ) {
       String here = at.switchId();
-      List<Rule> winners = winners(new Arrival(at, question.packet(), dscp, stage), version);
+      List<Rule> winners =
+          winners(
+              new Arrival(at, question.packet(), dscp, stage, question.reply() && hops == 0),
+              version);
       if (winners.isEmpty()) {
         boolean hasRules = policy.rulesOn(here).stream().anyMatch(rule -> rule.at(version) != null);
         return new Walk(steps, hasRules ? Fate.NO_MATCH : Fate.NO_RULES, here, dscp);
@@ -111,7 +119,8 @@ public final class Walker {
                             arrival.packet(),
                             arrival.at().number(),
                             arrival.dscp(),
-                            arrival.stage()))
+                            arrival.stage(),
+                            arrival.reply()))
         .toList();
   }
 

@@ -5,8 +5,8 @@ import dev.hitless.checker.model.Walk;
 
 /** A version that a probe may have been stamped with, and what that version does with it. */
 record Candidate(Probe probe, Tenant tenant, int version, Walk walk) {
-  static Candidate of(Probe probe, Tenant tenant, int version) {
-    Walk walk = tenant.walker().walk(probe.entry(), probe.packet(), version);
+  static Candidate of(Probe probe, Tenant tenant, int version, boolean reply) {
+    Walk walk = tenant.walker().walk(probe.entry(), probe.packet(), version, reply);
     return new Candidate(probe, tenant, version, walk);
   }
 

@@ -68,7 +68,7 @@ record Diagnosis(Probe probe, List<Tenant> holders, List<Candidate> possible) {
       int last = Math.min(near + VERSIONS_SEARCHED_EACH_WAY, tenant.policy().version());
       Optional<Candidate> found =
           IntStream.rangeClosed(Math.max(1, near - VERSIONS_SEARCHED_EACH_WAY), last)
-              .mapToObj(version -> Candidate.of(probe, tenant, version))
+              .mapToObj(version -> Candidate.of(probe, tenant, version, false))
               .filter(Candidate::explains)
               .findFirst();
       if (found.isPresent()) {

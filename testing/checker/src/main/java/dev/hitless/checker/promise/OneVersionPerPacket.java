@@ -3,7 +3,9 @@ package dev.hitless.checker.promise;
 import dev.hitless.checker.history.Event.Probe;
 import dev.hitless.checker.verdict.Verdict;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Promise 1, and the probes of promise 4: all that happens to a packet is what one committed
@@ -13,6 +15,7 @@ final class OneVersionPerPacket {
   private final Excuses excuses;
   private final Verdict verdict;
   private final EdgeOrder edgeOrder = new EdgeOrder();
+  private final Map<String, Replies> replies = new HashMap<>();
   private long probes;
   private long excused;
 
@@ -52,8 +55,14 @@ final class OneVersionPerPacket {
       int oldest = tenant.lineage().inForceBefore(probe.sentNanos());
       int newest = tenant.lineage().newestPossibleAt(probe.endedNanos());
       boolean mayLackIt = false;
+      List<Boolean> isReply =
+          replies
+              .computeIfAbsent(tenant.name(), _ -> new Replies(tenant, excuses.facts()))
+              .possibleFor(probe);
       for (int version = oldest; version <= newest; version++) {
-        candidates.add(Candidate.of(probe, tenant, version));
+        for (boolean reply : isReply) {
+          candidates.add(Candidate.of(probe, tenant, version, reply));
+        }
         mayLackIt |= !candidates.getLast().admits();
       }
       mayBeVacant &= mayLackIt;

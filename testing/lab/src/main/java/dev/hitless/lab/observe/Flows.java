@@ -92,8 +92,16 @@ public final class Flows {
                 number(flow, Field.ICMP_TYPE),
                 number(flow, Field.ICMP_CODE),
                 new Stage(
-                    number(flow, Field.REG2), number(flow, Field.REG3), number(flow, Field.REG4))));
+                    number(flow, Field.REG2), number(flow, Field.REG3), number(flow, Field.REG4)),
+                stateBit(flow, Field.CT_REPLY),
+                stateBit(flow, Field.CT_RELATED)));
     return new Rule(switchId, flow.priority(), match, action(flow));
+  }
+
+  private static int stateBit(Flow flow, int bit) {
+    return (flow.match().mask(Field.CT_STATE) & bit) == 0
+        ? Match.ANY
+        : Integer.signum(number(flow, Field.CT_STATE) & bit);
   }
 
   private static int lastOf(Flow flow, Field port) {

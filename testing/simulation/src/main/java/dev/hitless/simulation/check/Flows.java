@@ -161,6 +161,7 @@ final class Flows {
         switch (named) {
           case IN_PORT -> Field.IN_PORT;
           case STAGE -> Field.REG2;
+          case REPLY, RELATED -> Field.CT_STATE;
           case SRC_GROUP -> Field.REG3;
           case DST_GROUP -> Field.REG4;
           case IP_SRC -> Field.IPV4_SRC;
@@ -178,6 +179,11 @@ final class Flows {
       return Stream.empty();
     }
     long first = flow.match().value(field);
+    if (field == Field.CT_STATE) {
+      int bit = named == MatchField.REPLY ? Field.CT_REPLY : Field.CT_RELATED;
+      return Stream.of(Condition.of(named, Long.signum(first & bit)))
+          .filter(_ -> (flow.match().mask(field) & bit) != 0);
+    }
     if (named.form() == MatchField.Form.BIT) {
       return IntStream.range(0, Integer.SIZE)
           .filter(bit -> (first >> bit & 1) == 1)

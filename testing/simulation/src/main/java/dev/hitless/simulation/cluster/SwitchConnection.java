@@ -253,7 +253,7 @@ final class SwitchConnection {
           yield new Event.Applied();
         }
         case Effect.OpenPorts() -> new Event.Applied();
-        case Effect.SetLimits(int capacity) -> setLimits(capacity);
+        case Effect.SetLimits(int capacity, _) -> setLimits(capacity);
         case Effect.SyncInterfaces _ -> throw new IllegalStateException("it names no interfaces");
         case Effect.ReadDisk() -> site.readDisk(agent);
         case Effect.TakeOverDisk() -> site.takeOverDisk(agent);

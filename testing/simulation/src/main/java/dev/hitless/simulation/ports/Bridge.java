@@ -1,13 +1,16 @@
 package dev.hitless.simulation.ports;
 
+import java.util.ArrayList;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.ports.BridgeInterface;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.softswitch.control.Roles;
 import dev.hitless.softswitch.pipeline.Pipeline;
+import dev.hitless.softswitch.pipeline.Verdict;
 import dev.hitless.softswitch.table.FlowTables;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,7 @@ final class Bridge {
 
   final SortedMap<Integer, String> bindings = new TreeMap<>();
   final Map<String, Integer> pins = new TreeMap<>();
+  final List<PortFrame> sentByAgent = new ArrayList<>();
   private FlowTables tables = new FlowTables(CAPACITY);
   private Roles<Object> roles = new Roles<>();
   private Event.DiskRead disk = EMPTY_DISK;
@@ -45,9 +49,13 @@ final class Bridge {
     roles.connect(agent);
   }
 
+  List<Verdict.Departure> forward(int inPort, byte[] frame) {
+    return Pipeline.process(tables, inPort, frame).departures();
+  }
+
   /** The interfaces by which the frame leaves. */
   List<String> exits(int inPort, byte[] frame) {
-    return Pipeline.process(tables, inPort, frame).departures().stream()
+    return forward(inPort, frame).stream()
         .map(departure -> interfaces.get(departure.port()))
         .filter(Objects::nonNull)
         .toList();
@@ -62,10 +70,11 @@ final class Bridge {
         yield new Event.RoleKnown(roles.state(agent));
       }
       case Effect.Apply apply -> {
+        apply.newZones().forEach(tables.connections()::flush);
         tables.apply(apply.bundle());
         yield new Event.Applied();
       }
-      case Effect.SetLimits(int capacity) -> new Event.LimitsSet(capacity);
+      case Effect.SetLimits(int capacity, _) -> new Event.LimitsSet(capacity);
       case Effect.SyncInterfaces(var before, var after, var changes) -> {
         changes.forEach(
             (each, pin) -> {

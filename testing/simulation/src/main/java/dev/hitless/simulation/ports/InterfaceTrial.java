@@ -1,13 +1,9 @@
 package dev.hitless.simulation.ports;
 
-import dev.hitless.agent.core.Agent;
-import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
-import dev.hitless.policy.DatapathId;
-import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
@@ -15,29 +11,19 @@ import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
-import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.DigestKeys;
-import dev.hitless.protocol.FormatLevel;
-import dev.hitless.protocol.SliceWrites;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Dice;
 import dev.hitless.simulation.engine.Engine;
-import dev.hitless.wire.agent.Admit;
 import dev.hitless.wire.agent.BridgeFlaw;
-import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
-import dev.hitless.wire.agent.Survey;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Interfaces come and go under any number, while the agent dies, loses its disk, or sees its switch
@@ -49,8 +35,7 @@ public final class InterfaceTrial {
   private static final int STEPS = 40;
   private static final int NUMBERS = 5;
   private static final int VLAN = 20;
-  private static final int MAX_REPLIES = 2_000;
-  private static final DigestKey KEY = new DigestKey(1, 2);
+
   private static final List<String> NAMES = List.of("a", "b", "c", "d", "e");
 
   private final Engine engine;
@@ -63,17 +48,15 @@ public final class InterfaceTrial {
   /** The numbers that the tables may still serve as they did. */
   private final Set<Integer> inService = new HashSet<>();
 
-  private final Queue<Runnable> due = new ArrayDeque<>();
-  private @Nullable Agent agent;
+  private final LoneAgent agent;
   private boolean excused;
   private int version = 1;
   private boolean unsafe;
-  private long lastOrder;
-  private long lastAnswered;
 
   public InterfaceTrial(Engine engine) {
     this.engine = engine;
     dice = engine.dice();
+    agent = new LoneAgent(dice, bridge, () -> checkPackets(false), this::onReport);
   }
 
   public void play() {
@@ -112,16 +95,12 @@ public final class InterfaceTrial {
       excused |= inService.contains(number);
       noteService();
     }
-    tellOfInterfaces();
+    agent.tellOfInterfaces();
   }
 
   private void killAgent() {
     engine.note(this, () -> "the agent ends");
-    agent = null;
-    due.clear();
-    if (dice.percent(50)) {
-      bridge.loseDisk();
-    }
+    agent.kill();
   }
 
   private void restartSwitch() {
@@ -140,9 +119,7 @@ public final class InterfaceTrial {
     excused = false;
     inService.clear();
     noteService();
-    if (agent != null) {
-      start(agent.afterReconnect());
-    }
+    agent.reconnect();
   }
 
   private void attachOrDetach(int port) {
@@ -167,7 +144,7 @@ public final class InterfaceTrial {
       bridge.bindings.put(port, name);
       excused = true;
       noteService();
-      tellOfInterfaces();
+      agent.tellOfInterfaces();
     }
   }
 
@@ -175,13 +152,13 @@ public final class InterfaceTrial {
     settle();
     engine.note(this, () -> "a mirror floods past the tables, and is then removed");
     unsafe = true;
-    tell(new Event.BridgeJudged(List.of(BridgeFlaw.FLOODING_MIRROR)));
+    agent.tell(new Event.BridgeJudged(List.of(BridgeFlaw.FLOODING_MIRROR)));
     write(true);
     settle();
     unsafe = false;
-    tell(new Event.BridgeJudged(List.of()));
+    agent.tell(new Event.BridgeJudged(List.of()));
     settle();
-    Check.SETTLES.require(lastAnswered == lastOrder, () -> "a write is still held back");
+    Check.SETTLES.require(agent.hasAnsweredAll(), () -> "a write is still held back");
   }
 
   private void noteService() {
@@ -194,11 +171,7 @@ public final class InterfaceTrial {
   }
 
   private void settle() {
-    if (agent == null) {
-      start(new Agent(new SwitchId("leaf")));
-    }
-    run(MAX_REPLIES);
-    Check.NO_BUSY_LOOP.require(due.isEmpty(), () -> "the agent never comes to rest");
+    agent.settle();
     excused = false;
     inService.clear();
     noteService();
@@ -206,9 +179,7 @@ public final class InterfaceTrial {
   }
 
   private void run(int replies) {
-    for (int count = 0; count < replies && !due.isEmpty(); count++) {
-      due.remove().run();
-    }
+    agent.run(replies);
     checkPackets(false);
   }
 
@@ -235,52 +206,10 @@ public final class InterfaceTrial {
                 }));
   }
 
-  private void start(Agent next) {
-    due.clear();
-    agent = next;
-    bridge.connect(next);
-    tell(new Event.InterfacesChanged());
-    next.start(new DatapathId(1), dice.anyLong()).forEach(effect -> carryOut(next, effect));
-    due.add(() -> tell(new Event.StreamOpened(1, "c1")));
-  }
-
-  private void tellOfInterfaces() {
-    due.add(() -> tell(new Event.InterfacesChanged()));
-  }
-
-  private void tell(Event event) {
-    Agent running = agent;
-    if (running != null) {
-      running.on(event).forEach(effect -> carryOut(running, effect));
-    }
-  }
-
-  private void carryOut(Agent running, Effect effect) {
-    if (effect instanceof Effect.Request request) {
-      due.add(
-          () -> {
-            Event.Reply reply = bridge.serve(running, request);
-            if (request instanceof Effect.Apply) {
-              checkPackets(false);
-            }
-            due.add(() -> tell(reply));
-          });
-    } else if (effect instanceof Effect.Send send) {
-      send.reports().forEach(this::answerAsAController);
-    }
-  }
-
-  private void answerAsAController(Report report) {
+  private void onReport(Report report) {
     Check.FOREIGN_WRITE_MENDED.require(
         !unsafe || !report.hasWritten(), () -> "a write was confirmed on an unsafe bridge");
-    lastAnswered = Math.max(lastAnswered, report.getId());
-    if (report.hasClaim()) {
-      var admit = Admit.newBuilder().setClusterId(7).setInstance(report.getClaim().getInstance());
-      order(Order.newBuilder().setAdmit(admit));
-    } else if (report.hasHello()) {
-      var survey = Survey.newBuilder().setShardCount(1).setCapacity(Bridge.CAPACITY);
-      survey.setLevel(FormatLevel.SUPPORTED).setDigestKey(DigestKeys.write(KEY));
-      order(Order.newBuilder().setSurvey(survey));
+    if (report.hasHello()) {
       write(true);
     }
   }
@@ -299,14 +228,7 @@ public final class InterfaceTrial {
         entries.isEmpty()
             ? LiveSlice.ABSENT
             : new LiveSlice(List.of(row), true, Stamp.firstOf(row.version()));
-    var write =
-        SliceWrites.describe(new TenantNumber(7), slice, List.of(), KEY).setBackground(isRepair);
-    order(Order.newBuilder().setWrite(write));
-  }
-
-  private void order(Order.Builder order) {
-    var received = new Event.Received(1, List.of(order.setId(++lastOrder).setEpoch(1).build()));
-    due.add(() -> tell(received));
+    agent.write(new TenantNumber(7), slice, isRepair);
   }
 
   @Override

@@ -53,6 +53,8 @@ public record Packet(
       case IP_DST -> Integer.toUnsignedLong(ipDst);
       case IP_PROTO -> ipProto;
       case DSCP -> dscp;
+      // Nothing is sent to the one source. ConnectionTrial has replies.
+      case REPLY, RELATED -> 0;
       case LATER_FRAGMENT -> laterFragment ? 1 : 0;
       case SRC_PORT -> laterFragment ? ABSENT : SRC_PORT;
       case DST_PORT, ICMP_CODE -> laterFragment ? ABSENT : dstPort;

@@ -18,6 +18,7 @@ import dev.hitless.simulation.engine.Violation;
 import dev.hitless.simulation.fault.Fault;
 import dev.hitless.simulation.fault.Nemesis;
 import dev.hitless.simulation.gate.GateTrial;
+import dev.hitless.simulation.ports.ConnectionTrial;
 import dev.hitless.simulation.ports.InterfaceTrial;
 import dev.hitless.simulation.scenario.Scenario;
 import dev.hitless.simulation.workload.Administrator;
@@ -78,6 +79,7 @@ public final class Simulation {
       new GateTrial(sidesEngine).playChangesOfSides();
       engine.coverage().addAll(sidesEngine.coverage());
       new InterfaceTrial(new Engine(seed, timeline)).play();
+      new ConnectionTrial(new Engine(seed, timeline)).play();
       if (seed % QUEUE_TRIAL_EVERY == 0) {
         var queueEngine = new Engine(seed, timeline);
         new QueueTrial(queueEngine).play();

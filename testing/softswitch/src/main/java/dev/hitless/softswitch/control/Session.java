@@ -14,6 +14,7 @@ import dev.hitless.openflow.wire.Messages;
 import dev.hitless.openflow.wire.PacketCodec;
 import dev.hitless.openflow.wire.PortCodec;
 import dev.hitless.openflow.wire.SwitchConfigCodec;
+import dev.hitless.openflow.wire.ZoneFlushCodec;
 import dev.hitless.softswitch.table.TableChange;
 import dev.hitless.softswitch.table.TableFullException;
 import dev.hitless.softswitch.table.Validation;
@@ -94,7 +95,8 @@ public final class Session implements AutoCloseable {
       case Messages.SET_CONFIG ->
           datapath.tables().setFragmentMode(Messages.read(message, SwitchConfigCodec::read));
       case Messages.HELLO, Messages.ERROR, Messages.ECHO_REPLY -> {}
-      case Messages.EXPERIMENTER -> throw OpenFlowError.BAD_EXPERIMENTER.exception();
+      case Messages.EXPERIMENTER ->
+          datapath.tables().connections().flush(Messages.read(message, ZoneFlushCodec::read));
       default -> throw OpenFlowError.BAD_TYPE.exception();
     }
   }

@@ -7,6 +7,7 @@ import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.frame.FrameFate;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.softswitch.pipeline.Verdict.Departure;
+import dev.hitless.softswitch.table.Connections;
 import dev.hitless.softswitch.table.FlowTables;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,14 +20,17 @@ public final class Pipeline {
   private static final int FINISHED = -1;
   private static final int MAX_RESUBMITS = 64;
 
+  private final Connections connections;
   private final Packet packet;
   private final List<Flow> hits = new ArrayList<>();
   private final List<Departure> departures = new ArrayList<>(1);
   private int inPort;
   private int resubmits;
+  private int trackedZone;
   private FrameFate ifNoDeparture = FrameFate.DROPPED;
 
-  private Pipeline(int inPort, byte[] frame) {
+  private Pipeline(Connections connections, int inPort, byte[] frame) {
+    this.connections = connections;
     this.inPort = inPort;
     this.packet = new Packet(inPort, frame);
   }
@@ -36,7 +40,7 @@ public final class Pipeline {
     if (frame.length < Headers.ETHERNET_BYTES) {
       return new Verdict(List.of(), List.of(), FrameFate.MALFORMED, 0, frame);
     }
-    return new Pipeline(inPort, frame).run(tables);
+    return new Pipeline(tables.connections(), inPort, frame).run(tables);
   }
 
   private Verdict run(FlowTables tables) {
@@ -86,6 +90,21 @@ public final class Pipeline {
           packet.set(Field.IN_PORT, port);
         }
         case FlowAction.Meter _, FlowAction.Note _ -> {}
+        case FlowAction.SetInPortFromSource _ -> {
+          inPort = (int) (packet.headers().get(Field.ETH_SRC) & Field.IN_PORT.fullMask());
+          packet.set(Field.IN_PORT, inPort);
+        }
+        case FlowAction.Track(int zone, int next) -> {
+          trackedZone = zone;
+          packet.set(Field.CT_STATE, connections.stateOf(zone, packet.copyOfFrame()));
+          return ++resubmits > MAX_RESUBMITS ? FINISHED : next;
+        }
+        case FlowAction.CommitConnection(int zone) -> {
+          connections.commit(
+              zone == FlowAction.CommitConnection.SAME_ZONE ? trackedZone : zone,
+              packet.copyOfFrame());
+          packet.set(Field.CT_STATE, 0);
+        }
         case FlowAction.ReplyToArp(long mac) -> packet.replyToArp(mac);
         case FlowAction.OutputToLive _ -> throw new IllegalStateException("it is never accepted");
         case FlowAction.Resubmit(int next) -> {

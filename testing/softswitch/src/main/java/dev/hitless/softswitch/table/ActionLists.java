@@ -35,6 +35,9 @@ final class ActionLists {
   private static final int NOTE = -3;
 
   private static final int NOTED_WORD = -4;
+  private static final int TRACK = -5;
+  private static final int COMMIT_CONNECTION = -6;
+  private static final int SET_IN_PORT_FROM_SOURCE = -7;
 
   /** Plus the field's ordinal. */
   private static final int SET_FIELD = 9;
@@ -61,6 +64,10 @@ final class ActionLists {
             case FlowAction.DecrementTtl _ -> prepend(DECREMENT_TTL, 0, list);
             case FlowAction.SetInPort(int port) -> prepend(SET_IN_PORT, port, list);
             case FlowAction.Resubmit(int table) -> prepend(RESUBMIT, table, list);
+            case FlowAction.Track(int zone, int table) ->
+                prepend(TRACK, (long) zone << Integer.SIZE | table, list);
+            case FlowAction.CommitConnection(int zone) -> prepend(COMMIT_CONNECTION, zone, list);
+            case FlowAction.SetInPortFromSource _ -> prepend(SET_IN_PORT_FROM_SOURCE, 0, list);
             case FlowAction.Meter(int id) -> prepend(METER, id, list);
             case FlowAction.ReplyToArp(long mac) -> prepend(REPLY_TO_ARP, mac, list);
             case FlowAction.Note(List<Long> words) -> prependNote(words, list);
@@ -121,6 +128,9 @@ final class ActionLists {
       case POP_VLAN -> new FlowAction.PopVlan();
       case DECREMENT_TTL -> new FlowAction.DecrementTtl();
       case SET_IN_PORT -> new FlowAction.SetInPort((int) operand);
+      case TRACK -> new FlowAction.Track((int) (operand >>> Integer.SIZE), (int) operand);
+      case COMMIT_CONNECTION -> new FlowAction.CommitConnection((int) operand);
+      case SET_IN_PORT_FROM_SOURCE -> new FlowAction.SetInPortFromSource();
       case METER -> new FlowAction.Meter((int) operand);
       case REPLY_TO_ARP -> new FlowAction.ReplyToArp(operand);
       case NOTE ->

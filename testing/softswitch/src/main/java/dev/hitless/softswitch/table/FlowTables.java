@@ -26,6 +26,7 @@ public final class FlowTables {
 
   private final @Nullable FlowTable[] tables = new FlowTable[COUNT];
   private final int[] limits = new int[COUNT];
+  private final Connections connections = new Connections();
   private FragmentMode fragmentMode = FragmentMode.NORMAL;
 
   /** Every table starts with {@code capacity} as its limit, and takes memory only as it fills. */
@@ -44,6 +45,10 @@ public final class FlowTables {
 
   public int limit(int table) {
     return limits[table];
+  }
+
+  public Connections connections() {
+    return connections;
   }
 
   public FragmentMode fragmentMode() {

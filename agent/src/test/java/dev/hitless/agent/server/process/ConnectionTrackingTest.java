@@ -1,0 +1,240 @@
+package dev.hitless.agent.server.process;
+
+import static dev.hitless.agent.Examples.address;
+import static dev.hitless.agent.Examples.attachment;
+import static dev.hitless.agent.Examples.leasing;
+import static dev.hitless.agent.Examples.settled;
+import static dev.hitless.agent.Examples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.hitless.agent.server.process.FakeController.Peer;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.Probe;
+import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Condition;
+import dev.hitless.policy.Entry;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.Slice;
+import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.api.PortStatus;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * On a real Open vSwitch. Each tenant has the VLAN of its number, a client on port 1 and a server
+ * on port 2, which may only answer. Frames keep their order, and all may send to the last port, so
+ * such a frame shows that the one before was dropped.
+ */
+@Timeout(300)
+class ConnectionTrackingTest {
+  private static final int SERVICE = 53;
+  private static final int LAST_PORT = 65_535;
+  private static final int IP_AT = 18;
+  private static final int MORE_FRAGMENTS = 0x2000;
+  private static final int FRAGMENT_BYTES = 1_400;
+
+  private final Path folder;
+  private final Site site;
+  private final PrivateOvs ovs;
+  private final Wire client;
+  private Wire server;
+  private final AgentServer agent;
+  private Peer peer;
+  private int version;
+
+  ConnectionTrackingTest(@TempDir Path folder) throws Exception {
+    this.folder = folder;
+    site = new Site(folder);
+    ovs = site.own(PrivateOvs.start(folder));
+    client = site.own(Wire.plug(ovs, folder, "client", 1));
+    server = site.own(Wire.plug(ovs, folder, "server", 2));
+    agent = site.startAgent(ovs.openflow());
+    peer = site.surveyed(1, 100);
+    commit(7, true);
+    commit(8, true);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    site.close();
+  }
+
+  @Test
+  void onlyRepliesAndErrorsAboutTheTenantsOwnConnectionsPass() throws IOException {
+    assertThat(serverSends(7, reply(7, 1000))).isFalse();
+    byte[] request = request(7, 1000);
+
+    assertThat(serverSends(7, reply(7, 1000))).isTrue();
+    assertThat(serverSends(7, reply(7, 1001))).isFalse();
+    assertThat(serverSends(8, reply(8, 1000))).isFalse();
+    assertThat(serverSends(7, errorAbout(7, request))).isTrue();
+    assertThat(serverSends(8, errorAbout(8, request))).isFalse();
+  }
+
+  @Test
+  void aConnectionOutlastsItsAgentAndOtherCommitsButNotItsRule() throws Exception {
+    request(7, 1000);
+    agent.stop(Site.ID);
+    assertThat(serverSends(7, reply(7, 1000))).isTrue();
+    site.startAgent(ovs.openflow());
+    peer = site.surveyed(1, 100);
+    commit(8, false);
+    commit(7, true);
+
+    assertThat(serverSends(7, reply(7, 1000))).isTrue();
+    assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+
+    commit(7, false);
+    assertThat(serverSends(7, reply(7, 1000))).isFalse();
+    assertThat(ovs.appctl("bridge/dump-flows", "br0")).doesNotContain("ct(");
+    commit(7, true);
+    assertThat(serverSends(7, reply(7, 1000))).as("its zone was emptied").isFalse();
+  }
+
+  @Test
+  void everyZoneHasALimitAlsoAfterARestart() throws Exception {
+    String[] limits = {"zone=32775,limit=32768", "zone=32776,limit=32768"};
+    assertThat(ovs.appctl("dpctl/ct-get-limits")).contains(limits);
+
+    ovs.powerOff();
+    ovs.powerOn();
+    site.surveyed(1, 100);
+
+    assertThat(ovs.appctl("dpctl/ct-get-limits")).contains(limits);
+  }
+
+  @Test
+  void aReplyPassesInFragments() throws IOException {
+    request(7, 1000);
+
+    server.send(firstFragment(7));
+    server.send(fromServer(7, Match.UDP, FRAGMENT_BYTES / 8, new byte[FRAGMENT_BYTES]));
+
+    assertThat(Headers.of(client.receive()).get(Field.IP_FRAG)).isEqualTo(Field.FRAGMENT);
+    assertThat(Headers.of(client.receive()).get(Field.IP_FRAG))
+        .isEqualTo(Field.FRAGMENT | Field.LATER);
+  }
+
+  /** It comes back beside the next packet to be tracked, which here may go anywhere. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void aFragmentThatTheTrackerGivesUpOnGetsNoOtherPacketsRights(int next) throws IOException {
+    assertThat(serverSends(7, firstFragment(7))).isFalse();
+    ovs.appctl("time/warp", "16000");
+
+    request(next, 1001);
+    request(next, 1002);
+
+    assertThat(serverSends(7, reply(7, 1003))).isFalse();
+    assertThat(ovs.appctl("dpctl/ipf-get-status")).contains("v4 frags accepted: 1", "num frag: 0");
+  }
+
+  @Test
+  void anInterfaceThatChangesItsNumberKeepsItsConnections() throws IOException {
+    request(7, 1000);
+    ovs.vsctl("del-port", "server");
+    server = site.own(Wire.plug(ovs, folder, "server", 9));
+    await()
+        .atMost(Site.PATIENCE)
+        .until(
+            () ->
+                peer.edgePorts.stream()
+                    .anyMatch(port -> port.getState() == PortStatus.State.MOVED));
+    commit(7, true);
+
+    assertThat(serverSends(7, reply(7, 1000))).isTrue();
+  }
+
+  private byte[] request(int tenant, int port) throws IOException {
+    client.send(
+        new Probe(1, 0, tenant, address(1), address(2), Match.UDP, port, SERVICE).toFrame());
+    byte[] arrived = server.receive();
+    assertThat(Headers.of(arrived).get(Field.SRC_PORT)).isEqualTo(port);
+    return arrived;
+  }
+
+  private boolean serverSends(int tenant, byte[] frame) throws IOException {
+    server.send(frame);
+    server.send(reply(tenant, LAST_PORT));
+    int before = 0;
+    while (Headers.of(client.receive()).get(Field.DST_PORT) != LAST_PORT) {
+      before++;
+    }
+    return before > 0;
+  }
+
+  private static byte[] reply(int tenant, int port) {
+    return new Probe(1, 0, tenant, address(2), address(1), Match.UDP, SERVICE, port).toFrame();
+  }
+
+  private static byte[] firstFragment(int tenant) {
+    var udp =
+        ByteBuffer.allocate(FRAGMENT_BYTES)
+            .putInt(SERVICE << 16 | 1000)
+            .putInt(2 * FRAGMENT_BYTES << 16);
+    return fromServer(tenant, Match.UDP, MORE_FRAGMENTS, udp.array());
+  }
+
+  private static byte[] errorAbout(int tenant, byte[] request) {
+    var icmp = ByteBuffer.allocate(36).putLong(0x0304L << 48).put(request, IP_AT, 28);
+    return fromServer(tenant, Match.ICMP, 0, icmp.putChar(2, checksum(icmp.flip())).array());
+  }
+
+  private static byte[] fromServer(int tenant, int ipProto, int flagsAndOffset, byte[] payload) {
+    var frame =
+        ByteBuffer.allocate(IP_AT + 20 + payload.length)
+            .put(reply(tenant, 0), 0, IP_AT + 20)
+            .put(payload);
+    ByteBuffer ip =
+        frame.slice(IP_AT, 20).putChar(2, (char) (20 + payload.length)).putInt(4, flagsAndOffset);
+    ip.put(9, (byte) ipProto).putChar(10, (char) 0).putChar(10, checksum(ip));
+    return frame.array();
+  }
+
+  private static char checksum(ByteBuffer bytes) {
+    return (char) Math.floorMod(-bytes.asCharBuffer().chars().sum(), 0xffff);
+  }
+
+  private void commit(int tenant, boolean allowsReplies) {
+    Match fromServer = Match.of(List.of(Condition.of(MatchField.IN_PORT, 2)));
+    var toClient = new Action.Output(1, tenant, Action.Output.KEEP_DSCP);
+    var entries =
+        new ArrayList<Entry>(
+            List.of(
+                attachment(1, tenant), new Attachment(2, tenant, Attachment.NO_MAC, leasing(2))));
+    entries.add(
+        new Rule(
+            1,
+            Match.of(List.of(Condition.of(MatchField.IN_PORT, 1))),
+            new Action.Output(2, tenant, Action.Output.KEEP_DSCP)));
+    Condition udp = Condition.of(MatchField.IP_PROTO, Match.UDP);
+    entries.add(
+        new Rule(
+            1,
+            fromServer.and(List.of(udp, Condition.of(MatchField.DST_PORT, LAST_PORT))),
+            toClient));
+    if (allowsReplies) {
+      entries.add(
+          new Rule(1, fromServer.and(List.of(udp, Condition.of(MatchField.REPLY, 1))), toClient));
+      entries.add(
+          new Rule(1, fromServer.and(List.of(Condition.of(MatchField.RELATED, 1))), toClient));
+    }
+    Report answer = peer.ask(write(1, tenant, settled(++version, Slice.of(entries)))).join();
+    assertThat(answer.hasWritten()).as("%s", answer).isTrue();
+  }
+}
