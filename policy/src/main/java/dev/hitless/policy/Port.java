@@ -1,7 +1,7 @@
 package dev.hitless.policy;
 
 /** One port of one switch. */
-public record Port(SwitchId switchId, int number) {
+public record Port(SwitchId switchId, int number) implements Comparable<Port> {
   public static final int HIGHEST = 65_000;
 
   public Port {
@@ -14,6 +14,12 @@ public record Port(SwitchId switchId, int number) {
    */
   public long address() {
     return (SwitchIdentity.hashOf(switchId) & 0xfcff_ffff_0000L) | 0x0200_0000_0000L | number;
+  }
+
+  @Override
+  public int compareTo(Port other) {
+    int order = switchId.compareTo(other.switchId);
+    return order != 0 ? order : Integer.compare(number, other.number);
   }
 
   @Override

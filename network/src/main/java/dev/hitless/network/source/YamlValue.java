@@ -75,6 +75,10 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
     return node.getTag().equals(Tag.NULL);
   }
 
+  boolean isMapping() {
+    return node instanceof MappingNode;
+  }
+
   boolean isList() {
     return node instanceof SequenceNode;
   }
@@ -107,6 +111,15 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
   /** For one of a few words, in any case. */
   String keyword() {
     return text().toLowerCase(Locale.ROOT);
+  }
+
+  /** An empty list could as well mean "all" as "none", and a wrong guess would open the network. */
+  List<YamlValue> atLeastOneItem() {
+    List<YamlValue> items = items();
+    if (items.isEmpty()) {
+      throw line.error("%s is empty. Give it a value, or remove the rule", name);
+    }
+    return items;
   }
 
   /** A list's items. A lone value counts as a list of one, and no value as an empty list. */

@@ -78,6 +78,7 @@ final class EffectExecutor implements CoreLoop.Outside {
       case Effect.Reply reply -> parts.desk().deliver(reply);
       case Effect.Compute job -> workers.run(job);
       case Effect.Timed step -> parts.times().record(step);
+      case Effect.LinkDown(String message) -> logger.warn("{}", message);
       case Effect.Moving(String why) -> logger.info("moving shards, because {}", why);
       case Effect.RolledBack(TenantId tenant, String requestId, int version) -> {
         if (!decider.core().ledger().has(Feature.AUDIT_IN_RECORDS)) {
