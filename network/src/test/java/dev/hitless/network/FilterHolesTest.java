@@ -29,9 +29,11 @@ class FilterHolesTest {
         internet: {switch: leaf-3, port: 1, vlan: 10, address: 0.0.0.0/0}
       rules:
       - allow: {from: web, to: db, protocol: tcp, ports: 5432}
-      - allow: {from: web, to: internet, protocol: tcp, ports: 443, replies: true}
+      - allow: {from: web, to: internet, protocol: tcp, ports: 443, replies: stateless}
       - deny:  {from: any, to: web, protocol: tcp, ports: 22}
       """;
+
+  private static final String TRACKED = NETWORK.replace("stateless", "true");
 
   @Test
   void aReplyDoesNotOutrankADeny() {
@@ -56,18 +58,56 @@ class FilterHolesTest {
 
   @Test
   void repliesOverUdpReachNoServiceOfTheClient() {
+    var packet = new Packet(OUTSIDER, WEB, Match.UDP, 443, 161, 0, Packet.Part.WHOLE);
     for (String protocol : List.of("protocol: udp, ports: 443, ", "protocol: 17, ", "")) {
-      String file = NETWORK.replace("protocol: tcp, ports: 443, ", protocol);
+      String file = TRACKED.replace("protocol: tcp, ports: 443, ", protocol);
+      Policy policy = Clos.compile(file, Clos.WHOLE);
 
-      assertThatThrownBy(() -> Clos.compile(file, Clos.WHOLE))
+      assertThat(arrives(policy, "leaf-3", 10, packet)).isFalse();
+      assertThat(arrives(policy, "leaf-3", 10, packet.as(Packet.State.REPLY))).isTrue();
+      assertThatThrownBy(() -> NetworkReader.read("net.yaml", file).belowLevel6())
           .hasMessageStartingWith("net.yaml:8: ")
-          .hasMessageContainingAll("every UDP port", "replies: stateless");
+          .hasMessageContainingAll("replies over UDP", "level 6");
     }
   }
 
   @Test
+  void nothingUnaskedPassesForATrackedReply() {
+    Policy policy = Clos.compile(TRACKED, Clos.WHOLE);
+
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 40_000))).isFalse();
+    assertThat(arrives(policy, "leaf-3", 10, icmp(OUTSIDER, WEB, 3, 4))).isFalse();
+    assertThat(whyNoConnection(policy, "leaf-1", tcp(WEB, 40_000, OUTSIDER, 443))).isEmpty();
+  }
+
+  @Test
+  void aDenyOfTheRequestCutsItsRepliesToo() {
+    String deny = "rules:\n- deny: {from: web, to: 203.0.113.0/24}";
+    Policy policy = Clos.compile(TRACKED.replace("rules:", deny), Clos.WHOLE);
+
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 1).as(Packet.State.REPLY))).isFalse();
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER + 256, 443, WEB, 1).as(Packet.State.REPLY))).isTrue();
+  }
+
+  @Test
+  void anyRouterBehindTheGatewayMayReportAnErrorAboutAConnection() {
+    Policy policy = Clos.compile(TRACKED.replace("to: internet", "to: 198.51.100.7"), Clos.WHOLE);
+
+    assertThat(arrives(policy, "leaf-3", 10, icmp(OUTSIDER, WEB, 11, 0).as(Packet.State.RELATED))).isTrue();
+    assertThat(arrives(policy, "leaf-1", 10, icmp(WEB, 0xc6336407, 3, 4).as(Packet.State.RELATED))).isTrue();
+    assertThat(arrives(policy, "leaf-3", 10, icmp(OUTSIDER, DB, 3, 4).as(Packet.State.RELATED))).isFalse();
+  }
+
+  @Test
+  void aFileWithGroupsNeedNotAskForReplies() {
+    Policy policy = Clos.compile(NETWORK + "groups: []\n", Clos.WHOLE);
+
+    assertThat(whyNoConnection(policy, "leaf-1", tcp(WEB, 40_000, DB, 5432))).isEmpty();
+  }
+
+  @Test
   void statelessRepliesPassUnaskedButOpenNoConnection() {
-    String file = NETWORK.replace("protocol: tcp, ports: 443, replies: true", "replies: stateless");
+    String file = NETWORK.replace("protocol: tcp, ports: 443, replies: stateless", "replies: stateless");
     Policy policy = Clos.compile(file, Clos.WHOLE);
     var unasked = new Packet(OUTSIDER, WEB, Match.UDP, 443, 161, 0, Packet.Part.WHOLE);
 
@@ -107,15 +147,6 @@ class FilterHolesTest {
     return new Packet(source, destination, Match.ICMP, type, code, 0, Packet.Part.WHOLE);
   }
 
-  @Test
-  void repliesOfAnotherProtocolAreWarnedOf() {
-    String file = NETWORK.replace("tcp, ports: 443", "47");
-
-    assertThat(NetworkReader.read("net.yaml", file).warnings())
-        .singleElement()
-        .asString()
-        .startsWith("net.yaml:8: ");
-  }
 
   @Test
   void aSegmentThatArrivesIsNotTakenForAConnection() {

@@ -33,7 +33,7 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
               allow ? "allow" : "deny",
               from,
               to,
-              replies && allow && (protocol == 0 || protocol == 17) ? "stateless" : replies,
+              replies && allow ? "stateless" : replies,
               protocol == 0 ? "" : ", protocol: " + protocol,
               port == 0 ? "" : ", ports: " + port);
     }

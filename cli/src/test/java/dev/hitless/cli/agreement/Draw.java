@@ -61,7 +61,7 @@ record Draw(Random random) {
   Packet packet(Prefix from, Prefix to) {
     int protocol = of(PROTOCOLS);
     boolean isIcmp = protocol == Match.ICMP;
-    return new Packet(
+    var packet = new Packet(
         addressIn(from),
         addressIn(to),
         protocol,
@@ -70,5 +70,7 @@ record Draw(Random random) {
         0,
         oneIn(3) ? of(List.of(Packet.Part.values())) : Packet.Part.WHOLE,
         protocol == Match.TCP && oneIn(2));
+ boolean mayBeReply = packet.part() == Packet.Part.WHOLE && packet.ipSrc() != packet.ipDst() && (!isIcmp || packet.srcPort() == 0);
+ return mayBeReply && oneIn(3) ? packet.as(Packet.State.REPLY) : packet;
   }
 }

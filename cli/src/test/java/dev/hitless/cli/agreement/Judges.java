@@ -1,5 +1,9 @@
 package dev.hitless.cli.agreement;
 
+import dev.hitless.softswitch.table.Connections;
+import dev.hitless.agent.core.pipeline.TrackerFlows;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.Attachment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.JsonFormat;
@@ -57,6 +61,7 @@ final class Judges {
   static final Fabric FABRIC = fabric();
 
   private static final TenantNumber TENANT = new TenantNumber(7);
+ private static final int ZONE = 9;
 
   /** They give up on a loop at different points. */
   private static final int HOPS_COMPARED = 6;
@@ -114,7 +119,9 @@ final class Judges {
         new ArrayList<>(
             BaseFlows.withSctp(
                 BaseFlows.of(new TreeSet<>(on.links().keySet()), portsOf(on), true)));
-    flows.addAll(SliceFlows.of(TENANT, PlacedSlice.ABSENT.next(slice, new DigestKey(1, 2))));
+    boolean tracks = slice.generations().stream().anyMatch(Slice::tracksConnections);
+ flows.addAll(TrackerFlows.fixtures(tracks));
+ flows.addAll(SliceFlows.of(TENANT, PlacedSlice.ABSENT.next(slice, new DigestKey(1, 2)).inZone(tracks ? ZONE : TrackerFlows.NO_ZONE)));
     var tables = new FlowTables(on.capacity());
     tables.setFragmentMode(PipelineLayout.FRAGMENT_MODE);
     tables.apply(flows.stream().<FlowMod>map(FlowMod::add).toList());
@@ -152,7 +159,7 @@ final class Judges {
                 _ ->
                     traced.ending() == PacketPath.Ending.DELIVERED && traced.stops().size() <= hops)
             .map(rule -> (Action.Output) rule.action())
-            .map(to -> new Exit(new Port(last.in().switchId(), to.port()), to.vlan())));
+            .map(to -> new Exit(new Port(last.in().switchId(), to.port()), tagOf(to.vlan()))));
   }
 
   private Way byTheChecker(Sending sending) {
@@ -169,7 +176,7 @@ final class Judges {
     Walk walk =
         checker.walk(
             new dev.hitless.checker.model.Attachment(
-                sending.entry().switchId().value(), sending.entry().number(), sending.vlan()),
+                sending.entry().switchId().value(), sending.entry().number(), tagOf(sending.vlan())),
             new dev.hitless.checker.model.Packet(
                 packet.ipSrc(),
                 packet.ipDst(),
@@ -177,8 +184,7 @@ final class Judges {
                 srcPort,
                 dstPort,
                 packet.part() == Packet.Part.LATER_FRAGMENT,
-                packet.syn()),
-            1);
+                packet.syn()), 1, packet.state() == Packet.State.REPLY);
     return new Way(
         walk.steps().stream().map(step -> step.getFirst().priority()).toList(),
         Optional.ofNullable(walk.exit())
@@ -190,8 +196,7 @@ final class Judges {
     byte[] frame =
         new Probe(
                 0,
-                0,
-                sending.vlan(),
+                0, tagOf(sending.vlan()),
                 packet.ipSrc(),
                 packet.ipDst(),
                 packet.ipProto(),
@@ -199,13 +204,14 @@ final class Judges {
                 packet.dstPort(),
                 packet.syn())
             .toFrame(Probe.Part.valueOf(packet.part().name()));
-    var priorities = new ArrayList<Integer>();
+    rememberOnlyTheRequestOf(sending);
+var priorities = new ArrayList<Integer>();
     Port in = sending.entry();
     for (int hop = 0; hop < HOPS_COMPARED; hop++) {
       Verdict verdict =
           Pipeline.process(Objects.requireNonNull(builtIn.get(in.switchId())), in.number(), frame);
       if (ovs.isPresent()) {
-        ovs.get().assertAgreesWith(verdict, in, frame);
+        ovs.get().assertAgreesWith(verdict, in, frame, packet.state() == Packet.State.REPLY);
       }
       priorities.addAll(prioritiesIn(verdict));
       if (verdict.departures().isEmpty()) {
@@ -224,7 +230,20 @@ final class Judges {
     return new Way(priorities, Optional.empty());
   }
 
-  static List<Integer> prioritiesIn(Verdict verdict) {
+  private void rememberOnlyTheRequestOf(Sending sending) {
+ Packet reply = sending.packet();
+ Connections connections = Objects.requireNonNull(builtIn.get(sending.entry().switchId())).connections();
+ connections.flush(ZONE);
+ if (reply.state() == Packet.State.REPLY) {
+   int portOrEcho = reply.ipProto() == Match.ICMP ? 8 : reply.dstPort();
+   connections.commit(ZONE, new Probe(0, 0, 0, reply.ipDst(), reply.ipSrc(), reply.ipProto(), portOrEcho, reply.srcPort()).toFrame());
+ }
+ }
+
+ /** Frames and the checker have 0 for no tag. */
+ private static int tagOf(int vlan) { return vlan == Attachment.UNTAGGED ? 0 : vlan; }
+
+ static List<Integer> prioritiesIn(Verdict verdict) {
     return verdict.hits().stream()
         .filter(flow -> flow.table() == PipelineLayout.RULES)
         .map(Flow::priority)

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  */
 final class RandomRules {
   private static final int VLAN = 7;
+ private static final Addressing ADDRESSES = Addressing.of(Prefix.parse("10.1.1.0/25"), Prefix.parse("10.2.0.1"));
 
   private RandomRules() {}
 
@@ -27,7 +28,7 @@ final class RandomRules {
     var policy = new Change.Builder();
     for (Fabric.Switch on : Judges.FABRIC.switches()) {
       IntStream.rangeClosed(1, Judges.EDGE_PORTS)
-          .forEach(port -> policy.put(on.id(), new Attachment(port, VLAN, port)));
+          .forEach(port -> policy.put(on.id(), new Attachment(port, vlanAt(port), port, port == 1 ? ADDRESSES : Addressing.NONE)));
       for (int priority = 1; priority <= 40; priority++) {
         Match match = match(draw);
         policy.put(on.id(), new Rule(priority, match, action(draw, on, match)));
@@ -37,13 +38,13 @@ final class RandomRules {
   }
 
   static Sending sending(Draw draw) {
-    return new Sending(
-        new Port(new SwitchId(draw.of(Draw.LEAVES)), edgePort(draw)),
-        VLAN,
+    int port = edgePort(draw); return new Sending(new Port(new SwitchId(draw.of(Draw.LEAVES)), port), vlanAt(port),
         draw.packet(draw.of(Draw.PREFIXES), draw.of(Draw.PREFIXES)));
   }
 
-  private static int edgePort(Draw draw) {
+  private static int vlanAt(int port) { return port == 2 ? Attachment.UNTAGGED : VLAN; }
+
+private static int edgePort(Draw draw) {
     return draw.random().nextInt(1, Judges.EDGE_PORTS + 1);
   }
 
@@ -83,9 +84,10 @@ final class RandomRules {
           match.stage() + draw.of(List.of(1, 1, 2)), draw.of(groups), draw.of(groups));
     }
     int dscp = draw.of(List.of(Action.Output.KEEP_DSCP, 0, 1));
-    Action output =
+    int port = edgePort(draw);
+Action output =
         draw.oneIn(2)
-            ? new Action.Output(edgePort(draw), VLAN, dscp)
+            ? new Action.Output(port, vlanAt(port), dscp)
             : new Action.Output(
                 draw.of(List.copyOf(on.links().keySet())), Action.Output.NO_VLAN, dscp);
     return draw.oneIn(5) ? Action.DROP : output;

@@ -60,7 +60,7 @@ public final class Compiler {
     if (stages.isPresent()) {
       GroupRules.add(network, stages.get(), forwarding, policy, effort);
     } else {
-      new PairRules(network, forwarding, policy, effort).add();
+      new PairRules(network.withoutTracking(), forwarding, policy, effort).add();
     }
     return policy.asWholePolicy();
   }

@@ -1,5 +1,6 @@
 package dev.hitless.network.compile;
 
+import dev.hitless.network.compile.StagePlan.Kind;
 import static dev.hitless.policy.Action.NextStage.KEEP;
 import static dev.hitless.policy.Match.ANY;
 
@@ -60,7 +61,7 @@ final class GroupRules {
               .toList();
       if (!met.isEmpty()) {
         parts.add(
-            new Part(part.number(), part.judgesReplies(), part.sources(), part.targets(), met));
+            new Part(part.number(), part.kind(), part.sources(), part.targets(), met));
       }
     }
     while (!parts.isEmpty() && allowedBy(List.of(parts.getLast())).isEmpty()) {
@@ -140,9 +141,9 @@ final class GroupRules {
     int priority = Priorities.CLAUSES;
     for (Step step : part.steps().reversed()) {
       priority += Math.floorMod(step.outcome().ordinal() - priority, Outcome.values().length);
-      judge(part, step.clause(), priority, actionOf(step.outcome()));
+      judge(part, step.clause(), priority, actionOf(part, step.outcome()));
     }
-    if (part.judgesReplies()) {
+    if (part.kind() == Kind.STATELESS_REPLIES) {
       var opening =
           List.of(
               Condition.of(MatchField.IP_PROTO, Match.TCP),
@@ -174,12 +175,12 @@ final class GroupRules {
     return index < parts.size() ? new NextStage(firstStageOf(index), KEEP, KEEP) : Action.DROP;
   }
 
-  private Action actionOf(Outcome outcome) {
+  private Action actionOf(Part part, Outcome outcome) {
     return switch (outcome) {
       case ALLOW -> new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP);
       case DROP -> Action.DROP;
-      case JUDGE_AS_REPLY ->
-          onTo((int) parts.stream().filter(part -> !part.judgesReplies()).count());
+      case NEXT_KIND ->
+          onTo((int) parts.stream().filter(each -> each.kind().compareTo(part.kind()) <= 0).count());
     };
   }
 
@@ -233,7 +234,9 @@ final class GroupRules {
                 Condition.of(MatchField.STAGE, clausesStageOf(part)),
                 part.sources().conditionFor(clause.from(), MatchField.SRC_GROUP, MatchField.IP_SRC),
                 part.targets().conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST)));
-    Service service = clause.service();
+    if (clause.tracked()) { passErrors(part, clause, sides, action); }
+ if (part.kind() == Kind.TRACKED_REPLIES) { sides = sides.and(List.of(Condition.of(MatchField.REPLY, 1))); }
+ Service service = clause.service();
     put(priority, sides.and(service.conditions()), action);
     if (clause.allow() && service.namesHeader() && !service.equals(Service.FRAGMENTATION_NEEDED)) {
       var later =
@@ -244,7 +247,14 @@ final class GroupRules {
     }
   }
 
-  private void sendOn(Forwarding forwarding, BitSet onBothSides) {
+  /** Behind a gateway, the router that reports an error need not be among the named addresses. */
+ private void passErrors(Part part, Clause clause, Match sides, Action action) {
+   Match errors = clause.from().included().prefixes().isEmpty() && clause.from().excepted().prefixes().isEmpty() ? sides
+      : at(clausesStageOf(part), Match.of(List.of(part.targets().conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST))));
+   put(Priorities.RELATED, errors.and(List.of(Condition.of(MatchField.RELATED, 1))), action);
+ }
+
+ private void sendOn(Forwarding forwarding, BitSet onBothSides) {
     var reached = new BitSet();
     allowedBy(parts).stream()
         .map(Clause::to)

@@ -13,7 +13,8 @@ final class Priorities {
   static final int ALLOWED = 1080;
   static final int UNDECIDED = 1199;
   static final int CLAUSES = 1200;
-  static final int NO_REPLY = 1999;
+  static final int RELATED = 1998;
+static final int NO_REPLY = 1999;
 
   static final int FORGED_SOURCE = 2000;
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * Lays a file's clauses out in parts, which a packet goes through until one decides. The plan is
  * the same for all switches, and doesn't depend on who is in a group.
  *
- * <p>The first parts have all clauses but those that allow replies. The others judge what is left
+ * <p>The first parts pass a tracked reply if its request would be allowed now. The next have all clauses but those that allow replies. The others judge what is left
  * as a reply: never the opening of a connection, and never to a port that is denied by number.
  */
 final class StagePlan {
@@ -30,17 +30,20 @@ final class StagePlan {
   /** Each takes up to two priorities. */
   private static final int MAX_RUNS = 350;
 
-  enum Outcome {
+  /** What a part judges. A packet meets them in this order. */
+ enum Kind { TRACKED_REPLIES, REQUESTS, STATELESS_REPLIES }
+
+enum Outcome {
     ALLOW,
     DROP,
-    JUDGE_AS_REPLY
+    NEXT_KIND
   }
 
   record Step(Clause clause, Outcome outcome) {}
 
   /** As many steps as the bits for groups, and the priorities, have room for. */
   record Part(
-      int number, boolean judgesReplies, GroupBits sources, GroupBits targets, List<Step> steps) {}
+      int number, Kind kind, GroupBits sources, GroupBits targets, List<Step> steps) {}
 
   private final Regions regions;
   private final Effort effort;
@@ -54,14 +57,10 @@ final class StagePlan {
   /** Empty if there are too few stages for a file that can do without. */
   static Optional<StagePlan> of(Network network, Effort effort) {
     var plan = new StagePlan(new Regions(network, effort), effort);
-    plan.add(requests(network.clauses()), false);
-    if (plan.parts.size() == 1) {
-      // Every packet then comes to the replies with the same groups, which need no second lookup.
-      Part only = plan.parts.getFirst();
-      plan.parts.add(new Part(1, true, only.sources(), only.targets(), new ArrayList<>()));
-    }
-    plan.add(replies(network.clauses()), true);
-    if (plan.parts.size() <= MAX_PARTS) {
+    plan.add(trackedReplies(network.clauses()), Kind.TRACKED_REPLIES);
+ plan.add(requests(network.clauses()), Kind.REQUESTS);
+ plan.add(replies(network.clauses()), Kind.STATELESS_REPLIES);
+ if (plan.parts.size() <= MAX_PARTS) {
       return Optional.of(plan);
     } else if (network.needOfStages().isEmpty()) {
       return Optional.empty();
@@ -85,13 +84,19 @@ final class StagePlan {
     return parts;
   }
 
-  private static List<Step> requests(List<Clause> clauses) {
+  private static List<Step> trackedReplies(List<Clause> clauses) {
+ return withoutLastDenials(clauses.stream().filter(each -> !each.allowsReplies())
+   .flatMap(each -> each.reversed(each.tracked()).stream())
+   .map(back -> new Step(back, back.allow() ? Outcome.ALLOW : Outcome.NEXT_KIND)).toList());
+ }
+
+ private static List<Step> requests(List<Clause> clauses) {
     var steps = new ArrayList<Step>();
     boolean followsReplies = false;
     for (Clause each : clauses) {
       followsReplies |= each.allowsReplies();
       if (!each.allow() && followsReplies && !each.deniesPort()) {
-        steps.add(new Step(each, Outcome.JUDGE_AS_REPLY));
+        steps.add(new Step(each, Outcome.NEXT_KIND));
       } else if (!each.allowsReplies()) {
         steps.add(decisive(each));
       }
@@ -120,8 +125,13 @@ final class StagePlan {
         .reversed();
   }
 
-  private void add(List<Step> steps, boolean judgesReplies) {
-    int runs = 0;
+  private void add(List<Step> steps, Kind kind) {
+    if (!steps.isEmpty() && !parts.isEmpty() && parts.getFirst().sources() == parts.getLast().sources()) {
+ // Every packet then comes with the same groups, which need no second lookup.
+ Part first = parts.getFirst();
+ parts.add(new Part(parts.size(), kind, first.sources(), first.targets(), new ArrayList<>()));
+ }
+ int runs = 0;
     Outcome last = null;
     for (Step step : steps) {
       Clause clause = step.clause();
@@ -129,13 +139,13 @@ final class StagePlan {
       last = step.outcome();
       if (parts.isEmpty()
           || runs > MAX_RUNS
-          || parts.getLast().judgesReplies() != judgesReplies
+          || parts.getLast().kind() != kind
           || !parts.getLast().sources().hasRoomFor(clause.from())
           || !parts.getLast().targets().hasRoomFor(clause.to())) {
         parts.add(
             new Part(
                 parts.size(),
-                judgesReplies,
+                kind,
                 new GroupBits(regions, effort),
                 new GroupBits(regions, effort),
                 new ArrayList<>()));

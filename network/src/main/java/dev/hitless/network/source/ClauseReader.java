@@ -1,5 +1,6 @@
 package dev.hitless.network.source;
 
+import java.util.Set;
 import static dev.hitless.policy.Match.ANY;
 
 import dev.hitless.network.source.Network.Clause;
@@ -12,12 +13,13 @@ import java.util.stream.Stream;
 
 /** Reads one allow or deny of a network file into a clause for each port and direction. */
 final class ClauseReader {
-  private final SelectionReader selections;
-  private final List<String> warnings = new ArrayList<>();
+  private enum Replies { NONE, TRACKED, STATELESS }
+
+private final SelectionReader selections; private final Replies byDefault;
   private Optional<SourceLocation> firstOfLevel6 = Optional.empty();
 
   ClauseReader(YamlValue file) {
-    selections = new SelectionReader(file, this::onNeedOfLevel6);
+    selections = new SelectionReader(file, this::onNeedOfLevel6); byDefault = defaultOf(file);
   }
 
   private void onNeedOfLevel6(YamlValue value) {
@@ -49,66 +51,39 @@ final class ClauseReader {
             && first.protocol() != Match.UDP)) {
       onNeedOfLevel6(rule);
     }
-    boolean replies =
-        rule.find("replies").filter(value -> hasReplies(value, allow, first)).isPresent();
+    Replies replies = rule.find("replies").map(ClauseReader::replies).orElse(allow ? byDefault : Replies.NONE);
+    boolean tracked = allow && replies == Replies.TRACKED;
+    // Without state, only TCP's flags keep a reply from reaching every port.
+    if (tracked && (first.protocol() == ANY || first.protocol() == Match.UDP)) {
+      onNeedOfLevel6(rule);
+    }
     item.effort().spend((long) Effort.PER_ITEM * services.size());
-    SourceLocation line = item.line();
-    var clauses = new ArrayList<Clause>();
-    for (Service service : services) {
-      clauses.add(new Clause(allow, from, to, service, false, line));
-      if (replies) {
-        service
-            .replies()
-            .ifPresent(back -> clauses.add(new Clause(allow, to, from, back, true, line)));
-      }
-    }
-    if (allow && replies) {
-      // A large packet may be a request or a reply, so a router on either side may have to say so.
-      clauses.add(new Clause(true, to, from, Service.FRAGMENTATION_NEEDED, true, line));
-      clauses.add(new Clause(true, from, to, Service.FRAGMENTATION_NEEDED, true, line));
-    }
-    return clauses;
+    return services.stream()
+        .map(service -> new Clause(allow, from, to, service, false, tracked, item.line()))
+        .flatMap(each -> tracked || replies == Replies.NONE ? Stream.of(each) : each.withStatelessReplies())
+        .distinct()
+        .toList();
   }
 
-  /** Rules keep no state, and only TCP's flags tell a reply from a request. */
-  private boolean hasReplies(YamlValue value, boolean allow, Service service) {
-    int protocol = service.protocol();
-    switch (value.keyword()) {
-      case "false", "no" -> {
-        return false;
-      }
-      case "true", "yes" -> {
-        if (allow && (protocol == ANY || protocol == Match.UDP)) {
-          throw value
-              .line()
-              .error(
-                  "replies over UDP can't be told from requests, so this would let the other side send to every UDP port, asked or not. %s \"replies: stateless\"",
-                  protocol == ANY
-                      ? "Add \"protocol: tcp\", or accept that with"
-                      : "To accept that, write");
-        } else if (allow && protocol == Match.SCTP && service.namesHeader()) {
-          throw value
-              .line()
-              .error(
-                  "replies over SCTP can't be told from requests, so this would let the other side send to every port. To accept that, write \"replies: stateless\"");
-        } else if (allow && protocol != Match.TCP && !service.namesHeader()) {
-          warnings.add(
-              value.line()
-                  + ": replies lets all of this protocol back in, asked for or not. To say that you mean it, write \"replies: stateless\"");
-        }
-        return true;
-      }
-      case "stateless" -> {
-        return true;
-      }
-      default ->
-          throw value
-              .line()
-              .error("replies is %s, and must be true, false or stateless", value.text());
-    }
+  private static Replies replies(YamlValue value) {
+    return switch (value.keyword()) {
+      case "false", "no" -> Replies.NONE;
+      case "true", "yes" -> Replies.TRACKED;
+      case "stateless" -> Replies.STATELESS;
+      default -> throw value.line().error("replies is %s, and must be true, false or stateless", value.text());
+    };
+  }
+
+  /** A file in the form of earlier releases keeps its rules that go one way. */
+  private static Replies defaultOf(YamlValue file) {
+    boolean hasLaterKeys =
+        Stream.concat(Stream.of(file), file.require("endpoints", "{}").entries().values().stream())
+            .flatMap(each -> each.entries().keySet().stream())
+            .anyMatch(Set.of("subnets", "addresses", "groups")::contains);
+    return hasLaterKeys ? Replies.TRACKED : Replies.NONE;
   }
 
   List<String> warnings(List<Endpoint> endpoints) {
-    return Stream.concat(warnings.stream(), selections.warnings(endpoints).stream()).toList();
+    return selections.warnings(endpoints);
   }
 }

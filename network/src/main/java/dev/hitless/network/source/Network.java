@@ -1,5 +1,6 @@
 package dev.hitless.network.source;
 
+import java.util.stream.Stream;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Prefix;
@@ -36,22 +37,28 @@ public record Network(
       throw needOfStages
           .get()
           .error(
-              "groups, prefixes, port ranges, ICMP types, SCTP's ports and endpoints that share a port and addresses need format level 6. Raise the level first");
+              "groups, prefixes, port ranges, ICMP types, SCTP's ports, replies over UDP and endpoints that share a port and addresses need format level 6. Raise the level first");
     }
-    List<Clause> kept =
-        clauses.stream()
+    List<Clause> stateless = withoutTracking().clauses;
+ List<Clause> kept = stateless.stream()
             .filter(each -> !each.service().equals(Service.FRAGMENTATION_NEEDED))
             .toList();
     var more = new ArrayList<>(warnings);
-    if (kept.size() < clauses.size()) {
+    if (kept.size() < stateless.size()) {
       more.add(
-          "below format level 6, replies don't include ICMP's \"fragmentation needed\". Apply this file again once the level is raised");
+          "below format level 6, replies are told by their ports alone, and don't include ICMP's \"fragmentation needed\". Apply this file again once the level is raised");
     }
     return new Network(
         tenant, endpoints, kept, throughOneOf, avoid, more, start, needOfStages, false);
   }
 
-  /** Addresses behind an attachment. Where endpoints' addresses nest, the longest prefix wins. */
+  /** With replies told from requests as before format level 6. */
+ public Network withoutTracking() {
+   List<Clause> stateless = clauses.stream().flatMap(each -> each.tracked() ? each.withStatelessReplies() : Stream.of(each)).distinct().toList();
+   return new Network(tenant, endpoints, stateless, throughOneOf, avoid, warnings, start, needOfStages, isLevel6);
+ }
+
+ /** Addresses behind an attachment. Where endpoints' addresses nest, the longest prefix wins. */
   public record Endpoint(
       String name, SwitchId switchId, Attachment attachment, Prefix address, SourceLocation line) {}
 
@@ -59,15 +66,30 @@ public record Network(
    * Allows or denies one service in one direction.
    *
    * @param reply whether it is the other direction of what the file wrote
+ * @param tracked whether the replies to what it allows pass too, and ICMP errors about either
    */
   public record Clause(
       boolean allow,
       Selection from,
       Selection to,
       Service service,
-      boolean reply,
-      SourceLocation line) {
-    public boolean allowsReplies() {
+      boolean reply, boolean tracked, SourceLocation line) {
+ /** The same about the replies to its packets. Empty for a type of ICMP that has none. */
+ public Optional<Clause> reversed(boolean allows) {
+   return service.replies().map(back -> new Clause(allows, to, from, back, true, tracked, line));
+ }
+
+ /** Itself, and what covers its replies by their ports alone. */
+ Stream<Clause> withStatelessReplies() {
+   var plain = new Clause(allow, from, to, service, false, false, line);
+   // A large packet may be a request or a reply, so a router on either side may have to say so.
+   Stream<Clause> tooLarge = Stream.of(
+       new Clause(true, to, from, Service.FRAGMENTATION_NEEDED, true, false, line),
+       new Clause(true, from, to, Service.FRAGMENTATION_NEEDED, true, false, line));
+   return Stream.of(Stream.of(plain), plain.reversed(allow).stream(), tooLarge.filter(_ -> allow)).flatMap(some -> some);
+ }
+
+ public boolean allowsReplies() {
       return allow && reply;
     }
 

@@ -1,5 +1,7 @@
 package dev.hitless.network.trace;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Network.Endpoint;
@@ -50,7 +52,11 @@ public final class DecidingLine {
                         && each.from().has(from, packet.ipSrc())
                         && each.to().has(to, packet.ipDst()))
             .toList();
-    boolean isNoReply = packet.syn() || covering.stream().anyMatch(Clause::deniesPort);
+    Optional<Clause> ofConnection = allowingItsConnection(network, from, to, packet);
+ if (ofConnection.isPresent()) {
+   return new Finding(true, "Line %d of its network file allows its connection.".formatted(ofConnection.get().line().number()));
+ }
+ boolean isNoReply = packet.syn() || covering.stream().anyMatch(Clause::deniesPort);
     return covering.stream()
         .filter(each -> !(isNoReply && each.allowsReplies()))
         .findFirst()
@@ -70,7 +76,18 @@ public final class DecidingLine {
                     from.name(), to.name()));
   }
 
-  private static Finding denied(String format, Object... arguments) {
+  private static Optional<Clause> allowingItsConnection(Network network, Endpoint from, Endpoint to, Packet packet) {
+   var kind = new Service(packet.ipProto(), packet.srcPort(), packet.dstPort());
+   Predicate<Clause> goesBack = each -> each.to().has(from, packet.ipSrc()) && each.from().has(to, packet.ipDst());
+   Stream<Clause> requests = network.clauses().stream().filter(each -> !each.allowsReplies());
+   return switch (packet.state()) {
+     case NONE -> Optional.empty();
+     case REPLY -> requests.filter(goesBack).filter(each -> each.reversed(true).filter(back -> back.service().covers(kind)).isPresent()).findFirst().filter(Clause::tracked);
+     case RELATED -> requests.filter(Clause::tracked).filter(goesBack.or(each -> each.from().has(from, packet.ipSrc()) && each.to().has(to, packet.ipDst()))).findFirst();
+   };
+ }
+
+ private static Finding denied(String format, Object... arguments) {
     return new Finding(false, format.formatted(arguments));
   }
 
