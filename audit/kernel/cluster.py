@@ -95,13 +95,13 @@ class Cluster:
 
         wait_until("all switches are reachable", all_are_reachable)
 
-    def commit(self, tenant: plan.Tenant, number: int) -> None:
+    def commit(self, tenant: plan.Tenant, number: int, serves_hosts: bool = False) -> None:
         """Returns once it is in force. It is sent again under its id, and a refusal fails the run."""
         change = {
             "requestId": str(uuid.uuid4()),
             "timeoutMs": 120_000,
             "replace": True,
-            "put": plan.policy(tenant, number),
+            "put": plan.policy(tenant, number, serves_hosts),
         }
 
         def is_in_force() -> bool:

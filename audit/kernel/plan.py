@@ -60,15 +60,19 @@ def fabric() -> Json:
     }
 
 
-def policy(tenant: Tenant, number: int) -> Json:
-    """Each policy has another mark than the one before, and takes the other path."""
+def policy(tenant: Tenant, number: int, serves_hosts: bool = False) -> Json:
+    """Each policy has another mark than the one before, and takes the other path.
+
+    One that serves hosts answers their DHCP and ARP, and lets the second send only tracked replies.
+    """
     mark, way_out = number % MARKS, (UPLINK, CROSSLINK)[number % 2]
     deliver = {"output": tenant.port, "vlan": tenant.vlan}
     rules = []
     for leaf, name in enumerate(LEAVES):
         towards = {"ipDst": address(leaf)}
+        only_replies = {"reply": True} if serves_hosts and leaf == 0 else {}
         rules += [
-            _rule(LEAVES[1 - leaf], 2, towards, {"output": way_out, "setDscp": mark}),
+            _rule(LEAVES[1 - leaf], 2, towards | only_replies, {"output": way_out, "setDscp": mark}),
             _rule(name, 2, {**towards, "dscp": mark}, deliver),
             _rule(name, 1, towards, {**deliver, "setDscp": MIXED}),
         ]
@@ -78,6 +82,8 @@ def policy(tenant: Tenant, number: int) -> Json:
         {"switch": name, "port": tenant.port, "vlan": tenant.vlan, "mac": mac(leaf)}
         for leaf, name in enumerate(LEAVES)
     ]
+    for leaf, attachment in enumerate(attachments if serves_hosts else []):
+        attachment.update(addresses=[address(leaf)], subnet={"prefix": "10.1.0.0/24", "dhcp": {}})
     return {"attachments": attachments, "rules": rules}
 
 

@@ -39,6 +39,8 @@ class Scenario:
         self._cluster = Cluster(folder, old, cleanup)
         self._steps: list[Step] = []
         self._commits = 0
+        # That needs format level 6, which an upgrade reaches only near its end.
+        self._serves_hosts = old == new
 
     def run(self) -> Record:
         self._set_up()
@@ -61,7 +63,7 @@ class Scenario:
         print("The guest has", self._guest.call("describe"), flush=True)
         self._cluster.await_switches()
         for tenant in plan.TENANTS:
-            self._cluster.commit(tenant, 0)
+            self._cluster.commit(tenant, 0, self._serves_hosts)
 
     def _step(
         self,
@@ -88,12 +90,12 @@ class Scenario:
         least = self._commits + self._least_commits
         while self._commits < least or not done.is_set():
             self._commits += 1
-            self._cluster.commit(plan.COMMITTER, self._commits)
+            self._cluster.commit(plan.COMMITTER, self._commits, self._serves_hosts)
             self._guest.call("note_in_force", self._commits)
             time.sleep(PAUSE_BETWEEN_COMMITS_S)
 
     def _start_traffic(self) -> None:
-        self._guest.call("start_traffic")
+        self._guest.call("start_traffic", self._serves_hosts)
         time.sleep(2)
 
     def _start_agents(self, build: Path) -> None:

@@ -43,7 +43,7 @@ class Rule(NamedTuple):
     replies: bool
 
     def text(self) -> str:
-        keys = {"from": self.source, "to": self.target, "protocol": self.protocol, "ports": list(self.ports), "replies": self.replies}
+        keys = {"from": self.source, "to": self.target, "protocol": self.protocol, "ports": list(self.ports), "replies": self.replies and "stateless"}
         return f"  - {'allow' if self.allows else 'deny'}: {json.dumps({key: value for key, value in keys.items() if value})}\n"
 
     def covers(self, source: str, target: str, protocol: str, port: int) -> bool:

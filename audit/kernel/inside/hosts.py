@@ -4,6 +4,7 @@ import ctypes
 import json
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from .. import plan
 from ..processes import run
@@ -25,9 +26,18 @@ class Host:
         if tags:
             # With one segment to a packet, what one host sends can be counted against what one gets.
             script.append(f"ip link add link eth0 name tagged gso_max_segs 1 up type vlan id {tenant.vlan}")
-        script.append(f"ip address add {self.address}/24 dev {self._device}")
-        script.append(f"ip neighbour add {plan.address(1 - leaf)} lladdr {GATEWAY_MAC} dev {self._device}")
         run(*self.command("sh", "-ec", "\n".join(script)))
+
+    def set_up_by_hand(self) -> None:
+        peer = plan.address(1 - self.leaf)
+        for words in f"address add {self.address}/24", f"neighbour add {peer} lladdr {GATEWAY_MAC}":
+            run(*self.command("ip", *words.split(), "dev", self._device))
+
+    def set_up_by_dhcp(self) -> None:
+        script = Path("/run/on-lease")
+        script.write_text('#!/bin/sh\n[ "$1" != bound ] || ip address add "$ip/$mask" dev "$interface"\n')
+        script.chmod(0o700)
+        run(*self.command("busybox", "udhcpc", "-fqn", "-t", "20", "-i", self._device, "-s", str(script)))
 
     def command(self, *words: str) -> list[str]:
         return ["nsenter", f"--net={self._namespace}", *words]

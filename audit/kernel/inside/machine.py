@@ -18,7 +18,8 @@ DAEMONS = ("ovsdb-server", "ovs-vswitchd")
 class Machine:
     def __init__(self) -> None:
         run(OVS_CTL, "start", "--system-id=random")
-        self._traffic = {tenant.name: Traffic(*own) for tenant, own in wire("system").items()}
+        self._hosts = wire("system")
+        self._traffic = {tenant.name: Traffic(*own) for tenant, own in self._hosts.items()}
         self._agents: list[subprocess.Popen[bytes]] = []
 
     def describe(self) -> str:
@@ -38,7 +39,12 @@ class Machine:
         if before & {file.read_text() for file in pid_files}:
             raise RuntimeError("a daemon of Open vSwitch has not been restarted")
 
-    def start_traffic(self) -> None:
+    def start_traffic(self, by_dhcp: bool) -> None:
+        for host in (host for own in self._hosts.values() for host in own):
+            if by_dhcp:
+                host.set_up_by_dhcp()
+            else:
+                host.set_up_by_hand()
         for traffic in self._traffic.values():
             traffic.start()
 

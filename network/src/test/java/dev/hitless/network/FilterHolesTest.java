@@ -85,17 +85,23 @@ class FilterHolesTest {
     String deny = "rules:\n- deny: {from: web, to: 203.0.113.0/24}";
     Policy policy = Clos.compile(TRACKED.replace("rules:", deny), Clos.WHOLE);
 
-    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 1).as(Packet.State.REPLY))).isFalse();
-    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER + 256, 443, WEB, 1).as(Packet.State.REPLY))).isTrue();
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 1).as(Packet.State.REPLY)))
+        .isFalse();
+    assertThat(
+            arrives(policy, "leaf-3", 10, tcp(OUTSIDER + 256, 443, WEB, 1).as(Packet.State.REPLY)))
+        .isTrue();
   }
 
   @Test
   void anyRouterBehindTheGatewayMayReportAnErrorAboutAConnection() {
     Policy policy = Clos.compile(TRACKED.replace("to: internet", "to: 198.51.100.7"), Clos.WHOLE);
 
-    assertThat(arrives(policy, "leaf-3", 10, icmp(OUTSIDER, WEB, 11, 0).as(Packet.State.RELATED))).isTrue();
-    assertThat(arrives(policy, "leaf-1", 10, icmp(WEB, 0xc6336407, 3, 4).as(Packet.State.RELATED))).isTrue();
-    assertThat(arrives(policy, "leaf-3", 10, icmp(OUTSIDER, DB, 3, 4).as(Packet.State.RELATED))).isFalse();
+    assertThat(arrives(policy, "leaf-3", 10, icmp(OUTSIDER, WEB, 11, 0).as(Packet.State.RELATED)))
+        .isTrue();
+    assertThat(arrives(policy, "leaf-1", 10, icmp(WEB, 0xc6336407, 3, 4).as(Packet.State.RELATED)))
+        .isTrue();
+    assertThat(arrives(policy, "leaf-3", 10, icmp(OUTSIDER, DB, 3, 4).as(Packet.State.RELATED)))
+        .isFalse();
   }
 
   @Test
@@ -107,7 +113,8 @@ class FilterHolesTest {
 
   @Test
   void statelessRepliesPassUnaskedButOpenNoConnection() {
-    String file = NETWORK.replace("protocol: tcp, ports: 443, replies: stateless", "replies: stateless");
+    String file =
+        NETWORK.replace("protocol: tcp, ports: 443, replies: stateless", "replies: stateless");
     Policy policy = Clos.compile(file, Clos.WHOLE);
     var unasked = new Packet(OUTSIDER, WEB, Match.UDP, 443, 161, 0, Packet.Part.WHOLE);
 
@@ -146,7 +153,6 @@ class FilterHolesTest {
   private static Packet icmp(int source, int destination, int type, int code) {
     return new Packet(source, destination, Match.ICMP, type, code, 0, Packet.Part.WHOLE);
   }
-
 
   @Test
   void aSegmentThatArrivesIsNotTakenForAConnection() {

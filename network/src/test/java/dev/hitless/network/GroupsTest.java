@@ -122,7 +122,7 @@ class GroupsTest {
     String endpoints =
         host("client", 0, 0, "")
             + lines(128, i -> host("s" + i, 1, 1, "servers").replace(".1.7,", ".1." + i + ","));
-    Policy policy = compile(endpoints, "- allow: {from: client, to: servers}\n");
+    Policy policy = compile(endpoints, "- allow: {from: client, to: servers, replies: false}\n");
 
     assertThat(policy.sliceOn(new SwitchId("leaf-0")).ruleCount()).isLessThan(8);
   }

@@ -61,16 +61,20 @@ record Draw(Random random) {
   Packet packet(Prefix from, Prefix to) {
     int protocol = of(PROTOCOLS);
     boolean isIcmp = protocol == Match.ICMP;
-    var packet = new Packet(
-        addressIn(from),
-        addressIn(to),
-        protocol,
-        of(isIcmp ? ICMP_TYPES : PORTS),
-        of(isIcmp ? ICMP_CODES : PORTS),
-        0,
-        oneIn(3) ? of(List.of(Packet.Part.values())) : Packet.Part.WHOLE,
-        protocol == Match.TCP && oneIn(2));
- boolean mayBeReply = packet.part() == Packet.Part.WHOLE && packet.ipSrc() != packet.ipDst() && (!isIcmp || packet.srcPort() == 0);
- return mayBeReply && oneIn(3) ? packet.as(Packet.State.REPLY) : packet;
+    var packet =
+        new Packet(
+            addressIn(from),
+            addressIn(to),
+            protocol,
+            of(isIcmp ? ICMP_TYPES : PORTS),
+            of(isIcmp ? ICMP_CODES : PORTS),
+            0,
+            oneIn(3) ? of(List.of(Packet.Part.values())) : Packet.Part.WHOLE,
+            protocol == Match.TCP && oneIn(2));
+    boolean mayBeReply =
+        packet.part() == Packet.Part.WHOLE
+            && packet.ipSrc() != packet.ipDst()
+            && (!isIcmp || packet.srcPort() == 0);
+    return mayBeReply && oneIn(3) ? packet.as(Packet.State.REPLY) : packet;
   }
 }

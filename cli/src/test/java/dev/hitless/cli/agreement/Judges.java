@@ -1,9 +1,5 @@
 package dev.hitless.cli.agreement;
 
-import dev.hitless.softswitch.table.Connections;
-import dev.hitless.agent.core.pipeline.TrackerFlows;
-import dev.hitless.policy.Slice;
-import dev.hitless.policy.Attachment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.JsonFormat;
@@ -11,6 +7,7 @@ import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.agent.core.pipeline.SliceFlows;
+import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.checker.model.Json;
 import dev.hitless.checker.model.Validity;
 import dev.hitless.checker.model.Walk;
@@ -23,6 +20,7 @@ import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
@@ -31,6 +29,7 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Validation;
@@ -40,6 +39,7 @@ import dev.hitless.protocol.PolicyReader;
 import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.softswitch.pipeline.Verdict;
+import dev.hitless.softswitch.table.Connections;
 import dev.hitless.softswitch.table.FlowTables;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Items;
@@ -61,7 +61,7 @@ final class Judges {
   static final Fabric FABRIC = fabric();
 
   private static final TenantNumber TENANT = new TenantNumber(7);
- private static final int ZONE = 9;
+  private static final int ZONE = 9;
 
   /** They give up on a loop at different points. */
   private static final int HOPS_COMPARED = 6;
@@ -120,8 +120,13 @@ final class Judges {
             BaseFlows.withSctp(
                 BaseFlows.of(new TreeSet<>(on.links().keySet()), portsOf(on), true)));
     boolean tracks = slice.generations().stream().anyMatch(Slice::tracksConnections);
- flows.addAll(TrackerFlows.fixtures(tracks));
- flows.addAll(SliceFlows.of(TENANT, PlacedSlice.ABSENT.next(slice, new DigestKey(1, 2)).inZone(tracks ? ZONE : TrackerFlows.NO_ZONE)));
+    flows.addAll(TrackerFlows.fixtures(tracks));
+    flows.addAll(
+        SliceFlows.of(
+            TENANT,
+            PlacedSlice.ABSENT
+                .next(slice, new DigestKey(1, 2))
+                .inZone(tracks ? ZONE : TrackerFlows.NO_ZONE)));
     var tables = new FlowTables(on.capacity());
     tables.setFragmentMode(PipelineLayout.FRAGMENT_MODE);
     tables.apply(flows.stream().<FlowMod>map(FlowMod::add).toList());
@@ -176,7 +181,9 @@ final class Judges {
     Walk walk =
         checker.walk(
             new dev.hitless.checker.model.Attachment(
-                sending.entry().switchId().value(), sending.entry().number(), tagOf(sending.vlan())),
+                sending.entry().switchId().value(),
+                sending.entry().number(),
+                tagOf(sending.vlan())),
             new dev.hitless.checker.model.Packet(
                 packet.ipSrc(),
                 packet.ipDst(),
@@ -184,7 +191,9 @@ final class Judges {
                 srcPort,
                 dstPort,
                 packet.part() == Packet.Part.LATER_FRAGMENT,
-                packet.syn()), 1, packet.state() == Packet.State.REPLY);
+                packet.syn()),
+            1,
+            packet.state() == Packet.State.REPLY);
     return new Way(
         walk.steps().stream().map(step -> step.getFirst().priority()).toList(),
         Optional.ofNullable(walk.exit())
@@ -196,7 +205,8 @@ final class Judges {
     byte[] frame =
         new Probe(
                 0,
-                0, tagOf(sending.vlan()),
+                0,
+                tagOf(sending.vlan()),
                 packet.ipSrc(),
                 packet.ipDst(),
                 packet.ipProto(),
@@ -205,7 +215,7 @@ final class Judges {
                 packet.syn())
             .toFrame(Probe.Part.valueOf(packet.part().name()));
     rememberOnlyTheRequestOf(sending);
-var priorities = new ArrayList<Integer>();
+    var priorities = new ArrayList<Integer>();
     Port in = sending.entry();
     for (int hop = 0; hop < HOPS_COMPARED; hop++) {
       Verdict verdict =
@@ -231,19 +241,33 @@ var priorities = new ArrayList<Integer>();
   }
 
   private void rememberOnlyTheRequestOf(Sending sending) {
- Packet reply = sending.packet();
- Connections connections = Objects.requireNonNull(builtIn.get(sending.entry().switchId())).connections();
- connections.flush(ZONE);
- if (reply.state() == Packet.State.REPLY) {
-   int portOrEcho = reply.ipProto() == Match.ICMP ? 8 : reply.dstPort();
-   connections.commit(ZONE, new Probe(0, 0, 0, reply.ipDst(), reply.ipSrc(), reply.ipProto(), portOrEcho, reply.srcPort()).toFrame());
- }
- }
+    Packet reply = sending.packet();
+    Connections connections =
+        Objects.requireNonNull(builtIn.get(sending.entry().switchId())).connections();
+    connections.flush(ZONE);
+    if (reply.state() == Packet.State.REPLY) {
+      int portOrEcho = reply.ipProto() == Match.ICMP ? 8 : reply.dstPort();
+      connections.commit(
+          ZONE,
+          new Probe(
+                  0,
+                  0,
+                  0,
+                  reply.ipDst(),
+                  reply.ipSrc(),
+                  reply.ipProto(),
+                  portOrEcho,
+                  reply.srcPort())
+              .toFrame());
+    }
+  }
 
- /** Frames and the checker have 0 for no tag. */
- private static int tagOf(int vlan) { return vlan == Attachment.UNTAGGED ? 0 : vlan; }
+  /** Frames and the checker have 0 for no tag. */
+  private static int tagOf(int vlan) {
+    return vlan == Attachment.UNTAGGED ? 0 : vlan;
+  }
 
- static List<Integer> prioritiesIn(Verdict verdict) {
+  static List<Integer> prioritiesIn(Verdict verdict) {
     return verdict.hits().stream()
         .filter(flow -> flow.table() == PipelineLayout.RULES)
         .map(Flow::priority)

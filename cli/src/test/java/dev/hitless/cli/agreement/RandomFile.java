@@ -55,10 +55,15 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
    * @param second the last port, or an ICMP code
    */
   record Line(
-      boolean allow, Side from, Side to, int protocol, int first, int second, String repliesKey) { boolean tracks() { return allow && repliesKey.equals("true"); }
+      boolean allow, Side from, Side to, int protocol, int first, int second, String repliesKey) {
+    boolean tracks() {
+      return allow && repliesKey.equals("true");
+    }
 
- /** By their ports alone. */
- boolean replies() { return !tracks() && !repliesKey.equals("false"); }
+    /** By their ports alone. */
+    boolean replies() {
+      return !tracks() && !repliesKey.equals("false");
+    }
 
     String yaml() {
       String detail =
@@ -157,7 +162,14 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
       first = draw.of(Draw.PORTS);
       second = isPlain ? first : Math.max(first, draw.of(Draw.PORTS));
     }
-    return new Line(!draw.oneIn(3), side.get(), side.get(), protocol, first, second, draw.oneIn(2) ? "false" : isPlain || draw.oneIn(2) ? "stateless" : "true");
+    return new Line(
+        !draw.oneIn(3),
+        side.get(),
+        side.get(),
+        protocol,
+        first,
+        second,
+        draw.oneIn(2) ? "false" : isPlain || draw.oneIn(2) ? "stateless" : "true");
   }
 
   String yaml() {
@@ -195,13 +207,21 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
         line -> line.from().has(source, packet.ipSrc()) && line.to().has(target, packet.ipDst());
     Predicate<Line> isBack =
         line -> line.to().has(source, packet.ipSrc()) && line.from().has(target, packet.ipDst());
-    Optional<Line> ofItsRequest = lines.stream()
-  .filter(line -> (line.namesReply(packet) && isBack.test(line)) || (!line.allow() && line.replies() && (line.first() == ANY || line.protocol() != Match.ICMP) && line.namesRequest(packet) && isOut.test(line)))
-  .findFirst();
- if (packet.state() == Packet.State.REPLY && ofItsRequest.filter(Line::tracks).isPresent()) {
-   return new Meaning(Optional.of(target), hosts.size() + 5 + lines.indexOf(ofItsRequest.get()));
- }
- boolean mayBeReply =
+    Optional<Line> ofItsRequest =
+        lines.stream()
+            .filter(
+                line ->
+                    (line.namesReply(packet) && isBack.test(line))
+                        || (!line.allow()
+                            && line.replies()
+                            && (line.first() == ANY || line.protocol() != Match.ICMP)
+                            && line.namesRequest(packet)
+                            && isOut.test(line)))
+            .findFirst();
+    if (packet.state() == Packet.State.REPLY && ofItsRequest.filter(Line::tracks).isPresent()) {
+      return new Meaning(Optional.of(target), hosts.size() + 5 + lines.indexOf(ofItsRequest.get()));
+    }
+    boolean mayBeReply =
         !packet.syn()
             && lines.stream()
                 .noneMatch(

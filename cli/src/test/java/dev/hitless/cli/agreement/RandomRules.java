@@ -1,6 +1,7 @@
 package dev.hitless.cli.agreement;
 
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Condition;
@@ -9,6 +10,7 @@ import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import java.util.List;
@@ -19,7 +21,8 @@ import java.util.stream.IntStream;
  */
 final class RandomRules {
   private static final int VLAN = 7;
- private static final Addressing ADDRESSES = Addressing.of(Prefix.parse("10.1.1.0/25"), Prefix.parse("10.2.0.1"));
+  private static final Addressing ADDRESSES =
+      Addressing.of(Prefix.parse("10.1.1.0/25"), Prefix.parse("10.2.0.1"));
 
   private RandomRules() {}
 
@@ -28,7 +31,12 @@ final class RandomRules {
     var policy = new Change.Builder();
     for (Fabric.Switch on : Judges.FABRIC.switches()) {
       IntStream.rangeClosed(1, Judges.EDGE_PORTS)
-          .forEach(port -> policy.put(on.id(), new Attachment(port, vlanAt(port), port, port == 1 ? ADDRESSES : Addressing.NONE)));
+          .forEach(
+              port ->
+                  policy.put(
+                      on.id(),
+                      new Attachment(
+                          port, vlanAt(port), port, port == 1 ? ADDRESSES : Addressing.NONE)));
       for (int priority = 1; priority <= 40; priority++) {
         Match match = match(draw);
         policy.put(on.id(), new Rule(priority, match, action(draw, on, match)));
@@ -38,13 +46,18 @@ final class RandomRules {
   }
 
   static Sending sending(Draw draw) {
-    int port = edgePort(draw); return new Sending(new Port(new SwitchId(draw.of(Draw.LEAVES)), port), vlanAt(port),
+    int port = edgePort(draw);
+    return new Sending(
+        new Port(new SwitchId(draw.of(Draw.LEAVES)), port),
+        vlanAt(port),
         draw.packet(draw.of(Draw.PREFIXES), draw.of(Draw.PREFIXES)));
   }
 
-  private static int vlanAt(int port) { return port == 2 ? Attachment.UNTAGGED : VLAN; }
+  private static int vlanAt(int port) {
+    return port == 2 ? Attachment.UNTAGGED : VLAN;
+  }
 
-private static int edgePort(Draw draw) {
+  private static int edgePort(Draw draw) {
     return draw.random().nextInt(1, Judges.EDGE_PORTS + 1);
   }
 
@@ -85,7 +98,7 @@ private static int edgePort(Draw draw) {
     }
     int dscp = draw.of(List.of(Action.Output.KEEP_DSCP, 0, 1));
     int port = edgePort(draw);
-Action output =
+    Action output =
         draw.oneIn(2)
             ? new Action.Output(port, vlanAt(port), dscp)
             : new Action.Output(

@@ -71,14 +71,17 @@ final class TracedOvs implements AutoCloseable {
     assertThat(read).isEqualTo(Set.copyOf(flows));
   }
 
-  void assertAgreesWith(Verdict builtIn, Port in, byte[] frame, boolean isReply) throws IOException {
+  void assertAgreesWith(Verdict builtIn, Port in, byte[] frame, boolean isReply)
+      throws IOException {
     String trace =
         Objects.requireNonNull(switches.get(in.switchId()))
             .appctl(
                 "ofproto/trace",
                 PrivateOvs.BRIDGE,
                 "in_port=" + in.number(),
-                HexFormat.of().formatHex(frame), "--ct-next", isReply ? "trk,est,rpl" : "trk,new");
+                HexFormat.of().formatHex(frame),
+                "--ct-next",
+                isReply ? "trk,est,rpl" : "trk,new");
     assertThat(numbers(RULE, trace)).as(trace).isEqualTo(Judges.prioritiesIn(builtIn));
     assertThat(numbers(OUTPUT, trace))
         .as(trace)

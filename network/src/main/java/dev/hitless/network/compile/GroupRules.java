@@ -1,9 +1,9 @@
 package dev.hitless.network.compile;
 
-import dev.hitless.network.compile.StagePlan.Kind;
 import static dev.hitless.policy.Action.NextStage.KEEP;
 import static dev.hitless.policy.Match.ANY;
 
+import dev.hitless.network.compile.StagePlan.Kind;
 import dev.hitless.network.compile.StagePlan.Outcome;
 import dev.hitless.network.compile.StagePlan.Part;
 import dev.hitless.network.compile.StagePlan.Step;
@@ -60,8 +60,7 @@ final class GroupRules {
                           && regions.anyEndpointHas(step.clause().to()))
               .toList();
       if (!met.isEmpty()) {
-        parts.add(
-            new Part(part.number(), part.kind(), part.sources(), part.targets(), met));
+        parts.add(new Part(part.number(), part.kind(), part.sources(), part.targets(), met));
       }
     }
     while (!parts.isEmpty() && allowedBy(List.of(parts.getLast())).isEmpty()) {
@@ -180,7 +179,8 @@ final class GroupRules {
       case ALLOW -> new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP);
       case DROP -> Action.DROP;
       case NEXT_KIND ->
-          onTo((int) parts.stream().filter(each -> each.kind().compareTo(part.kind()) <= 0).count());
+          onTo(
+              (int) parts.stream().filter(each -> each.kind().compareTo(part.kind()) <= 0).count());
     };
   }
 
@@ -234,9 +234,13 @@ final class GroupRules {
                 Condition.of(MatchField.STAGE, clausesStageOf(part)),
                 part.sources().conditionFor(clause.from(), MatchField.SRC_GROUP, MatchField.IP_SRC),
                 part.targets().conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST)));
-    if (clause.tracked()) { passErrors(part, clause, sides, action); }
- if (part.kind() == Kind.TRACKED_REPLIES) { sides = sides.and(List.of(Condition.of(MatchField.REPLY, 1))); }
- Service service = clause.service();
+    if (clause.tracked()) {
+      passErrors(part, clause, sides, action);
+    }
+    if (part.kind() == Kind.TRACKED_REPLIES) {
+      sides = sides.and(List.of(Condition.of(MatchField.REPLY, 1)));
+    }
+    Service service = clause.service();
     put(priority, sides.and(service.conditions()), action);
     if (clause.allow() && service.namesHeader() && !service.equals(Service.FRAGMENTATION_NEEDED)) {
       var later =
@@ -248,13 +252,21 @@ final class GroupRules {
   }
 
   /** Behind a gateway, the router that reports an error need not be among the named addresses. */
- private void passErrors(Part part, Clause clause, Match sides, Action action) {
-   Match errors = clause.from().included().prefixes().isEmpty() && clause.from().excepted().prefixes().isEmpty() ? sides
-      : at(clausesStageOf(part), Match.of(List.of(part.targets().conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST))));
-   put(Priorities.RELATED, errors.and(List.of(Condition.of(MatchField.RELATED, 1))), action);
- }
+  private void passErrors(Part part, Clause clause, Match sides, Action action) {
+    Match errors =
+        clause.from().included().prefixes().isEmpty()
+                && clause.from().excepted().prefixes().isEmpty()
+            ? sides
+            : at(
+                clausesStageOf(part),
+                Match.of(
+                    List.of(
+                        part.targets()
+                            .conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST))));
+    put(Priorities.RELATED, errors.and(List.of(Condition.of(MatchField.RELATED, 1))), action);
+  }
 
- private void sendOn(Forwarding forwarding, BitSet onBothSides) {
+  private void sendOn(Forwarding forwarding, BitSet onBothSides) {
     var reached = new BitSet();
     allowedBy(parts).stream()
         .map(Clause::to)

@@ -32,7 +32,8 @@ record PairRules(Network network, Forwarding forwarding, Entries policy, Effort 
 
   /** Whether it is so small that stages would save little, and aren't worth rewriting its rules. */
   static boolean suit(Network network) {
-    return network.needOfStages().isEmpty() && network.clauses().stream().noneMatch(Clause::tracked)
+    return network.needOfStages().isEmpty()
+        && network.clauses().stream().noneMatch(Clause::tracked)
         && network.endpoints().size() <= FEW_ENDPOINTS
         && network.clauses().stream()
                 .mapToLong(

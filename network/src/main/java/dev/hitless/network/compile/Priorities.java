@@ -14,7 +14,7 @@ final class Priorities {
   static final int UNDECIDED = 1199;
   static final int CLAUSES = 1200;
   static final int RELATED = 1998;
-static final int NO_REPLY = 1999;
+  static final int NO_REPLY = 1999;
 
   static final int FORGED_SOURCE = 2000;
 

@@ -13,8 +13,9 @@ import java.util.stream.Stream;
  * Lays a file's clauses out in parts, which a packet goes through until one decides. The plan is
  * the same for all switches, and doesn't depend on who is in a group.
  *
- * <p>The first parts pass a tracked reply if its request would be allowed now. The next have all clauses but those that allow replies. The others judge what is left
- * as a reply: never the opening of a connection, and never to a port that is denied by number.
+ * <p>The first parts pass a tracked reply if its request would be allowed now. The next have all
+ * clauses but those that allow replies. The others judge what is left as a reply: never the opening
+ * of a connection, and never to a port that is denied by number.
  */
 final class StagePlan {
   /**
@@ -31,9 +32,13 @@ final class StagePlan {
   private static final int MAX_RUNS = 350;
 
   /** What a part judges. A packet meets them in this order. */
- enum Kind { TRACKED_REPLIES, REQUESTS, STATELESS_REPLIES }
+  enum Kind {
+    TRACKED_REPLIES,
+    REQUESTS,
+    STATELESS_REPLIES
+  }
 
-enum Outcome {
+  enum Outcome {
     ALLOW,
     DROP,
     NEXT_KIND
@@ -42,8 +47,7 @@ enum Outcome {
   record Step(Clause clause, Outcome outcome) {}
 
   /** As many steps as the bits for groups, and the priorities, have room for. */
-  record Part(
-      int number, Kind kind, GroupBits sources, GroupBits targets, List<Step> steps) {}
+  record Part(int number, Kind kind, GroupBits sources, GroupBits targets, List<Step> steps) {}
 
   private final Regions regions;
   private final Effort effort;
@@ -58,9 +62,9 @@ enum Outcome {
   static Optional<StagePlan> of(Network network, Effort effort) {
     var plan = new StagePlan(new Regions(network, effort), effort);
     plan.add(trackedReplies(network.clauses()), Kind.TRACKED_REPLIES);
- plan.add(requests(network.clauses()), Kind.REQUESTS);
- plan.add(replies(network.clauses()), Kind.STATELESS_REPLIES);
- if (plan.parts.size() <= MAX_PARTS) {
+    plan.add(requests(network.clauses()), Kind.REQUESTS);
+    plan.add(replies(network.clauses()), Kind.STATELESS_REPLIES);
+    if (plan.parts.size() <= MAX_PARTS) {
       return Optional.of(plan);
     } else if (network.needOfStages().isEmpty()) {
       return Optional.empty();
@@ -85,12 +89,15 @@ enum Outcome {
   }
 
   private static List<Step> trackedReplies(List<Clause> clauses) {
- return withoutLastDenials(clauses.stream().filter(each -> !each.allowsReplies())
-   .flatMap(each -> each.reversed(each.tracked()).stream())
-   .map(back -> new Step(back, back.allow() ? Outcome.ALLOW : Outcome.NEXT_KIND)).toList());
- }
+    return withoutLastDenials(
+        clauses.stream()
+            .filter(each -> !each.allowsReplies())
+            .flatMap(each -> each.reversed(each.tracked()).stream())
+            .map(back -> new Step(back, back.allow() ? Outcome.ALLOW : Outcome.NEXT_KIND))
+            .toList());
+  }
 
- private static List<Step> requests(List<Clause> clauses) {
+  private static List<Step> requests(List<Clause> clauses) {
     var steps = new ArrayList<Step>();
     boolean followsReplies = false;
     for (Clause each : clauses) {
@@ -126,12 +133,14 @@ enum Outcome {
   }
 
   private void add(List<Step> steps, Kind kind) {
-    if (!steps.isEmpty() && !parts.isEmpty() && parts.getFirst().sources() == parts.getLast().sources()) {
- // Every packet then comes with the same groups, which need no second lookup.
- Part first = parts.getFirst();
- parts.add(new Part(parts.size(), kind, first.sources(), first.targets(), new ArrayList<>()));
- }
- int runs = 0;
+    if (!steps.isEmpty()
+        && !parts.isEmpty()
+        && parts.getFirst().sources() == parts.getLast().sources()) {
+      // Every packet then comes with the same groups, which need no second lookup.
+      Part first = parts.getFirst();
+      parts.add(new Part(parts.size(), kind, first.sources(), first.targets(), new ArrayList<>()));
+    }
+    int runs = 0;
     Outcome last = null;
     for (Step step : steps) {
       Clause clause = step.clause();

@@ -1,25 +1,30 @@
 package dev.hitless.network.source;
 
-import java.util.Set;
 import static dev.hitless.policy.Match.ANY;
 
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.policy.Match;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Reads one allow or deny of a network file into a clause for each port and direction. */
 final class ClauseReader {
-  private enum Replies { NONE, TRACKED, STATELESS }
+  private enum Replies {
+    NONE,
+    TRACKED,
+    STATELESS
+  }
 
-private final SelectionReader selections; private final Replies byDefault;
+  private final SelectionReader selections;
+  private final Replies byDefault;
   private Optional<SourceLocation> firstOfLevel6 = Optional.empty();
 
   ClauseReader(YamlValue file) {
-    selections = new SelectionReader(file, this::onNeedOfLevel6); byDefault = defaultOf(file);
+    selections = new SelectionReader(file, this::onNeedOfLevel6);
+    byDefault = defaultOf(file);
   }
 
   private void onNeedOfLevel6(YamlValue value) {
@@ -51,7 +56,8 @@ private final SelectionReader selections; private final Replies byDefault;
             && first.protocol() != Match.UDP)) {
       onNeedOfLevel6(rule);
     }
-    Replies replies = rule.find("replies").map(ClauseReader::replies).orElse(allow ? byDefault : Replies.NONE);
+    Replies replies =
+        rule.find("replies").map(ClauseReader::replies).orElse(allow ? byDefault : Replies.NONE);
     boolean tracked = allow && replies == Replies.TRACKED;
     // Without state, only TCP's flags keep a reply from reaching every port.
     if (tracked && (first.protocol() == ANY || first.protocol() == Match.UDP)) {
@@ -60,7 +66,9 @@ private final SelectionReader selections; private final Replies byDefault;
     item.effort().spend((long) Effort.PER_ITEM * services.size());
     return services.stream()
         .map(service -> new Clause(allow, from, to, service, false, tracked, item.line()))
-        .flatMap(each -> tracked || replies == Replies.NONE ? Stream.of(each) : each.withStatelessReplies())
+        .flatMap(
+            each ->
+                tracked || replies == Replies.NONE ? Stream.of(each) : each.withStatelessReplies())
         .distinct()
         .toList();
   }
@@ -70,7 +78,10 @@ private final SelectionReader selections; private final Replies byDefault;
       case "false", "no" -> Replies.NONE;
       case "true", "yes" -> Replies.TRACKED;
       case "stateless" -> Replies.STATELESS;
-      default -> throw value.line().error("replies is %s, and must be true, false or stateless", value.text());
+      default ->
+          throw value
+              .line()
+              .error("replies is %s, and must be true, false or stateless", value.text());
     };
   }
 

@@ -1,6 +1,5 @@
 package dev.hitless.network.source;
 
-import java.util.stream.Stream;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Prefix;
@@ -9,6 +8,7 @@ import dev.hitless.policy.TenantId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One tenant's network.
@@ -40,7 +40,8 @@ public record Network(
               "groups, prefixes, port ranges, ICMP types, SCTP's ports, replies over UDP and endpoints that share a port and addresses need format level 6. Raise the level first");
     }
     List<Clause> stateless = withoutTracking().clauses;
- List<Clause> kept = stateless.stream()
+    List<Clause> kept =
+        stateless.stream()
             .filter(each -> !each.service().equals(Service.FRAGMENTATION_NEEDED))
             .toList();
     var more = new ArrayList<>(warnings);
@@ -53,12 +54,17 @@ public record Network(
   }
 
   /** With replies told from requests as before format level 6. */
- public Network withoutTracking() {
-   List<Clause> stateless = clauses.stream().flatMap(each -> each.tracked() ? each.withStatelessReplies() : Stream.of(each)).distinct().toList();
-   return new Network(tenant, endpoints, stateless, throughOneOf, avoid, warnings, start, needOfStages, isLevel6);
- }
+  public Network withoutTracking() {
+    List<Clause> stateless =
+        clauses.stream()
+            .flatMap(each -> each.tracked() ? each.withStatelessReplies() : Stream.of(each))
+            .distinct()
+            .toList();
+    return new Network(
+        tenant, endpoints, stateless, throughOneOf, avoid, warnings, start, needOfStages, isLevel6);
+  }
 
- /** Addresses behind an attachment. Where endpoints' addresses nest, the longest prefix wins. */
+  /** Addresses behind an attachment. Where endpoints' addresses nest, the longest prefix wins. */
   public record Endpoint(
       String name, SwitchId switchId, Attachment attachment, Prefix address, SourceLocation line) {}
 
@@ -66,30 +72,35 @@ public record Network(
    * Allows or denies one service in one direction.
    *
    * @param reply whether it is the other direction of what the file wrote
- * @param tracked whether the replies to what it allows pass too, and ICMP errors about either
+   * @param tracked whether the replies to what it allows pass too, and ICMP errors about either
    */
   public record Clause(
       boolean allow,
       Selection from,
       Selection to,
       Service service,
-      boolean reply, boolean tracked, SourceLocation line) {
- /** The same about the replies to its packets. Empty for a type of ICMP that has none. */
- public Optional<Clause> reversed(boolean allows) {
-   return service.replies().map(back -> new Clause(allows, to, from, back, true, tracked, line));
- }
+      boolean reply,
+      boolean tracked,
+      SourceLocation line) {
+    /** The same about the replies to its packets. Empty for a type of ICMP that has none. */
+    public Optional<Clause> reversed(boolean allows) {
+      return service.replies().map(back -> new Clause(allows, to, from, back, true, tracked, line));
+    }
 
- /** Itself, and what covers its replies by their ports alone. */
- Stream<Clause> withStatelessReplies() {
-   var plain = new Clause(allow, from, to, service, false, false, line);
-   // A large packet may be a request or a reply, so a router on either side may have to say so.
-   Stream<Clause> tooLarge = Stream.of(
-       new Clause(true, to, from, Service.FRAGMENTATION_NEEDED, true, false, line),
-       new Clause(true, from, to, Service.FRAGMENTATION_NEEDED, true, false, line));
-   return Stream.of(Stream.of(plain), plain.reversed(allow).stream(), tooLarge.filter(_ -> allow)).flatMap(some -> some);
- }
+    /** Itself, and what covers its replies by their ports alone. */
+    Stream<Clause> withStatelessReplies() {
+      var plain = new Clause(allow, from, to, service, false, false, line);
+      // A large packet may be a request or a reply, so a router on either side may have to say so.
+      Stream<Clause> tooLarge =
+          Stream.of(
+              new Clause(true, to, from, Service.FRAGMENTATION_NEEDED, true, false, line),
+              new Clause(true, from, to, Service.FRAGMENTATION_NEEDED, true, false, line));
+      return Stream.of(
+              Stream.of(plain), plain.reversed(allow).stream(), tooLarge.filter(_ -> allow))
+          .flatMap(some -> some);
+    }
 
- public boolean allowsReplies() {
+    public boolean allowsReplies() {
       return allow && reply;
     }
 

@@ -1,7 +1,5 @@
 package dev.hitless.network.trace;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Network.Endpoint;
@@ -11,6 +9,8 @@ import dev.hitless.policy.Prefix;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Finds the rule of a network file that decides about a packet. */
 public final class DecidingLine {
@@ -53,10 +53,13 @@ public final class DecidingLine {
                         && each.to().has(to, packet.ipDst()))
             .toList();
     Optional<Clause> ofConnection = allowingItsConnection(network, from, to, packet);
- if (ofConnection.isPresent()) {
-   return new Finding(true, "Line %d of its network file allows its connection.".formatted(ofConnection.get().line().number()));
- }
- boolean isNoReply = packet.syn() || covering.stream().anyMatch(Clause::deniesPort);
+    if (ofConnection.isPresent()) {
+      return new Finding(
+          true,
+          "Line %d of its network file allows its connection."
+              .formatted(ofConnection.get().line().number()));
+    }
+    boolean isNoReply = packet.syn() || covering.stream().anyMatch(Clause::deniesPort);
     return covering.stream()
         .filter(each -> !(isNoReply && each.allowsReplies()))
         .findFirst()
@@ -76,18 +79,35 @@ public final class DecidingLine {
                     from.name(), to.name()));
   }
 
-  private static Optional<Clause> allowingItsConnection(Network network, Endpoint from, Endpoint to, Packet packet) {
-   var kind = new Service(packet.ipProto(), packet.srcPort(), packet.dstPort());
-   Predicate<Clause> goesBack = each -> each.to().has(from, packet.ipSrc()) && each.from().has(to, packet.ipDst());
-   Stream<Clause> requests = network.clauses().stream().filter(each -> !each.allowsReplies());
-   return switch (packet.state()) {
-     case NONE -> Optional.empty();
-     case REPLY -> requests.filter(goesBack).filter(each -> each.reversed(true).filter(back -> back.service().covers(kind)).isPresent()).findFirst().filter(Clause::tracked);
-     case RELATED -> requests.filter(Clause::tracked).filter(goesBack.or(each -> each.from().has(from, packet.ipSrc()) && each.to().has(to, packet.ipDst()))).findFirst();
-   };
- }
+  private static Optional<Clause> allowingItsConnection(
+      Network network, Endpoint from, Endpoint to, Packet packet) {
+    var kind = new Service(packet.ipProto(), packet.srcPort(), packet.dstPort());
+    Predicate<Clause> goesBack =
+        each -> each.to().has(from, packet.ipSrc()) && each.from().has(to, packet.ipDst());
+    Stream<Clause> requests = network.clauses().stream().filter(each -> !each.allowsReplies());
+    return switch (packet.state()) {
+      case NONE -> Optional.empty();
+      case REPLY ->
+          requests
+              .filter(goesBack)
+              .filter(
+                  each ->
+                      each.reversed(true).filter(back -> back.service().covers(kind)).isPresent())
+              .findFirst()
+              .filter(Clause::tracked);
+      case RELATED ->
+          requests
+              .filter(Clause::tracked)
+              .filter(
+                  goesBack.or(
+                      each ->
+                          each.from().has(from, packet.ipSrc())
+                              && each.to().has(to, packet.ipDst())))
+              .findFirst();
+    };
+  }
 
- private static Finding denied(String format, Object... arguments) {
+  private static Finding denied(String format, Object... arguments) {
     return new Finding(false, format.formatted(arguments));
   }
 

@@ -87,19 +87,18 @@ public final class DhcpServer {
       options.put(DhcpMessage.RENEWAL_SECONDS, Ints.toByteArray(RENEWAL_SECONDS));
     }
     if (type != DhcpMessage.NAK) {
-      describe(addressing.subnet().orElseThrow(), options);
+      describe(addressing, options);
     }
     int inUse = type == DhcpMessage.ACK ? asked.clientAddress() : 0;
     return new DhcpMessage(
         true, asked.transaction(), asked.broadcast(), inUse, lease, asked.clientMac(), options);
   }
 
-  private static void describe(Subnet subnet, Map<Integer, byte[]> options) {
+  private static void describe(Addressing addressing, Map<Integer, byte[]> options) { Subnet subnet = addressing.subnet().orElseThrow();
     Subnet.Dhcp dhcp = subnet.dhcp().orElseThrow();
     options.put(DhcpMessage.SUBNET_MASK, Ints.toByteArray(subnet.prefix().mask()));
     subnet
-        .gateway()
-        .ifPresent(gateway -> options.put(DhcpMessage.ROUTER, Ints.toByteArray(gateway)));
+        .gateway().stream().filter(gateway -> gateway != addressing.lease().orElseThrow()).forEach(gateway -> options.put(DhcpMessage.ROUTER, Ints.toByteArray(gateway)));
     dhcp.dns()
         .forEach(
             server ->

@@ -1,6 +1,5 @@
 package dev.hitless.simulation.ports;
 
-import java.util.ArrayList;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.ports.BridgeInterface;
@@ -12,6 +11,7 @@ import dev.hitless.softswitch.control.Roles;
 import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.softswitch.pipeline.Verdict;
 import dev.hitless.softswitch.table.FlowTables;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
