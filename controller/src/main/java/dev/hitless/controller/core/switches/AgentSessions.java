@@ -55,6 +55,7 @@ public final class AgentSessions {
   private final CablingReports links;
   private final LinkStates linkStates;
   private final LinkDrains drains;
+  private final LinkDrains restoreDrains;
   private final SwitchDowntimes silences = new SwitchDowntimes();
   private final Map<SwitchId, AgentSession> lines = new LinkedHashMap<>();
   private final Map<StreamId, AgentSession> byStream = new HashMap<>();
@@ -85,6 +86,9 @@ public final class AgentSessions {
     drains =
         new LinkDrains(
             replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(_ -> reaches(id)));
+    restoreDrains =
+        new LinkDrains(
+            replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(line -> line.open));
     surveys = new SurveyScheduler(replica, this::send, onFindings);
   }
 
@@ -207,6 +211,11 @@ public final class AgentSessions {
     return drains;
   }
 
+  /** These go on while the cluster is held. */
+  public LinkDrains restoreDrains() {
+    return restoreDrains;
+  }
+
   public List<String> linkAlarms() {
     return Stream.concat(links.alarms(this::reaches).stream(), linkStates.alarms().stream())
         .toList();
@@ -262,7 +271,7 @@ public final class AgentSessions {
     } else if (report.hasCabling()) {
       onCabling(line, report.getCabling());
     } else if (report.hasDrained()) {
-      drains.onDrained(line.switchId, report.getDrained());
+      (quarantines.isHeld() ? restoreDrains : drains).onDrained(line.switchId, report.getDrained());
     } else {
       Consumer<Optional<Report>> then = line.awaited.remove(report.getId());
       if (report.hasFenced()) {
@@ -543,6 +552,8 @@ public final class AgentSessions {
     if (!quarantines.isHeld()) {
       surveys.flush(out.nowMs());
       drains.flush();
+    } else {
+      restoreDrains.flush();
     }
   }
 
