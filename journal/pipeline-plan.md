@@ -27,16 +27,13 @@ Table 7 already dispatches on the output port in the metadata. No capacity bound
 | pseudo-port | entries in table 7 |
 |---|---|
 | 65,535 | The underlay: one entry for each label, or block of labels, which goes to a group. The switch's own label restores the tag, and resubmits to table 3 with no input port |
-| 65,534 | The ARP responder, behind a meter |
-| 65,533 | The responder for neighbour discovery, likewise |
-| 65,532 | DHCP, which goes to the agent, likewise |
 | 65,531 | Source NAT and floating addresses at a gateway |
 
 | feature | its other entries |
 |---|---|
-| Addresses of an attachment | Table 1: one entry for each source prefix, in place of the one for the VLAN, and one each for ARP, ND and DHCP. They come from `Slice.asFlows()`, and so count as table space |
-| Untagged ports | Tables 1 and 6, with VLAN 0. The stored attachment has room for that |
-| Connection tracking | Table 1 sends to the tracker, which returns to table 2, before the stamp. Table 6 commits. Rules in table 5 match the state, so a reply is judged under one version like any packet |
+| Addresses of an attachment | Built, [with no pseudo-port](arp-and-dhcp.md): table 1 has the sources and the responders. Neighbour discovery belongs there too |
+| Untagged ports | Built, as VLAN 4095, which table 6 takes off |
+| Connection tracking | [Built](connection-tracking.md). Table 1 sends to the tracker, which returns by table 7 to the stamp. Tables 6 and 7 commit |
 | Security groups | Conjunctive matches in table 5, at the source's edge. No class travels with the packet, so it needs no tag bit |
 | Provider rules | Table 2, above the stamps. Only packets from an edge port pass there, and only once, so one bundle is one version of them. The ledger must count them as table space |
 | IPv6 | The same tables. Table 0 needs a second latch, since today's drops only IPv4 |
@@ -66,8 +63,8 @@ Changing the link's entry is one bundle of fixtures, and rewrites no rule.
 
 - A `towards` rule writes the label and goes to pseudo-port 65,535. It names no group, because deleting a group deletes the flows that use it, and a tenant's entries must not depend on the fabric's revision.
 - A bucket writes a real port into the metadata and resubmits to table 7, so a group can't bypass a closed link. The agent also takes a closed link out of its buckets.
-- Groups have the ids from `0x48000000`, one for each distinct set of buckets, and meters the ids from `0x4800`. The agent goes on leaving all others alone.
-- `reg0` holds the tracker's zone, which has 16 bits and is numbered for each switch. `reg1` is scratch for the responders.
+- Groups have the ids from `0x48000000`, one for each distinct set of buckets, and meters those from `0x40000000`. The agent goes on leaving all others alone.
+- The tracker and the responders need no register.
 
 ## The stored form
 

@@ -91,15 +91,19 @@ class SubnetsTest {
   }
 
   @Test
- void aGatewayMayHaveItsOwnAddressBesideTheDefaultRoute() {
-   String gateway = "endpoints:\n  gw: {switch: leaf-2, port: 1, mac: 52:54:00:00:00:03, addresses: [10.0.0.1, 0.0.0.0/0]}";
+  void aGatewayMayHaveItsOwnAddressBesideTheDefaultRoute() {
+    String gateway =
+        "endpoints:\n  gw: {switch: leaf-2, port: 1, mac: 52:54:00:00:00:03, addresses: [10.0.0.1, 0.0.0.0/0]}";
 
-   Policy policy = Clos.compile(FILE.replace("endpoints:", gateway) + "- allow: {from: any, to: any}\n", Clos.WHOLE);
+    Policy policy =
+        Clos.compile(
+            FILE.replace("endpoints:", gateway) + "- allow: {from: any, to: any}\n", Clos.WHOLE);
 
-   assertThat(policy.sliceOn(new SwitchId("leaf-2")).attachments().getFirst().addressing().local()).containsExactly(Prefix.parse("10.0.0.1"));
- }
+    assertThat(policy.sliceOn(new SwitchId("leaf-2")).attachments().getFirst().addressing().local())
+        .containsExactly(Prefix.parse("10.0.0.1"));
+  }
 
- @Property(tries = 3000, seed = "1")
+  @Property(tries = 3000, seed = "1")
   void damagedFileCompilesOrGetsAClearError(@ForAll Random random) {
     var damaged = new StringBuilder(FILE);
     damaged.setCharAt(random.nextInt(FILE.length()), (char) random.nextInt(9, 127));

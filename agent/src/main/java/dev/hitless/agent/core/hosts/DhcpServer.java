@@ -94,11 +94,13 @@ public final class DhcpServer {
         true, asked.transaction(), asked.broadcast(), inUse, lease, asked.clientMac(), options);
   }
 
-  private static void describe(Addressing addressing, Map<Integer, byte[]> options) { Subnet subnet = addressing.subnet().orElseThrow();
+  private static void describe(Addressing addressing, Map<Integer, byte[]> options) {
+    Subnet subnet = addressing.subnet().orElseThrow();
     Subnet.Dhcp dhcp = subnet.dhcp().orElseThrow();
     options.put(DhcpMessage.SUBNET_MASK, Ints.toByteArray(subnet.prefix().mask()));
-    subnet
-        .gateway().stream().filter(gateway -> gateway != addressing.lease().orElseThrow()).forEach(gateway -> options.put(DhcpMessage.ROUTER, Ints.toByteArray(gateway)));
+    subnet.gateway().stream()
+        .filter(gateway -> gateway != addressing.lease().orElseThrow())
+        .forEach(gateway -> options.put(DhcpMessage.ROUTER, Ints.toByteArray(gateway)));
     dhcp.dns()
         .forEach(
             server ->

@@ -92,7 +92,7 @@ public final class ConnectionTrial {
 
   public void play() {
     bridge.interfaces.putAll(Map.of(CLIENT, "client", SERVER, "server"));
- bridge.bindings.putAll(bridge.interfaces);
+    bridge.bindings.putAll(bridge.interfaces);
     agent.settle();
     for (int step = 0; step < STEPS; step++) {
       Tenant tenant = dice.oneOf(tenants);
