@@ -103,7 +103,14 @@ class SubnetsTest {
         .containsExactly(Prefix.parse("10.0.0.1"));
   }
 
-  @Property(tries = 3000, seed = "1")
+  @Test
+ void aPrefixFindsTheEndpointsInsideItThatAreElsewhere() {
+   Policy policy = Clos.compile(FILE.replace("192.0.2.1", "10.0.2.3"), Clos.WHOLE);
+
+   assertThat(policy.sliceOn(new SwitchId("leaf-0")).attachments().getFirst().addressing().remote()).containsExactly(Prefix.parse("10.0.2.3"));
+ }
+
+ @Property(tries = 3000, seed = "1")
   void damagedFileCompilesOrGetsAClearError(@ForAll Random random) {
     var damaged = new StringBuilder(FILE);
     damaged.setCharAt(random.nextInt(FILE.length()), (char) random.nextInt(9, 127));

@@ -12,9 +12,11 @@ import java.util.stream.Stream;
 /**
  * The IP addresses behind an attachment. If it has any, only those sources get in, and the edge
  * answers their ARP requests.
+ *
+ * @param proxyArp addresses within those that are somewhere else
  */
-public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
-  public static final int MAX_ADDRESSES = 1_024;
+public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<Prefix> proxyArp) { public static final int MAX_PROXY_ARP = 256;
+ public static final int MAX_ADDRESSES = 1_024;
   public static final Addressing NONE = new Addressing(List.of(), Optional.empty());
 
   // Each stored word is kind:24 length:8 value:32.
@@ -24,14 +26,17 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
   private static final int DHCP = 4;
   private static final int DNS = 5;
   private static final int MTU = 6;
+ private static final int PROXY_ARP = 7;
   private static final int KIND_SHIFT = 40;
 
   public Addressing {
     InvalidPolicyException.requireRange(
         "the number of addresses", addresses.size(), 0, MAX_ADDRESSES);
     addresses = addresses.stream().distinct().toList();
-    if (subnet.isPresent() && addresses.isEmpty()) {
-      throw new InvalidPolicyException("a subnet goes with addresses. Give the host's");
+    InvalidPolicyException.requireRange("the number of proxyArp addresses", proxyArp.size(), 0, MAX_PROXY_ARP);
+ proxyArp = List.copyOf(proxyArp);
+ if ((subnet.isPresent() || !proxyArp.isEmpty()) && addresses.isEmpty()) {
+      throw new InvalidPolicyException("subnet and proxyArp go with addresses. Give the host's");
     }
     if (subnet.flatMap(Subnet::dhcp).isPresent() && firstHost(addresses, subnet.get()).isEmpty()) {
       throw new InvalidPolicyException(
@@ -40,7 +45,9 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
     }
   }
 
-  public static Addressing of(Prefix... addresses) {
+  public Addressing(List<Prefix> addresses, Optional<Subnet> subnet) { this(addresses, subnet, List.of()); }
+
+public static Addressing of(Prefix... addresses) {
     return new Addressing(List.of(addresses), Optional.empty());
   }
 
@@ -75,23 +82,21 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
     return addresses.stream().filter(prefix -> prefix.length() > 0).toList();
   }
 
-  /** The gateway, if it is answered for although it is among the {@link #local} addresses. */
-  public OptionalInt localGateway() {
-    return subnet.stream()
-        .flatMapToInt(known -> known.gateway().stream())
-        .filter(gateway -> !addresses.contains(new Prefix(gateway, Integer.SIZE)))
-        .filter(gateway -> local().stream().anyMatch(prefix -> prefix.contains(gateway)))
-        .findAny();
+  /** ARP for these is answered even if they are {@link #local}. */
+  public List<Prefix> remote() {
+    Stream<Prefix> gateway = subnet.stream().flatMap(known -> known.gateway().stream().mapToObj(address -> new Prefix(address, Integer.SIZE)))
+        .filter(it -> !addresses.contains(it) && local().stream().anyMatch(it::overlaps));
+    return Stream.concat(proxyArp.stream(), gateway).distinct().toList();
+  }
+
+  /** Whether 0.0.0.0, from which a host asks if its address is free, is among them. */
+  public boolean includesProbes() {
+    return !isNone() && admits(0);
   }
 
   /** The entries that its attachment takes in a switch's table of attachments. */
   public int flowCount() {
-    return isNone()
-        ? 1
-        : 2 * addresses.size()
-            + local().size()
-            + (localGateway().isPresent() ? 1 : 0)
-            + (lease().isPresent() ? 1 : 0);
+    return isNone() ? 1 : 2 * addresses.size() + local().size() + remote().size() + (includesProbes() ? 1 : 0) + (lease().isPresent() ? 1 : 0);
   }
 
   /** Its form in the ledger and on a switch, which must never change. */
@@ -110,7 +115,8 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
               dhcp.dns().forEach(server -> words.add(word(DNS, server)));
               dhcp.mtu().ifPresent(mtu -> words.add(word(MTU, mtu)));
             });
-    return words.build().toArray();
+    proxyArp.forEach(prefix -> words.add(word(PROXY_ARP, prefix)));
+return words.build().toArray();
   }
 
   /** Only writing it again shows whether the words were exactly its own. */
@@ -129,7 +135,7 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
         prefixes(words, ADDRESS).toList(),
         prefixes(words, SUBNET)
             .findFirst()
-            .map(prefix -> new Subnet(prefix, values(words, GATEWAY).findFirst(), dhcp)));
+            .map(prefix -> new Subnet(prefix, values(words, GATEWAY).findFirst(), dhcp)), prefixes(words, PROXY_ARP).toList());
   }
 
   private static long word(int kind, Prefix prefix) {

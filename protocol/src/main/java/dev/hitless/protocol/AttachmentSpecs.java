@@ -58,12 +58,12 @@ final class AttachmentSpecs {
   }
 
   private static Addressing addressing(AttachmentSpec spec) {
-    if (spec.getAddressesCount() == 0 && !spec.hasSubnet()) {
+    if (spec.getAddressesCount() == 0 && !spec.hasSubnet() && spec.getProxyArpCount() == 0) {
       return Addressing.NONE;
     }
     return new Addressing(
         spec.getAddressesList().stream().map(Prefix::parse).toList(),
-        spec.hasSubnet() ? Optional.of(subnet(spec.getSubnet())) : Optional.empty());
+        spec.hasSubnet() ? Optional.of(subnet(spec.getSubnet())) : Optional.empty(), spec.getProxyArpList().stream().map(Prefix::parse).toList());
   }
 
   private static Subnet subnet(SubnetSpec spec) {
@@ -94,14 +94,14 @@ final class AttachmentSpecs {
       spec.setVlan(attachment.vlan());
     }
     attachment.macText().ifPresent(spec::setMac);
-    for (Prefix prefix : attachment.addressing().addresses()) {
-      spec.addAddresses(prefix.isSingle() ? Prefix.dotted(prefix.address()) : prefix.toString());
-    }
+    attachment.addressing().addresses().forEach(prefix -> spec.addAddresses(textOf(prefix))); attachment.addressing().proxyArp().forEach(prefix -> spec.addProxyArp(textOf(prefix)));
     attachment.addressing().subnet().ifPresent(subnet -> write(subnet, spec.getSubnetBuilder()));
     return spec;
   }
 
-  private static void write(Subnet subnet, SubnetSpec.Builder spec) {
+  private static String textOf(Prefix prefix) { return prefix.isSingle() ? Prefix.dotted(prefix.address()) : prefix.toString(); }
+
+private static void write(Subnet subnet, SubnetSpec.Builder spec) {
     spec.setPrefix(subnet.prefix().toString());
     subnet.gateway().ifPresent(gateway -> spec.setGateway(Prefix.dotted(gateway)));
     subnet

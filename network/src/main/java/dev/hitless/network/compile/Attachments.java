@@ -1,5 +1,8 @@
 package dev.hitless.network.compile;
 
+import dev.hitless.policy.Prefix;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.policy.Addressing;
@@ -24,17 +27,19 @@ final class Attachments {
               new Place(each.switchId(), each.attachment().place()), _ -> new ArrayList<>())
           .add(each);
     }
-    byPlace.forEach(
+    var all = new TreeSet<>(PrefixTable.OUTER_FIRST);
+ network.endpoints().forEach(each -> all.add(each.address()));
+byPlace.forEach(
         (place, sharing) -> {
           Attachment first = sharing.getFirst().attachment();
-          Addressing addressing = network.isLevel6() ? addressing(sharing) : belowLevel6(sharing);
+          Addressing addressing = network.isLevel6() ? addressing(sharing, all) : belowLevel6(sharing);
           policy.put(
               place.on(), new Attachment(first.port(), first.vlan(), first.mac(), addressing));
         });
   }
 
   /** A host has one lease, so the first subnet with DHCP is its own. */
-  private static Addressing addressing(List<Endpoint> sharing) {
+  private static Addressing addressing(List<Endpoint> sharing, NavigableSet<Prefix> all) {
     if (sharing.size() > Addressing.MAX_ADDRESSES) {
       Endpoint extra = sharing.get(Addressing.MAX_ADDRESSES);
       throw extra
@@ -43,12 +48,21 @@ final class Attachments {
               "%s makes more than %,d addresses on one port and VLAN. Join some into a prefix",
               extra.name(), Addressing.MAX_ADDRESSES);
     }
-    return new Addressing(
-        sharing.stream().map(Endpoint::address).toList(),
+    List<Prefix> own = sharing.stream().map(Endpoint::address).toList();
+ return new Addressing(own,
         sharing.stream()
             .flatMap(each -> each.attachment().addressing().subnet().stream())
-            .min(Comparator.comparing(subnet -> subnet.dhcp().isEmpty())));
-  }
+            .min(Comparator.comparing(subnet -> subnet.dhcp().isEmpty())), othersWithin(own, all)); }
+
+ /** A prefix around more than a switch answers for is no segment: its router needs the gateway. */
+ private static List<Prefix> othersWithin(List<Prefix> own, NavigableSet<Prefix> all) {
+   List<Prefix> others = own.stream().filter(outer -> outer.length() > 0)
+      .flatMap(outer -> all.tailSet(outer, false).stream().takeWhile(outer::overlaps))
+      .distinct()
+      .filter(inner -> own.stream().noneMatch(mine -> mine.length() >= inner.length() && mine.overlaps(inner)))
+      .toList();
+   return others.size() <= Addressing.MAX_PROXY_ARP ? others : List.of();
+ }
 
   private static Addressing belowLevel6(List<Endpoint> sharing) {
     for (Endpoint each : sharing) {

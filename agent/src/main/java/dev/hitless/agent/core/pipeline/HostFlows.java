@@ -22,7 +22,8 @@ import java.util.List;
 public final class HostFlows {
   private static final int SOURCE = 2;
   private static final int EXCEPTION = 3;
-  private static final int GATEWAY = 4;
+  private static final int REMOTE = 4;
+ private static final int PROBE = 5;
 
   /** Plus the attachment's place, which has 28 bits. */
   private static final int FIRST_METER = 0x4000_0000;
@@ -43,7 +44,7 @@ public final class HostFlows {
           answering(tenant, at, SOURCE, RuleFlows.narrow(arpRequests(at), Field.ARP_SPA, source)));
     }
     addressing.local().forEach(target -> flows.add(ignoring(tenant, at, target)));
-    addressing.localGateway().ifPresent(gateway -> flows.add(answeringFor(tenant, at, gateway)));
+    addressing.remote().forEach(target -> flows.add(answeringFor(tenant, at, target))); if (addressing.includesProbes()) { flows.add(ignoringProbes(tenant, at)); }
     if (addressing.lease().isPresent()) {
       flows.add(dhcp(tenant, at));
     }
@@ -56,7 +57,7 @@ public final class HostFlows {
     Prefix target = RuleFlows.prefix(flow.match(), Field.ARP_TPA);
     var addressed = new Attachment(at.port(), at.vlan(), at.mac(), Addressing.of(source, target));
     return of(tenant, addressed).contains(flow)
-        || flow.equals(answeringFor(tenant, at, target.address()))
+        || flow.equals(answeringFor(tenant, at, target)) || flow.equals(ignoringProbes(tenant, at))
         || flow.equals(dhcp(tenant, at));
   }
 
@@ -71,10 +72,11 @@ public final class HostFlows {
         tenant, EXCEPTION, RuleFlows.narrow(arpRequests(at), Field.ARP_TPA, target), List.of());
   }
 
-  private static Flow answeringFor(TenantNumber tenant, Attachment at, int gateway) {
+  private static Flow answeringFor(TenantNumber tenant, Attachment at, Prefix target) {
     return answering(
-        tenant, at, GATEWAY, arpRequests(at).with(Field.ARP_TPA, Integer.toUnsignedLong(gateway)));
-  }
+        tenant, at, REMOTE, RuleFlows.narrow(arpRequests(at), Field.ARP_TPA, target)); }
+
+ private static Flow ignoringProbes(TenantNumber tenant, Attachment at) { return entry(tenant, PROBE, arpRequests(at).with(Field.ARP_SPA, 0), List.of()); }
 
   /** The last table knows which interface serves the port. */
   private static Flow answering(TenantNumber tenant, Attachment at, int priority, FlowMatch match) {

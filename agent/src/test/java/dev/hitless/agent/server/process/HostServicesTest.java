@@ -1,5 +1,8 @@
 package dev.hitless.agent.server.process;
 
+import dev.hitless.policy.Addressing;
+import dev.hitless.policy.Prefix;
+import java.util.Optional;
 import static dev.hitless.agent.Examples.address;
 import static dev.hitless.agent.Examples.deliver;
 import static dev.hitless.agent.Examples.leasing;
@@ -86,6 +89,17 @@ class HostServicesTest {
   }
 
   @Test
+ void aGatewaysProbeIsIgnoredAndAnAddressThatIsElsewhereIsAnswered() throws IOException {
+   var addressing = new Addressing(List.of(Prefix.ANY, Prefix.parse("10.0.0.0/24")), Optional.empty(), List.of(Prefix.parse("10.0.0.3")));
+   commit(2, SLICE.with(Slice.of(new Attachment(2, 20, MAC, addressing))));
+
+   two.send(Arp.request(20, MAC, 0, address(999)));
+   two.send(Arp.request(20, MAC, address(2), address(4)));
+
+   assertArpIsAnswered(two, 20, 2, 3);
+ }
+
+ @Test
   void onlyAnAttachmentsOwnSourcesGetIn() throws IOException {
     two.send(datagram(20, 3, 1));
     two.send(datagram(20, 200, 1));

@@ -13,6 +13,8 @@ public record Attachment(String switchId, int port, int vlan, long mac, Set<Pref
   /** In the place of a VLAN. */
   public static final int UNTAGGED = 0;
 
+ static final int MAX_PROXY_ARP = 256;
+
   /** What an attachment without an address delivers to. */
   public static final long BROADCAST = (1L << 48) - 1;
 
@@ -28,7 +30,10 @@ public record Attachment(String switchId, int port, int vlan, long mac, Set<Pref
     return others.equals(sources) ? this : new Attachment(switchId, port, vlan, mac, others);
   }
 
-  boolean admits(int source) {
+  /** Whatever its subnet and proxyArp are, which change the way of no probe. */
+ public int mostFlows() { return sources.isEmpty() ? 1 : 3 * (sources.size() + 1) + MAX_PROXY_ARP; }
+
+ boolean admits(int source) {
     return sources.isEmpty() || sources.stream().anyMatch(prefix -> prefix.contains(source));
   }
 

@@ -72,7 +72,9 @@ public final class Json {
   private static Set<Prefix> sources(JsonNode attachment) {
     var sources = new HashSet<Prefix>();
     attachment.path("addresses").forEach(each -> sources.add(Prefix.parse(each.asText())));
-    if (attachment.path("addresses").size() > 1_024
+    var remote = new ArrayList<Prefix>();
+ attachment.path("proxyArp").forEach(each -> remote.add(Prefix.parse(each.asText())));
+ if (attachment.path("addresses").size() > 1_024 || remote.size() > (sources.isEmpty() ? 0 : Attachment.MAX_PROXY_ARP) || remote.stream().anyMatch(Prefix::hasHostBits)
         || sources.stream().anyMatch(Prefix::hasHostBits)
         || (attachment.hasNonNull("subnet") && !isSubnetFor(attachment.path("subnet"), sources))) {
       throw new IllegalArgumentException(

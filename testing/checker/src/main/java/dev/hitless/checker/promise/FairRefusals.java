@@ -132,7 +132,7 @@ final class FairRefusals {
     for (Entry entry : change.put()) {
       if (entry instanceof Attachment at) {
         table(entry.switchId()).mostOtherEntries +=
-            at.sources().isEmpty() ? 1 : 3 * at.sources().size() + 2;
+            at.mostFlows();
       }
     }
   }

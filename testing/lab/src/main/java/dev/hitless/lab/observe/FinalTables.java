@@ -29,7 +29,7 @@ public final class FinalTables implements FlowSink {
     final List<Entry> entries = new ArrayList<>();
     final int[] flowsByTable = new int[Flows.DELIVERY + 1];
     final Map<Attachment, Set<Prefix>> sourcesByPlace = new HashMap<>();
-    int hostServices;
+    final List<Attachment> served = new ArrayList<>();
     int stray;
 
     void add(Entry entry) {
@@ -50,10 +50,9 @@ public final class FinalTables implements FlowSink {
     int strayFlows() {
       long attachments =
           sourcesByPlace.size() + entries.stream().filter(Attachment.class::isInstance).count();
-      int services =
-          sourcesByPlace.values().stream().mapToInt(sources -> 2 * sources.size() + 2).sum();
+      
       return stray
-          + Math.max(0, hostServices - services)
+          + (int) served.stream().filter(place -> !sourcesByPlace.containsKey(place)).count()
           + excess(Flows.VERSIONS, Math.min(1, entries.size() + attachments))
           + excess(Flows.STAMPS, Math.min(1, attachments))
           + excess(Flows.DELIVERY, attachments);
@@ -99,7 +98,7 @@ public final class FinalTables implements FlowSink {
       case Flows.STAMPS, Flows.VERSIONS, Flows.DELIVERY -> slice.flowsByTable[flow.table()]++;
       case Flows.ATTACHMENTS -> {
         if (Flows.servesHost(flow)) {
-          slice.hostServices++;
+          slice.served.add(Flows.place(switchId, flow));
         } else if (flow.actions().isEmpty()) {
           slice.stray++;
         }

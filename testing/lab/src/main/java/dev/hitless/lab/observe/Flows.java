@@ -60,15 +60,19 @@ public final class Flows {
       return Optional.of(rule(switchId, flow));
     }
     if (flow.table() == ATTACHMENTS && !flow.actions().isEmpty() && !servesHost(flow)) {
-      int vlan = (int) flow.match().value(Field.VLAN_VID) & VLAN_ID;
+      
       Set<Prefix> sources = flow.priority() > 1 ? Set.of(prefix(flow, Field.IPV4_SRC)) : Set.of();
       return Optional.of(
-          new Attachment(switchId, number(flow, Field.IN_PORT), vlan).withSources(sources));
+          place(switchId, flow).withSources(sources));
     }
     return Optional.empty();
   }
 
-  /** Whether an entry of the attachments' table is for ARP or DHCP, and lets nothing in. */
+  static Attachment place(String switchId, Flow ingress) {
+ return new Attachment(switchId, number(ingress, Field.IN_PORT), (int) ingress.match().value(Field.VLAN_VID) & VLAN_ID);
+ }
+
+ /** Whether an entry of the attachments' table is for ARP or DHCP, and lets nothing in. */
   static boolean servesHost(Flow flow) {
     return written(flow, Field.ETH_DST).isEmpty()
         && (flow.match().has(Field.ARP_OP) || number(flow, Field.DST_PORT) == 67);

@@ -14,7 +14,7 @@ public final class Validation {
   private static final int MAX_ACTIONS = 64;
 
   /** An entry must fit in one item of a dump. */
-  private static final int MAX_NOTED_WORDS = 1_100;
+  private static final int MAX_NOTED_WORDS = 1_300;
 
   private static final Field[] FIELDS = Field.values();
 
