@@ -3,9 +3,9 @@ package dev.hitless.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.Timestamp;
-import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.DeadlineHeader;
 import dev.hitless.protocol.RequestIdHeader;
+import dev.hitless.protocol.Shards;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.Pong;
@@ -84,8 +84,8 @@ final class ControllerChannel {
   }
 
   /** As it last said. A wrong guess costs only the forwarding. */
-  boolean owns(TenantId tenant) {
-    return !ownsShard.isEmpty() && ownsShard.get(tenant.shard(ownsShard.size()));
+  boolean owns(String tenant) {
+    return !ownsShard.isEmpty() && ownsShard.get(Shards.of(tenant, ownsShard.size()));
   }
 
   void tick(boolean busy) {

@@ -3,7 +3,6 @@ package dev.hitless.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.hitless.client.ControllerHealth.State;
-import dev.hitless.policy.TenantId;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -112,7 +111,7 @@ final class Dispatcher {
   Optional<ControllerChannel> best(
       List<ControllerChannel> excluded,
       @Nullable ControllerChannel disliked,
-      Optional<TenantId> tenant) {
+      Optional<String> tenant) {
     Comparator<ControllerChannel> preference =
         Comparator.<ControllerChannel, State>comparing(link -> link.health().state())
             .thenComparing(link -> link != disliked)

@@ -1,8 +1,6 @@
 package dev.hitless.client;
 
 import com.google.protobuf.MessageLite;
-import dev.hitless.policy.InvalidPolicyException;
-import dev.hitless.policy.TenantId;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.GetCommitRequest;
 import io.grpc.KnownLength;
@@ -20,7 +18,7 @@ record EncodedRequest<R>(
     byte[] bytes,
     RetrySafety effect,
     Optional<String> requestId,
-    Optional<TenantId> tenant) {
+    Optional<String> tenant) {
   private static final MethodDescriptor.Marshaller<byte[]> AS_IS =
       new MethodDescriptor.Marshaller<>() {
         @Override
@@ -43,17 +41,13 @@ record EncodedRequest<R>(
         tenantOf(request));
   }
 
-  /** Of a call that only the tenant's owner can answer. A bad name is left to the controller. */
-  private static Optional<TenantId> tenantOf(MessageLite request) {
-    try {
-      return switch (request) {
-        case CommitRequest commit -> Optional.of(new TenantId(commit.getTenant()));
-        case GetCommitRequest lookup -> Optional.of(new TenantId(lookup.getTenant()));
-        default -> Optional.empty();
-      };
-    } catch (InvalidPolicyException _) {
-      return Optional.empty();
-    }
+  /** Of a call that only the tenant's owner can answer. */
+  private static Optional<String> tenantOf(MessageLite request) {
+    return switch (request) {
+      case CommitRequest commit -> Optional.of(commit.getTenant());
+      case GetCommitRequest lookup -> Optional.of(lookup.getTenant());
+      default -> Optional.empty();
+    };
   }
 
   /** With that request id in its header, if it is a call that takes one there. */

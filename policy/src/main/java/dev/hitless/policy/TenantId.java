@@ -15,9 +15,4 @@ public record TenantId(String value) implements Comparable<TenantId> {
   public String toString() {
     return value;
   }
-
-  /** Controllers and clients agree on it, and stored tenants depend on it. */
-  public int shard(int shardCount) {
-    return (value.hashCode() * 0x9e3779b1 >>> 8) % shardCount;
-  }
 }

@@ -4,6 +4,7 @@ import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.DigestKeys;
+import dev.hitless.protocol.Shards;
 import dev.hitless.wire.ledger.Member;
 import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.ledger.StoredOwnership;
@@ -79,7 +80,7 @@ public final class Ownership {
 
   /** Known from the name alone, so that even a tenant's first commit has an owner. */
   public int shardOf(TenantId tenant) {
-    return tenant.shard(shardCount());
+    return Shards.of(tenant.value(), shardCount());
   }
 
   public boolean includes(ControllerId controller, long incarnation) {
