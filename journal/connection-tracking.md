@@ -47,8 +47,9 @@ return straight to table 2 would have given it the other packet's port, and so l
 `ConnectionTrackingTest` sends real frames through Open vSwitch. The simulation's `ConnectionTrial` has two tenants whose numbers want the same zone, and three planted bugs. The checker demands that a
 probe is a reply if its request was delivered within 20 s under versions that track, forbids it if no request was ever let out, and otherwise takes either.
 
-Tests that described replies by source port now say `replies: stateless`, and assert what they did: `FilterHolesTest`, `RandomNetwork` and the audit's network files. The test that UDP replies are
-refused now holds below level 6, and the warning about other protocols is gone with its test. One size test of `GroupsTest` says `replies: false`, which was its default.
+Our first version tracked every `replies: true`. Eight tests of the documented commands then failed, as users' scripts would, and a drain's recompiling would have cut idle connections. So a file of 0.2.0
+whose replies are all TCP's keeps its rules. The test that UDP replies are refused now holds below level 6, and the warning about other protocols is gone with its test. `RandomNetwork` says
+`stateless` for those protocols, and one size test of `GroupsTest` says `replies: false`, which was its default.
 
 ## What is left
 

@@ -37,12 +37,12 @@ public final class Examples {
   public static final int SHARDS = 4;
   public static final DigestKey KEY = new DigestKey(1, 2);
 
-  /** The source of every {@link #frame} is among each one's addresses. */
-  private static final List<Addressing> ADDRESSINGS =
-      List.of(
-          Addressing.NONE,
-          Addressing.NONE,
+  /** By mac. The source of every {@link #frame} is among each one's addresses. */
+  private static final Map<Long, Addressing> ADDRESSINGS =
+      Map.of(
+          0x0200_0000_00aaL,
           leasing(0xfffe, "10.0.0.0/16"),
+          0L,
           Addressing.of(Prefix.ANY, Prefix.parse("10.0.0.1")));
 
   private Examples() {}
@@ -206,7 +206,8 @@ public final class Examples {
     for (int port = 1; port <= 2; port++) {
       if (random.nextInt(3) > 0) {
         long mac = pick(random, List.of(Attachment.NO_MAC, 0L, 0x0200_0000_00aaL, (1L << 48) - 1));
-        entries.add(new Attachment(port, tenant, mac, pick(random, ADDRESSINGS)));
+        entries.add(
+            new Attachment(port, tenant, mac, ADDRESSINGS.getOrDefault(mac, Addressing.NONE)));
       }
     }
     return Slice.of(entries);

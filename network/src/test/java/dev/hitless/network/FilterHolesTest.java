@@ -29,11 +29,11 @@ class FilterHolesTest {
         internet: {switch: leaf-3, port: 1, vlan: 10, address: 0.0.0.0/0}
       rules:
       - allow: {from: web, to: db, protocol: tcp, ports: 5432}
-      - allow: {from: web, to: internet, protocol: tcp, ports: 443, replies: stateless}
+      - allow: {from: web, to: internet, protocol: tcp, ports: 443, replies: true}
       - deny:  {from: any, to: web, protocol: tcp, ports: 22}
       """;
 
-  private static final String TRACKED = NETWORK.replace("stateless", "true");
+  private static final String TRACKED = NETWORK + "groups: []\n";
 
   @Test
   void aReplyDoesNotOutrankADeny() {
@@ -60,7 +60,7 @@ class FilterHolesTest {
   void repliesOverUdpReachNoServiceOfTheClient() {
     var packet = new Packet(OUTSIDER, WEB, Match.UDP, 443, 161, 0, Packet.Part.WHOLE);
     for (String protocol : List.of("protocol: udp, ports: 443, ", "protocol: 17, ", "")) {
-      String file = TRACKED.replace("protocol: tcp, ports: 443, ", protocol);
+      String file = NETWORK.replace("protocol: tcp, ports: 443, ", protocol);
       Policy policy = Clos.compile(file, Clos.WHOLE);
 
       assertThat(arrives(policy, "leaf-3", 10, packet)).isFalse();
@@ -106,15 +106,14 @@ class FilterHolesTest {
 
   @Test
   void aFileWithGroupsNeedNotAskForReplies() {
-    Policy policy = Clos.compile(NETWORK + "groups: []\n", Clos.WHOLE);
+    Policy policy = Clos.compile(TRACKED, Clos.WHOLE);
 
     assertThat(whyNoConnection(policy, "leaf-1", tcp(WEB, 40_000, DB, 5432))).isEmpty();
   }
 
   @Test
   void statelessRepliesPassUnaskedButOpenNoConnection() {
-    String file =
-        NETWORK.replace("protocol: tcp, ports: 443, replies: stateless", "replies: stateless");
+    String file = NETWORK.replace("protocol: tcp, ports: 443, replies: true", "replies: stateless");
     Policy policy = Clos.compile(file, Clos.WHOLE);
     var unasked = new Packet(OUTSIDER, WEB, Match.UDP, 443, 161, 0, Packet.Part.WHOLE);
 

@@ -104,13 +104,15 @@ class SubnetsTest {
   }
 
   @Test
- void aPrefixFindsTheEndpointsInsideItThatAreElsewhere() {
-   Policy policy = Clos.compile(FILE.replace("192.0.2.1", "10.0.2.3"), Clos.WHOLE);
+  void aPrefixFindsTheEndpointsInsideItThatAreElsewhere() {
+    Policy policy = Clos.compile(FILE.replace("192.0.2.1", "10.0.2.3"), Clos.WHOLE);
 
-   assertThat(policy.sliceOn(new SwitchId("leaf-0")).attachments().getFirst().addressing().remote()).containsExactly(Prefix.parse("10.0.2.3"));
- }
+    assertThat(
+            policy.sliceOn(new SwitchId("leaf-0")).attachments().getFirst().addressing().remote())
+        .containsExactly(Prefix.parse("10.0.2.3"));
+  }
 
- @Property(tries = 3000, seed = "1")
+  @Property(tries = 3000, seed = "1")
   void damagedFileCompilesOrGetsAClearError(@ForAll Random random) {
     var damaged = new StringBuilder(FILE);
     damaged.setCharAt(random.nextInt(FILE.length()), (char) random.nextInt(9, 127));

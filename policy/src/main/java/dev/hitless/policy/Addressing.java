@@ -15,8 +15,9 @@ import java.util.stream.Stream;
  *
  * @param proxyArp addresses within those that are somewhere else
  */
-public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<Prefix> proxyArp) { public static final int MAX_PROXY_ARP = 256;
- public static final int MAX_ADDRESSES = 1_024;
+public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<Prefix> proxyArp) {
+  public static final int MAX_PROXY_ARP = 256;
+  public static final int MAX_ADDRESSES = 1_024;
   public static final Addressing NONE = new Addressing(List.of(), Optional.empty());
 
   // Each stored word is kind:24 length:8 value:32.
@@ -26,16 +27,17 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<P
   private static final int DHCP = 4;
   private static final int DNS = 5;
   private static final int MTU = 6;
- private static final int PROXY_ARP = 7;
+  private static final int PROXY_ARP = 7;
   private static final int KIND_SHIFT = 40;
 
   public Addressing {
     InvalidPolicyException.requireRange(
         "the number of addresses", addresses.size(), 0, MAX_ADDRESSES);
     addresses = addresses.stream().distinct().toList();
-    InvalidPolicyException.requireRange("the number of proxyArp addresses", proxyArp.size(), 0, MAX_PROXY_ARP);
- proxyArp = List.copyOf(proxyArp);
- if ((subnet.isPresent() || !proxyArp.isEmpty()) && addresses.isEmpty()) {
+    InvalidPolicyException.requireRange(
+        "the number of proxyArp addresses", proxyArp.size(), 0, MAX_PROXY_ARP);
+    proxyArp = List.copyOf(proxyArp);
+    if ((subnet.isPresent() || !proxyArp.isEmpty()) && addresses.isEmpty()) {
       throw new InvalidPolicyException("subnet and proxyArp go with addresses. Give the host's");
     }
     if (subnet.flatMap(Subnet::dhcp).isPresent() && firstHost(addresses, subnet.get()).isEmpty()) {
@@ -45,9 +47,11 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<P
     }
   }
 
-  public Addressing(List<Prefix> addresses, Optional<Subnet> subnet) { this(addresses, subnet, List.of()); }
+  public Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
+    this(addresses, subnet, List.of());
+  }
 
-public static Addressing of(Prefix... addresses) {
+  public static Addressing of(Prefix... addresses) {
     return new Addressing(List.of(addresses), Optional.empty());
   }
 
@@ -84,8 +88,12 @@ public static Addressing of(Prefix... addresses) {
 
   /** ARP for these is answered even if they are {@link #local}. */
   public List<Prefix> remote() {
-    Stream<Prefix> gateway = subnet.stream().flatMap(known -> known.gateway().stream().mapToObj(address -> new Prefix(address, Integer.SIZE)))
-        .filter(it -> !addresses.contains(it) && local().stream().anyMatch(it::overlaps));
+    Stream<Prefix> gateway =
+        subnet.stream()
+            .flatMap(
+                known ->
+                    known.gateway().stream().mapToObj(address -> new Prefix(address, Integer.SIZE)))
+            .filter(it -> !addresses.contains(it) && local().stream().anyMatch(it::overlaps));
     return Stream.concat(proxyArp.stream(), gateway).distinct().toList();
   }
 
@@ -96,7 +104,13 @@ public static Addressing of(Prefix... addresses) {
 
   /** The entries that its attachment takes in a switch's table of attachments. */
   public int flowCount() {
-    return isNone() ? 1 : 2 * addresses.size() + local().size() + remote().size() + (includesProbes() ? 1 : 0) + (lease().isPresent() ? 1 : 0);
+    return isNone()
+        ? 1
+        : 2 * addresses.size()
+            + local().size()
+            + remote().size()
+            + (includesProbes() ? 1 : 0)
+            + (lease().isPresent() ? 1 : 0);
   }
 
   /** Its form in the ledger and on a switch, which must never change. */
@@ -116,7 +130,7 @@ public static Addressing of(Prefix... addresses) {
               dhcp.mtu().ifPresent(mtu -> words.add(word(MTU, mtu)));
             });
     proxyArp.forEach(prefix -> words.add(word(PROXY_ARP, prefix)));
-return words.build().toArray();
+    return words.build().toArray();
   }
 
   /** Only writing it again shows whether the words were exactly its own. */
@@ -135,7 +149,8 @@ return words.build().toArray();
         prefixes(words, ADDRESS).toList(),
         prefixes(words, SUBNET)
             .findFirst()
-            .map(prefix -> new Subnet(prefix, values(words, GATEWAY).findFirst(), dhcp)), prefixes(words, PROXY_ARP).toList());
+            .map(prefix -> new Subnet(prefix, values(words, GATEWAY).findFirst(), dhcp)),
+        prefixes(words, PROXY_ARP).toList());
   }
 
   private static long word(int kind, Prefix prefix) {

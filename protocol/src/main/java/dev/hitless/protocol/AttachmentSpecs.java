@@ -63,7 +63,8 @@ final class AttachmentSpecs {
     }
     return new Addressing(
         spec.getAddressesList().stream().map(Prefix::parse).toList(),
-        spec.hasSubnet() ? Optional.of(subnet(spec.getSubnet())) : Optional.empty(), spec.getProxyArpList().stream().map(Prefix::parse).toList());
+        spec.hasSubnet() ? Optional.of(subnet(spec.getSubnet())) : Optional.empty(),
+        spec.getProxyArpList().stream().map(Prefix::parse).toList());
   }
 
   private static Subnet subnet(SubnetSpec spec) {
@@ -94,14 +95,17 @@ final class AttachmentSpecs {
       spec.setVlan(attachment.vlan());
     }
     attachment.macText().ifPresent(spec::setMac);
-    attachment.addressing().addresses().forEach(prefix -> spec.addAddresses(textOf(prefix))); attachment.addressing().proxyArp().forEach(prefix -> spec.addProxyArp(textOf(prefix)));
+    attachment.addressing().addresses().forEach(prefix -> spec.addAddresses(textOf(prefix)));
+    attachment.addressing().proxyArp().forEach(prefix -> spec.addProxyArp(textOf(prefix)));
     attachment.addressing().subnet().ifPresent(subnet -> write(subnet, spec.getSubnetBuilder()));
     return spec;
   }
 
-  private static String textOf(Prefix prefix) { return prefix.isSingle() ? Prefix.dotted(prefix.address()) : prefix.toString(); }
+  private static String textOf(Prefix prefix) {
+    return prefix.isSingle() ? Prefix.dotted(prefix.address()) : prefix.toString();
+  }
 
-private static void write(Subnet subnet, SubnetSpec.Builder spec) {
+  private static void write(Subnet subnet, SubnetSpec.Builder spec) {
     spec.setPrefix(subnet.prefix().toString());
     subnet.gateway().ifPresent(gateway -> spec.setGateway(Prefix.dotted(gateway)));
     subnet

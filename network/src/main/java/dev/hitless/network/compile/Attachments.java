@@ -1,17 +1,17 @@
 package dev.hitless.network.compile;
 
-import dev.hitless.policy.Prefix;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** What a network's endpoints become. Those that share a port and a VLAN share an attachment. */
 final class Attachments {
@@ -28,11 +28,12 @@ final class Attachments {
           .add(each);
     }
     var all = new TreeSet<>(PrefixTable.OUTER_FIRST);
- network.endpoints().forEach(each -> all.add(each.address()));
-byPlace.forEach(
+    network.endpoints().forEach(each -> all.add(each.address()));
+    byPlace.forEach(
         (place, sharing) -> {
           Attachment first = sharing.getFirst().attachment();
-          Addressing addressing = network.isLevel6() ? addressing(sharing, all) : belowLevel6(sharing);
+          Addressing addressing =
+              network.isLevel6() ? addressing(sharing, all) : belowLevel6(sharing);
           policy.put(
               place.on(), new Attachment(first.port(), first.vlan(), first.mac(), addressing));
         });
@@ -49,20 +50,28 @@ byPlace.forEach(
               extra.name(), Addressing.MAX_ADDRESSES);
     }
     List<Prefix> own = sharing.stream().map(Endpoint::address).toList();
- return new Addressing(own,
+    return new Addressing(
+        own,
         sharing.stream()
             .flatMap(each -> each.attachment().addressing().subnet().stream())
-            .min(Comparator.comparing(subnet -> subnet.dhcp().isEmpty())), othersWithin(own, all)); }
+            .min(Comparator.comparing(subnet -> subnet.dhcp().isEmpty())),
+        othersWithin(own, all));
+  }
 
- /** A prefix around more than a switch answers for is no segment: its router needs the gateway. */
- private static List<Prefix> othersWithin(List<Prefix> own, NavigableSet<Prefix> all) {
-   List<Prefix> others = own.stream().filter(outer -> outer.length() > 0)
-      .flatMap(outer -> all.tailSet(outer, false).stream().takeWhile(outer::overlaps))
-      .distinct()
-      .filter(inner -> own.stream().noneMatch(mine -> mine.length() >= inner.length() && mine.overlaps(inner)))
-      .toList();
-   return others.size() <= Addressing.MAX_PROXY_ARP ? others : List.of();
- }
+  /** A prefix around more than a switch answers for is no segment: its router needs the gateway. */
+  private static List<Prefix> othersWithin(List<Prefix> own, NavigableSet<Prefix> all) {
+    List<Prefix> others =
+        own.stream()
+            .filter(outer -> outer.length() > 0)
+            .flatMap(outer -> all.tailSet(outer, false).stream().takeWhile(outer::overlaps))
+            .distinct()
+            .filter(
+                inner ->
+                    own.stream()
+                        .noneMatch(mine -> mine.length() >= inner.length() && mine.overlaps(inner)))
+            .toList();
+    return others.size() <= Addressing.MAX_PROXY_ARP ? others : List.of();
+  }
 
   private static Addressing belowLevel6(List<Endpoint> sharing) {
     for (Endpoint each : sharing) {

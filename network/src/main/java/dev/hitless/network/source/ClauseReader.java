@@ -73,6 +73,15 @@ final class ClauseReader {
         .toList();
   }
 
+  /** A file of an earlier release whose replies are all TCP's keeps its rules, which are safe. */
+  boolean keepsEarlierRules(List<Clause> clauses) {
+    return byDefault == Replies.NONE
+        && firstOfLevel6.isEmpty()
+        && clauses.stream()
+            .filter(Clause::tracked)
+            .allMatch(each -> each.service().protocol() == Match.TCP);
+  }
+
   private static Replies replies(YamlValue value) {
     return switch (value.keyword()) {
       case "false", "no" -> Replies.NONE;

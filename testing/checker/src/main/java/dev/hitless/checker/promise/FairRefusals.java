@@ -131,8 +131,7 @@ final class FairRefusals {
     rules.keySet().forEach(switchId -> table(switchId).mostOtherEntries++);
     for (Entry entry : change.put()) {
       if (entry instanceof Attachment at) {
-        table(entry.switchId()).mostOtherEntries +=
-            at.mostFlows();
+        table(entry.switchId()).mostOtherEntries += at.mostFlows();
       }
     }
   }

@@ -50,7 +50,7 @@ public final class FinalTables implements FlowSink {
     int strayFlows() {
       long attachments =
           sourcesByPlace.size() + entries.stream().filter(Attachment.class::isInstance).count();
-      
+
       return stray
           + (int) served.stream().filter(place -> !sourcesByPlace.containsKey(place)).count()
           + excess(Flows.VERSIONS, Math.min(1, entries.size() + attachments))

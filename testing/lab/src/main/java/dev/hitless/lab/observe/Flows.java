@@ -60,19 +60,21 @@ public final class Flows {
       return Optional.of(rule(switchId, flow));
     }
     if (flow.table() == ATTACHMENTS && !flow.actions().isEmpty() && !servesHost(flow)) {
-      
+
       Set<Prefix> sources = flow.priority() > 1 ? Set.of(prefix(flow, Field.IPV4_SRC)) : Set.of();
-      return Optional.of(
-          place(switchId, flow).withSources(sources));
+      return Optional.of(place(switchId, flow).withSources(sources));
     }
     return Optional.empty();
   }
 
   static Attachment place(String switchId, Flow ingress) {
- return new Attachment(switchId, number(ingress, Field.IN_PORT), (int) ingress.match().value(Field.VLAN_VID) & VLAN_ID);
- }
+    return new Attachment(
+        switchId,
+        number(ingress, Field.IN_PORT),
+        (int) ingress.match().value(Field.VLAN_VID) & VLAN_ID);
+  }
 
- /** Whether an entry of the attachments' table is for ARP or DHCP, and lets nothing in. */
+  /** Whether an entry of the attachments' table is for ARP or DHCP, and lets nothing in. */
   static boolean servesHost(Flow flow) {
     return written(flow, Field.ETH_DST).isEmpty()
         && (flow.match().has(Field.ARP_OP) || number(flow, Field.DST_PORT) == 67);
