@@ -252,10 +252,10 @@ final class DriftRepair {
 
   /** For a change that the agent has decided on, and that is no drift. */
   void rewriteFixtures() {
-if (limitsInDoubt && capacity > 0) {
-setLimits(this::rewriteFixtures);
-return;
-}
+    if (limitsInDoubt && capacity > 0) {
+      setLimits(this::rewriteFixtures);
+      return;
+    }
     reread(
         TablePartition.FIXTURES,
         _ -> {},

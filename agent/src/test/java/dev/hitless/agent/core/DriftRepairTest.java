@@ -70,7 +70,7 @@ class DriftRepairTest {
               != live.digest(new TenantNumber(tenant), Examples.KEY)) {
             assertThat(restart || agent.reports.stream().anyMatch(Report::hasDrifted)).isTrue();
             Report answer = agent.ask(write(1, tenant, live));
-assertThat(answer.hasWritten()).as("%s", answer).isTrue();
+            assertThat(answer.hasWritten()).as("%s", answer).isTrue();
           }
         });
 

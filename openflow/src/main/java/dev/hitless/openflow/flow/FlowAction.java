@@ -148,10 +148,10 @@ public sealed interface FlowAction {
     @Override
     public String toString() {
       return "load:0x%x->%s[%d..%d]".formatted(value, field.label(), offset, offset + bits - 1);
-}
-}
+    }
+  }
 
-/**
+  /**
    * Open vSwitch's extension: looks up the packet's connection in that zone, sets {@link
    * Field#CT_STATE}, and goes on in that table. It comes last.
    */
@@ -179,10 +179,10 @@ public sealed interface FlowAction {
     public String toString() {
       return "bundle_load(symmetric_l3l4+udp,%d,hrw,ofport,metadata[32..47],members:%s)"
           .formatted(basis, ports.stream().map(String::valueOf).collect(Collectors.joining(",")));
-}
-}
+    }
+  }
 
-/**
+  /**
    * Open vSwitch's extension: remembers the packet's connection, and clears {@link Field#CT_STATE}.
    * The tracker gets a copy, since it may give back fragments of other packets too.
    */

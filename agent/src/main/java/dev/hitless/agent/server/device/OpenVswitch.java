@@ -123,9 +123,9 @@ final class OpenVswitch implements Vendor {
   @Override
   public void runBfd(Set<Integer> ports) {
     bfd.runOn(ports);
-}
+  }
 
-@Override
+  @Override
   public CompletableFuture<Void> limitConnections(List<Integer> zones) {
     return zoneLimits.set(zones);
   }

@@ -36,7 +36,7 @@ public final class Pipeline {
 
   private Pipeline(Connections connections, IntPredicate isLive, int inPort, byte[] frame) {
     this.connections = connections;
-this.isLive = isLive;
+    this.isLive = isLive;
     this.inPort = inPort;
     this.packet = new Packet(inPort, frame);
   }
