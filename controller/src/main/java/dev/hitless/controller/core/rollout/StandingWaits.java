@@ -51,7 +51,7 @@ final class StandingWaits {
     Collection<SwitchId> switches =
         shortOn.isEmpty() ? request.edits().orElseThrow().difference().edits().keySet() : shortOn;
     return tenant.revision()
-        + ledger.fabricRevision()
+        + ledger.adminRevision()
         + switches.stream().mapToLong(ledger::useRevision).sum();
   }
 
