@@ -57,10 +57,10 @@ class Matches(Case):
 
     def test_a_later_stage_sees_the_groups_that_earlier_ones_gave(self) -> None:
         rules = [
-            rule({"stage": 0, "ipSrc": "10.9.0.0/31"}, {"nextStage": 1, "setSrcGroups": 5}, 200),
-            rule({"stage": 0}, {"nextStage": 1, "setSrcGroups": 3}, 150),
-            rule({"stage": 1, "ipDst": "10.0.2.6/31"}, {"nextStage": 48, "setDstGroups": 1 << 30}, 200),
-            rule({"stage": 48, "srcGroup": 2, "dstGroup": 30}, self.deliver(setDscp=1), 200),
+            rule({"stage": 0, "ipSrc": "10.9.0.0/31"}, {"nextStage": 1, "setSrcGroups": {"numbers": [0, 2]}}, 200),
+            rule({"stage": 0}, {"nextStage": 1, "setSrcGroups": {"numbers": [0, 34]}}, 150),
+            rule({"stage": 1, "ipDst": "10.0.2.6/31"}, {"nextStage": 48, "setDstGroups": {"numbers": [127]}}, 200),
+            rule({"stage": 48, "srcGroup": 2, "dstGroup": 127}, self.deliver(setDscp=1), 200),
             rule(action=self.deliver(setDscp=2)),
         ]
         self.commit(rules, [self.attachment()])

@@ -7,6 +7,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Entry;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
@@ -192,7 +193,8 @@ public final class Examples {
                 Condition.of(MatchField.IP_DST, Prefix.parse("192.0.2.1")),
                 Condition.of(MatchField.STAGE, 1),
                 Condition.of(MatchField.SRC_GROUP, 30)));
-    entries.add(new Rule(1, grouped, new Action.NextStage(2, 0, 5)));
+    entries.add(
+        new Rule(1, grouped, new Action.NextStage(2, Groups.of(0), Groups.of(31, 32, 127))));
     entries.add(dropping(Match.ICMP, Condition.of(MatchField.ICMP_TYPE, 0)));
     entries.add(dropping(Match.ICMP, Condition.of(MatchField.ICMP_CODE, 4)));
     for (int host = 1; host < 8; host++) {

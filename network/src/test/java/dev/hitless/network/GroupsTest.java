@@ -101,7 +101,14 @@ class GroupsTest {
   }
 
   @Test
-  void oneMoreMachineChangesAFewEntriesOfEachSwitch() {
+void aHundredGroupsTakeNoMoreEntriesForEachMemberThanAFew() {
+ String endpoints = lines(1_000, i -> host("m" + i, i, i / 100, "g%d, g%d".formatted(i % 100, i % 97)));
+ String rules = lines(100, i -> "- allow: {from: g%d, to: g%d, protocol: tcp, ports: 22, replies: true}\n".formatted(i, i * 7 % 100));
+
+ assertThat(mostEntries(compile(endpoints, rules))).isLessThan(3_000);
+}
+
+@Test void oneMoreMachineChangesAFewEntriesOfEachSwitch() {
     assertThat(
             mostChanged(
                 compile(machines(1_000), hundredRules()), compile(machines(1_001), hundredRules())))
@@ -150,14 +157,14 @@ class GroupsTest {
   void tooManySetsAreRefusedAtTheirLineUnlessRulesForPairsWillDo() {
     String rules =
         lines(
-            600,
+            2_100,
             i ->
                 "- allow: {from: m0, to: [m%d, m%d], protocol: tcp, ports: 22}\n"
-                    .formatted(i % 30, 30 + i / 30));
+                    .formatted(i % 50, 50 + i / 50));
 
-    assertThat(mostEntries(compile(machines(50), rules))).isLessThan(200);
-    assertThatThrownBy(() -> compile(machines(50), rules.replace("22}", "22-23}")))
-        .hasMessageStartingWith("net.yaml:551: the rules name too many");
+    assertThat(mostEntries(compile(machines(100), rules))).isLessThan(400);
+    assertThatThrownBy(() -> compile(machines(100), rules.replace("22}", "22-23}")))
+        .hasMessageStartingWith("net.yaml:2137: the rules name too many");
   }
 
   @ParameterizedTest

@@ -1,7 +1,5 @@
 package dev.hitless.policy;
 
-import java.util.BitSet;
-
 /** What a rule does with a packet. */
 public sealed interface Action {
   Action DROP = new Drop();
@@ -18,19 +16,16 @@ public sealed interface Action {
    * Has the same switch look the packet up again, at a later stage. A packet arrives at each switch
    * at stage 0, and in no group.
    *
-   * @param setSrcGroups a bit for each group that its source is in from now on, or {@link #KEEP}
+   * @param setSrcGroups the groups that its source is in from now on, or {@link #KEEP}
    */
-  record NextStage(int stage, int setSrcGroups, int setDstGroups) implements Action {
+  record NextStage(int stage, Groups setSrcGroups, Groups setDstGroups) implements Action {
     /** Open vSwitch looks a packet up again 64 times at most, and other tables need a few. */
     public static final int HIGHEST = 48;
 
-    public static final int GROUPS = 31;
-    public static final int KEEP = -1;
+    public static final Groups KEEP = Groups.NONE;
 
     public NextStage {
       InvalidPolicyException.requireRange("nextStage", stage, 1, HIGHEST);
-      InvalidPolicyException.requireRange("setSrcGroups", setSrcGroups, KEEP, Integer.MAX_VALUE);
-      InvalidPolicyException.requireRange("setDstGroups", setDstGroups, KEEP, Integer.MAX_VALUE);
     }
 
     @Override
@@ -41,10 +36,8 @@ public sealed interface Action {
           + stage;
     }
 
-    private static String describe(String label, int groups) {
-      return groups == KEEP
-          ? ""
-          : label + BitSet.valueOf(new long[] {groups}).toString().replace(" ", "") + " ";
+    private static String describe(String label, Groups groups) {
+      return groups.isEmpty() ? "" : label + groups + " ";
     }
   }
 

@@ -52,6 +52,12 @@ final class Ambiguity {
       } else if (!added.isWideAt(left.index()) && !result.isWideAt(right.index())) {
         return true;
       }
+      int one = added.extensionAt(left.index()).stage();
+      int other = result.extensionAt(right.index()).stage();
+      if (one != other && one != Match.ANY && other != Match.ANY) {
+        budget.spend(STEPS_TO_MOVE);
+        return false;
+      }
       budget.spend(STEPS_TO_COMPARE_WIDE);
       Clash rules = unpack(new Pair(left, right));
       return rules.added().match().overlaps(rules.other().match());

@@ -37,9 +37,7 @@ public record Condition(MatchField field, long first, long last) {
   }
 
   public boolean admits(long value) {
-    return field.form() == MatchField.Form.BIT
-        ? (value >>> first & 1) == 1
-        : first <= value && value <= last;
+    return first <= value && value <= last;
   }
 
   boolean overlaps(Condition other) {

@@ -15,7 +15,7 @@ final class Extension {
   static final Extension NONE = new Extension(new long[0], 0);
 
   private static final int WORDS_PER_CONDITION = 3;
-  private static final int NEXT_STAGE_WORDS = 2;
+  private static final int NEXT_STAGE_WORDS = 5;
 
   private final long[] words;
   private final int identityWords;
@@ -43,9 +43,12 @@ final class Extension {
       words[at++] = condition.first();
       words[at++] = condition.last();
     }
-    if (rule.action() instanceof Action.NextStage(int stage, int srcGroups, int dstGroups)) {
+    if (rule.action() instanceof Action.NextStage(int stage, Groups srcGroups, Groups dstGroups)) {
       words[at++] = stage;
-      words[at] = (long) srcGroups << 32 | Integer.toUnsignedLong(dstGroups);
+      for (Groups each : List.of(srcGroups, dstGroups)) {
+        words[at++] = each.low();
+        words[at++] = each.high();
+      }
     }
     return new Extension(words, identityWords);
   }
@@ -65,8 +68,11 @@ final class Extension {
     if (!(head instanceof Action.Drop) || words.length != identityWords + NEXT_STAGE_WORDS) {
       return head;
     }
-    long groups = words[identityWords + 1];
-    return new Action.NextStage((int) words[identityWords], (int) (groups >> 32), (int) groups);
+    int at = identityWords;
+    return new Action.NextStage(
+        (int) words[at],
+        new Groups(words[at + 1], words[at + 2]),
+        new Groups(words[at + 3], words[at + 4]));
   }
 
   /** Whether some condition admits several values. */
@@ -77,6 +83,16 @@ final class Extension {
       }
     }
     return false;
+  }
+
+  /** The stage that its rule names, or {@link Match#ANY}. */
+  int stage() {
+    for (int at = 0; at + WORDS_PER_CONDITION <= identityWords; at += WORDS_PER_CONDITION) {
+      if (words[at] == MatchField.STAGE.ordinal()) {
+        return (int) words[at + 1];
+      }
+    }
+    return Match.ANY;
   }
 
   /** Its value words alone. */

@@ -98,7 +98,7 @@ final class LongestPath {
     var rules = new Rules(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (int index = slice.size() - 1; index >= slice.attachmentCount(); index--) {
       Ternary rule = slice.ternary(index);
-      int stage = slice.isWideAt(index) ? ((Rule) slice.get(index)).match().stage() : Match.ANY;
+      int stage = slice.extensionAt(index).stage();
       rules.all().add(rule);
       if (stage <= 0) {
         rules.atStageZero().add(rule);

@@ -26,8 +26,8 @@ public enum MatchField {
   ICMP_TYPE("icmpType", 6, Form.NUMBER, 0, 255, ICMP),
   ICMP_CODE("icmpCode", 6, Form.NUMBER, 0, 255, ICMP),
   STAGE("stage", 6, Form.NUMBER, 0, Action.NextStage.HIGHEST),
-  SRC_GROUP("srcGroup", 6, Form.BIT, 0, Action.NextStage.GROUPS - 1),
-  DST_GROUP("dstGroup", 6, Form.BIT, 0, Action.NextStage.GROUPS - 1);
+  SRC_GROUP("srcGroup", 6, Form.BIT, 0, Groups.COUNT - 1),
+  DST_GROUP("dstGroup", 6, Form.BIT, 0, Groups.COUNT - 1);
 
   public static final List<MatchField> ALL = List.of(values());
 
@@ -38,7 +38,7 @@ public enum MatchField {
     NUMBER_OR_RANGE,
     PREFIX,
     TRUTH,
-    /** The number of a bit that the packet has, whatever others it has. */
+    /** The number of one of the packet's groups, whatever others it has. */
     BIT
   }
 

@@ -21,8 +21,8 @@ class StagesTest {
 
   @Test
   void aRuleThatLeadsOnIsStoredWholeAndReplacedByItsIdentity() {
-    var first = new Rule(5, at(0), new Action.NextStage(48, KEEP, Integer.MAX_VALUE));
-    var second = new Rule(5, at(0), new Action.NextStage(48, 0, KEEP));
+    var first = new Rule(5, at(0), new Action.NextStage(48, KEEP, Groups.of(63, 127)));
+    var second = new Rule(5, at(0), new Action.NextStage(48, Groups.of(0), KEEP));
     Slice stored = Slice.fromBytes(ByteBuffer.wrap(Slice.of(first).toBytes())).requireWellFormed();
 
     assertThat(stored.rules()).containsExactly(first);
@@ -60,13 +60,13 @@ class StagesTest {
             new Rule(
                 5,
                 at(0, Condition.of(MatchField.IP_SRC, host)),
-                new Action.NextStage(1, host, KEEP)));
+                new Action.NextStage(1, Groups.of(host), KEEP)));
       }
       Match narrower = at(0, Condition.of(MatchField.IP_SRC, 0), Condition.of(MatchField.DSCP, 1));
-      rules.add(new Rule(5, narrower, new Action.NextStage(1, 0, KEEP)));
+      rules.add(new Rule(5, narrower, new Action.NextStage(1, Groups.of(0), KEEP)));
       assertThat(areAmbiguous(rules)).isFalse();
 
-      rules.add(new Rule(5, narrower, new Action.NextStage(1, 1, KEEP)));
+      rules.add(new Rule(5, narrower, new Action.NextStage(1, Groups.of(64), KEEP)));
       assertThat(areAmbiguous(rules)).isTrue();
     }
   }

@@ -3,6 +3,7 @@ package dev.hitless.protocol;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Rule;
@@ -10,6 +11,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.api.ActionSpec;
 import dev.hitless.wire.api.AttachmentSpec;
+import dev.hitless.wire.api.GroupList;
 import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.RuleSpec;
 import java.util.List;
@@ -111,12 +113,16 @@ public final class PolicyReader {
     }
     return new Action.NextStage(
         number("nextStage", spec.getNextStage()),
-        spec.hasSetSrcGroups()
-            ? number("setSrcGroups", spec.getSetSrcGroups())
-            : Action.NextStage.KEEP,
-        spec.hasSetDstGroups()
-            ? number("setDstGroups", spec.getSetDstGroups())
-            : Action.NextStage.KEEP);
+        spec.hasSetSrcGroups() ? groups(spec.getSetSrcGroups()) : Action.NextStage.KEEP,
+        spec.hasSetDstGroups() ? groups(spec.getSetDstGroups()) : Action.NextStage.KEEP);
+  }
+
+  private static Groups groups(GroupList list) {
+    if (list.getNumbersCount() == 0) {
+      throw new InvalidPolicyException(
+          "a list of groups is empty. Give a number that no rule matches");
+    }
+    return Groups.of(list.getNumbersList().stream().mapToInt(number -> number).toArray());
   }
 
   private static Action action(ActionSpec spec) {

@@ -4,13 +4,16 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Entry;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.ActionSpec;
 import dev.hitless.wire.api.AttachmentSpec;
 import dev.hitless.wire.api.Difference;
+import dev.hitless.wire.api.GroupList;
 import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.RuleSpec;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** Writes rules and attachments as the API gives them. {@link PolicyReader} reads them. */
@@ -53,10 +56,10 @@ public final class PolicyWriter {
   private static ActionSpec action(Action action) {
     var spec = ActionSpec.newBuilder();
     switch (action) {
-      case Action.NextStage(int stage, int srcGroups, int dstGroups) -> {
+      case Action.NextStage(int stage, Groups srcGroups, Groups dstGroups) -> {
         spec.setNextStage(stage);
-        setUnless(Action.NextStage.KEEP, srcGroups, spec::setSetSrcGroups);
-        setUnless(Action.NextStage.KEEP, dstGroups, spec::setSetDstGroups);
+        setUnlessKept(srcGroups, spec::setSetSrcGroups);
+        setUnlessKept(dstGroups, spec::setSetDstGroups);
       }
       case Action.Drop _ -> spec.setDrop(true);
       case Action.Output(int port, int vlan, int setDscp) -> {
@@ -75,6 +78,14 @@ public final class PolicyWriter {
   private static void setUnless(int absent, int value, IntConsumer setter) {
     if (value != absent) {
       setter.accept(value);
+    }
+  }
+
+  private static void setUnlessKept(Groups groups, Consumer<GroupList> setter) {
+    if (!groups.isEmpty()) {
+      var list = GroupList.newBuilder();
+      groups.numbers().forEach(list::addNumbers);
+      setter.accept(list.build());
     }
   }
 }

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 /** A network file drawn from a seed, and what it means, worked out with no code of the compiler. */
 record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
   private static final int ANY = -1;
+  private static final int UNUSED_PROTOCOL = 47;
   private static final List<String> GROUPS = List.of("red", "green", "blue");
   private static final Prefix OFFICE = Prefix.parse("10.1.1.4/30");
 
@@ -133,17 +134,24 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
           .forEach(each -> items.add(each.toString()));
     }
     return new RandomFile(
-        hosts, draw.several(1, isLong ? 120 : 12, () -> line(draw, items, isPlain)), draw.oneIn(4));
+        hosts,
+        draw.several(
+            1, isLong ? 400 : 12, () -> line(draw, items, isPlain, isLong && !draw.oneIn(4))),
+        draw.oneIn(4));
   }
 
-  private static Line line(Draw draw, List<String> items, boolean isPlain) {
+  private static Line line(Draw draw, List<String> items, boolean isPlain, boolean isIdle) {
     Supplier<Side> side =
         () ->
             new Side(
                 draw.several(1, 3, () -> draw.of(items)),
                 draw.several(0, isPlain ? 0 : 1, () -> draw.of(items)));
     int protocol =
-        draw.oneIn(4) ? ANY : draw.of(isPlain ? List.of(Match.TCP, Match.UDP) : Draw.PROTOCOLS);
+        isIdle
+            ? UNUSED_PROTOCOL
+            : draw.oneIn(4)
+                ? ANY
+                : draw.of(isPlain ? List.of(Match.TCP, Match.UDP) : Draw.PROTOCOLS);
     int first = ANY;
     int second = ANY;
     if (protocol == Match.ICMP && !draw.oneIn(3)) {

@@ -5,6 +5,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
@@ -71,14 +72,20 @@ final class RandomRules {
       case ICMP_TYPE -> Condition.of(field, draw.of(Draw.ICMP_TYPES));
       case ICMP_CODE -> Condition.of(field, draw.of(Draw.ICMP_CODES));
       case STAGE -> Condition.of(field, draw.of(List.of(0, 0, 1, 2)));
-      case SRC_GROUP, DST_GROUP -> Condition.of(field, draw.of(List.of(0, 30)));
+      case SRC_GROUP, DST_GROUP -> Condition.of(field, draw.of(List.of(0, 63, 64, 127)));
       default -> Condition.of(field, draw.of(List.of(0, 1)));
     };
   }
 
   private static Action action(Draw draw, Fabric.Switch on, Match match) {
     if (match.stage() != Match.ANY && !draw.oneIn(3)) {
-      List<Integer> groups = List.of(Action.NextStage.KEEP, 0, 1, 1 << 30, Integer.MAX_VALUE);
+      List<Groups> groups =
+          List.of(
+              Action.NextStage.KEEP,
+              Groups.of(0, 63),
+              Groups.of(64, 127),
+              Groups.of(32),
+              new Groups(-1, -1));
       return new Action.NextStage(
           match.stage() + draw.of(List.of(1, 1, 2)), draw.of(groups), draw.of(groups));
     }

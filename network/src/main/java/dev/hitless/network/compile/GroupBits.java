@@ -2,8 +2,8 @@ package dev.hitless.network.compile;
 
 import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Selection;
-import dev.hitless.policy.Action;
 import dev.hitless.policy.Condition;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
 import java.util.LinkedHashMap;
@@ -15,13 +15,18 @@ import org.jspecify.annotations.Nullable;
  * bit.
  */
 final class GroupBits {
+  /** A rule can replace a packet's groups, but not by none. */
+  private static final Groups IN_NO_SET = Groups.of(0);
+
+  static final int MAX_SETS = Groups.COUNT - 1;
+
   private static final int STEPS_PER_REGION = 50;
 
   private final Regions regions;
   private final Effort effort;
   private final Map<Selection, Integer> bits = new LinkedHashMap<>();
-  private int taken;
-  private @Nullable PrefixTable<Integer> table;
+  private Groups taken = IN_NO_SET;
+  private @Nullable PrefixTable<Groups> table;
 
   GroupBits(Regions regions, Effort effort) {
     this.regions = regions;
@@ -29,7 +34,7 @@ final class GroupBits {
   }
 
   boolean hasRoomFor(Selection side) {
-    return bits.size() < Action.NextStage.GROUPS || !lacksBit(side);
+    return bits.size() < MAX_SETS || !lacksBit(side);
   }
 
   private boolean lacksBit(Selection side) {
@@ -39,20 +44,18 @@ final class GroupBits {
   /** The bit follows from how the set is written, so that other sets can come and go. */
   void add(Selection side) {
     if (lacksBit(side)) {
-      int bit =
-          Math.floorMod(
-              side.toString().hashCode() * 0x9e3779b1 >>> Byte.SIZE, Action.NextStage.GROUPS);
-      while ((taken & 1 << bit) != 0) {
-        bit = (bit + 1) % Action.NextStage.GROUPS;
+      int bit = Math.floorMod(side.toString().hashCode() * 0x9e3779b1 >>> Byte.SIZE, Groups.COUNT);
+      while (taken.has(bit)) {
+        bit = (bit + 1) % Groups.COUNT;
       }
-      taken |= 1 << bit;
+      taken = taken.or(Groups.of(bit));
       bits.put(side, bit);
     }
   }
 
-  /** 0 for a side that is matched by its prefix. */
-  int maskOf(Selection side) {
-    return bits.get(side) instanceof Integer bit ? 1 << bit : 0;
+  /** None for a side that is matched by its prefix. */
+  Groups maskOf(Selection side) {
+    return bits.get(side) instanceof Integer bit ? Groups.of(bit) : Groups.NONE;
   }
 
   Condition conditionFor(Selection side, MatchField group, MatchField address) {
@@ -62,20 +65,23 @@ final class GroupBits {
   }
 
   /** The bits of the sets that have that region. */
-  int of(int region) {
-    int groups = 0;
+  Groups of(int region) {
+    Groups groups = Groups.NONE;
+    effort.spend(bits.size());
     for (Map.Entry<Selection, Integer> each : bits.entrySet()) {
-      groups |= regions.of(each.getKey()).get(region) ? 1 << each.getValue() : 0;
+      if (regions.of(each.getKey()).get(region)) {
+        groups = groups.or(Groups.of(each.getValue()));
+      }
     }
-    return groups;
+    return groups.isEmpty() ? IN_NO_SET : groups;
   }
 
   /** The bits of all addresses. Call it once all sets are added. */
-  PrefixTable<Integer> table() {
+  PrefixTable<Groups> table() {
     if (table == null) {
       effort.spend((long) STEPS_PER_REGION * regions.count());
-      var all = new PrefixTable<Integer>();
-      all.put(Prefix.ANY, 0);
+      var all = new PrefixTable<Groups>();
+      all.put(Prefix.ANY, IN_NO_SET);
       for (int region = 0; region < regions.count(); region++) {
         all.put(regions.prefix(region), of(region));
       }

@@ -14,6 +14,7 @@ import dev.hitless.network.source.Service;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Action.NextStage;
 import dev.hitless.policy.Condition;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
@@ -134,14 +135,14 @@ final class GroupRules {
     Part part = parts.get(index);
     int clausesStage = clausesStageOf(part);
     if (!sharesGroups(index)) {
-      int targets =
+      Groups targets =
           parts.stream()
               .filter(each -> each.targets() == part.targets())
               .flatMap(each -> each.steps().stream())
-              .mapToInt(step -> part.targets().maskOf(step.clause().to()))
-              .reduce(0, (one, other) -> one | other);
-      groupSources(part, firstStageOf(index), targets == 0 ? clausesStage : clausesStage - 1);
-      if (targets != 0) {
+              .map(step -> part.targets().maskOf(step.clause().to()))
+              .reduce(Groups.NONE, Groups::or);
+      groupSources(part, firstStageOf(index), targets.isEmpty() ? clausesStage : clausesStage - 1);
+      if (!targets.isEmpty()) {
         groupTargets(part, targets, clausesStage - 1);
       }
     }
@@ -220,13 +221,13 @@ final class GroupRules {
   }
 
   /** An entry sets all of an address's groups, so it stays as it is when this switch needs more. */
-  private void groupTargets(Part part, int needed, int stage) {
+  private void groupTargets(Part part, Groups needed, int stage) {
     effort.spend(regions.count());
     part.targets()
         .table()
         .forEachNeeded(
-            groups -> groups & needed,
-            KEEP,
+            needed::and,
+            Action.DROP,
             (target, groups) ->
                 put(
                     Priorities.DESTINATION_GROUPS + target.length(),

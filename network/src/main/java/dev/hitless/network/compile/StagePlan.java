@@ -74,7 +74,7 @@ final class StagePlan {
         .line()
         .error(
             "the rules name too many different groups and lists: there is room for %d sets of %d, in the order of the rules, and replies count again. Put rules about the same groups next to each other, or split the tenant",
-            MAX_PARTS, Action.NextStage.GROUPS);
+            MAX_PARTS, GroupBits.MAX_SETS);
   }
 
   Regions regions() {

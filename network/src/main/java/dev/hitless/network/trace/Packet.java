@@ -1,7 +1,7 @@
 package dev.hitless.network.trace;
 
+import dev.hitless.policy.Condition;
 import dev.hitless.policy.Match;
-import dev.hitless.policy.MatchField;
 
 /**
  * The header fields that rules can match. The ports are the datagram's, whatever the part.
@@ -35,15 +35,15 @@ public record Packet(
   }
 
   boolean matches(Match match, Lookup lookup) {
-    return match.conditions().stream().allMatch(each -> each.admits(valueOf(each.field(), lookup)));
+    return match.conditions().stream().allMatch(each -> each.admits(valueOf(each, lookup)));
   }
 
-  private long valueOf(MatchField field, Lookup lookup) {
-    return switch (field) {
+  private long valueOf(Condition asked, Lookup lookup) {
+    return switch (asked.field()) {
       case IN_PORT -> lookup.inPort();
       case STAGE -> lookup.stage();
-      case SRC_GROUP -> lookup.srcGroups();
-      case DST_GROUP -> lookup.dstGroups();
+      case SRC_GROUP -> lookup.srcGroups().has((int) asked.first()) ? asked.first() : Match.ANY;
+      case DST_GROUP -> lookup.dstGroups().has((int) asked.first()) ? asked.first() : Match.ANY;
       case IP_SRC -> Integer.toUnsignedLong(ipSrc);
       case IP_DST -> Integer.toUnsignedLong(ipDst);
       case IP_PROTO -> ipProto;

@@ -24,6 +24,12 @@ public enum Field {
   REG2(5, 0, 32, 2, Layer.ANY),
   REG3(6, 0, 32, 3, Layer.ANY),
   REG4(6, 32, 32, 4, Layer.ANY),
+  REG5(7, 0, 32, 5, Layer.ANY),
+  REG6(7, 32, 32, 6, Layer.ANY),
+  REG7(8, 0, 32, 7, Layer.ANY),
+  REG8(8, 32, 32, 8, Layer.ANY),
+  REG9(9, 0, 32, 9, Layer.ANY),
+  REG10(9, 32, 32, 10, Layer.ANY),
   /** TCP's, UDP's or SCTP's, as {@link #IP_PROTO} says. The number is TCP's. */
   SRC_PORT(4, 16, 16, 13, Layer.PORTS),
   DST_PORT(4, 0, 16, 14, Layer.PORTS),
@@ -108,7 +114,7 @@ public enum Field {
   }
 
   public boolean isRegister() {
-    return this == REG2 || this == REG3 || this == REG4;
+    return compareTo(REG2) >= 0 && compareTo(REG10) <= 0;
   }
 
   public boolean settable() {

@@ -20,7 +20,7 @@ import java.util.List;
  * metadata  0-31         one bit: the generation that this packet sees
  * metadata 32-63         the row's version, on the way from VERSIONS to FLOOR
  * metadata 32-47         the output port, from RULES on
- * reg2, reg3, reg4       in RULES: the stage, the source's groups and the destination's
+ * reg2, 3-6, 7-10        in RULES: the stage, the source's groups and the destination's
  * cookie    0-31         the tenant's number; 0 for a fixture
  * cookie   32-63         in VERSIONS, half of the digest of the row's slice
  * cookie   32-37         in RULES on Open vSwitch, one of the {@link CookiePages}

@@ -30,8 +30,6 @@ import java.util.Objects;
 /** A rule that is {@link Match#isOneFlow one flow} as an entry of the rule table, and back. */
 public final class RuleFlows {
   private static final Field STAGE = Field.REG2;
-  private static final Field SRC_GROUPS = Field.REG3;
-  private static final Field DST_GROUPS = Field.REG4;
 
   /** Where a flow entry has each field that a wide condition can name. */
   private static final Map<MatchField, Field> WIDE_FIELDS =
@@ -43,10 +41,6 @@ public final class RuleFlows {
               Field.DST_PORT,
               MatchField.STAGE,
               STAGE,
-              MatchField.SRC_GROUP,
-              SRC_GROUPS,
-              MatchField.DST_GROUP,
-              DST_GROUPS,
               MatchField.ICMP_TYPE,
               Field.ICMP_TYPE,
               MatchField.ICMP_CODE,
@@ -71,11 +65,12 @@ public final class RuleFlows {
     match = narrowFragments(match, packets.laterFragment());
     match = narrow(match, Field.TCP_OPENING, packets.opensConnection() ? 1 : ANY);
     for (Condition condition : packets.wide()) {
+      if (condition.field().form() == MatchField.Form.BIT) {
+        match = GroupRegisters.narrow(match, condition);
+        continue;
+      }
       Field field = Objects.requireNonNull(WIDE_FIELDS.get(condition.field()));
-      match =
-          condition.field().form() == MatchField.Form.BIT
-              ? match.with(field, -1, 1L << condition.first())
-              : match.with(field, condition.first(), condition.mask() & field.fullMask());
+      match = match.with(field, condition.first(), condition.mask() & field.fullMask());
     }
     List<FlowAction> actions =
         switch (rule.action()) {
@@ -111,12 +106,8 @@ public final class RuleFlows {
 
   private static List<FlowAction> actionsOf(Action.NextStage next) {
     var actions = new ArrayList<FlowAction>(4);
-    if (next.setSrcGroups() != Action.NextStage.KEEP) {
-      actions.add(new SetField(SRC_GROUPS, next.setSrcGroups()));
-    }
-    if (next.setDstGroups() != Action.NextStage.KEEP) {
-      actions.add(new SetField(DST_GROUPS, next.setDstGroups()));
-    }
+    GroupRegisters.SOURCE.addWrites(next.setSrcGroups(), actions);
+    GroupRegisters.DESTINATION.addWrites(next.setDstGroups(), actions);
     actions.add(new SetField(STAGE, next.stage()));
     actions.add(new FlowAction.Resubmit(PipelineLayout.RULES));
     return actions;
@@ -162,8 +153,8 @@ public final class RuleFlows {
       var next =
           new Action.NextStage(
               (int) ActionValues.field(flow, STAGE, 0),
-              (int) ActionValues.field(flow, SRC_GROUPS, Action.NextStage.KEEP),
-              (int) ActionValues.field(flow, DST_GROUPS, Action.NextStage.KEEP));
+              GroupRegisters.SOURCE.writtenBy(flow),
+              GroupRegisters.DESTINATION.writtenBy(flow));
       return new Rule(flow.priority(), packets, next);
     }
     if (flow.actions().isEmpty()) {
@@ -185,12 +176,15 @@ public final class RuleFlows {
 
   private static List<Condition> wideConditions(FlowMatch match) {
     var conditions = new ArrayList<Condition>(0);
+    if (!match.masks().rare().isZero()) {
+      GroupRegisters.SOURCE.addConditionIn(match, conditions);
+      GroupRegisters.DESTINATION.addConditionIn(match, conditions);
+    }
     WIDE_FIELDS.forEach(
         (named, field) -> {
           long free = field.fullMask() & ~match.mask(field);
-          if (match.has(field) && named.form() == MatchField.Form.BIT) {
-            conditions.add(Condition.of(named, Long.numberOfTrailingZeros(match.mask(field))));
-          } else if (match.has(field) && (free != 0 || !named.isPacked())) {
+
+          if (match.has(field) && (free != 0 || !named.isPacked())) {
             conditions.add(new Condition(named, match.value(field), match.value(field) | free));
           }
         });

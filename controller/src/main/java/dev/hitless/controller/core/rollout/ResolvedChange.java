@@ -196,7 +196,9 @@ sealed interface ResolvedChange {
       Change difference = Validation.difference(basis.fabric(), basis.policy(), asked);
       Policy result = basis.policy().after(difference, basis.next());
 
-      // An automatic rollback brings back only what draining would have let stay.
+      // A slice remembers its flow entries, so the deciding thread needn't make them.
+difference.edits().keySet().forEach(id -> result.sliceOn(id).asFlows());
+// An automatic rollback brings back only what draining would have let stay.
       boolean examined = Rollback.isReserved(call.getRequestId());
       if (examined) {
         Validation.examineReturn(basis.fabric().undrained(), difference, result);

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,7 +144,15 @@ final class EventReader implements Closeable {
   }
 
   private Stage stage() throws IOException {
-    return flag() ? new Stage(number(), number(), number()) : Stage.UNNAMED;
+    return flag() ? new Stage(number(), groups(), groups()) : Stage.UNNAMED;
+  }
+
+  private Set<Integer> groups() throws IOException {
+    var groups = new HashSet<Integer>();
+    for (int left = number(); left > 0; left--) {
+      groups.add(number());
+    }
+    return groups;
   }
 
   private Details details() throws IOException {

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.msgpack.core.MessagePack;
@@ -166,7 +167,13 @@ final class EventWriter implements Closeable {
   private void stage(Stage stage) throws IOException {
     flag(!stage.equals(Stage.UNNAMED));
     if (!stage.equals(Stage.UNNAMED)) {
-      numbers(stage.number(), stage.srcGroups(), stage.dstGroups());
+      numbers(stage.number());
+      for (Set<Integer> groups : List.of(stage.srcGroups(), stage.dstGroups())) {
+        numbers(groups.size());
+        for (int group : groups) {
+          numbers(group);
+        }
+      }
     }
   }
 

@@ -8,12 +8,15 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** Reads fabrics and changes in the operators' formats. Fields that it doesn't know are skipped. */
 public final class Json {
   private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private static final int LAST_GROUP = 127;
 
   private Json() {}
 
@@ -132,15 +135,27 @@ public final class Json {
         truth(match, "opensConnection") == 1,
         number(match, "icmpType"),
         number(match, "icmpCode"),
-        new Stage(number(match, "stage"), bit(match, "srcGroup"), bit(match, "dstGroup")));
+        new Stage(number(match, "stage"), group(match, "srcGroup"), group(match, "dstGroup")));
   }
 
-  private static int bit(JsonNode match, String field) {
+  private static Set<Integer> groups(JsonNode action, String field) {
+    if (!action.hasNonNull(field)) {
+      return Set.of();
+    }
+    var groups = new TreeSet<Integer>();
+    action.path(field).path("numbers").forEach(number -> groups.add(number.asInt(-1)));
+    if (groups.isEmpty() || groups.first() < 0 || groups.last() > LAST_GROUP) {
+      throw new IllegalArgumentException(field + " can't be " + action.path(field));
+    }
+    return groups;
+  }
+
+  private static Set<Integer> group(JsonNode match, String field) {
     int group = number(match, field);
-    if (group > 30) {
+    if (group > LAST_GROUP) {
       throw new IllegalArgumentException(field + " can't be " + group);
     }
-    return group == Match.ANY ? Match.ANY : 1 << group;
+    return group == Match.ANY ? Set.of() : Set.of(group);
   }
 
   private static int firstPort(JsonNode match, String field) {
@@ -171,7 +186,7 @@ public final class Json {
 
     var next =
         new Stage(
-            number(node, "nextStage"), number(node, "setSrcGroups"), number(node, "setDstGroups"));
+            number(node, "nextStage"), groups(node, "setSrcGroups"), groups(node, "setDstGroups"));
     if (!next.equals(Stage.UNNAMED)) {
       if (node.size()
           > Stream.of("nextStage", "setSrcGroups", "setDstGroups").filter(node::has).count()) {

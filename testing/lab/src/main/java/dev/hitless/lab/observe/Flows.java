@@ -15,8 +15,11 @@ import dev.hitless.openflow.flow.FlowAction.GotoTable;
 import dev.hitless.openflow.flow.FlowAction.Output;
 import dev.hitless.openflow.flow.FlowAction.SetField;
 import dev.hitless.openflow.flow.FlowAction.WriteMetadata;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /**
  * Reads flow entries as the rules and attachments that they stand for. It is written from the
@@ -34,6 +37,11 @@ public final class Flows {
   static final int NOBODY = 0;
 
   private static final int VLAN_ID = 0xfff;
+
+  private static final List<Field> SRC_GROUPS =
+      List.of(Field.REG3, Field.REG4, Field.REG5, Field.REG6);
+  private static final List<Field> DST_GROUPS =
+      List.of(Field.REG7, Field.REG8, Field.REG9, Field.REG10);
 
   private Flows() {}
 
@@ -92,7 +100,9 @@ public final class Flows {
                 number(flow, Field.ICMP_TYPE),
                 number(flow, Field.ICMP_CODE),
                 new Stage(
-                    number(flow, Field.REG2), number(flow, Field.REG3), number(flow, Field.REG4))));
+                    number(flow, Field.REG2),
+                    groups(SRC_GROUPS, flow.match()::value),
+                    groups(DST_GROUPS, flow.match()::value))));
     return new Rule(switchId, flow.priority(), match, action(flow));
   }
 
@@ -112,8 +122,15 @@ public final class Flows {
     return rule.match().has(Field.METADATA);
   }
 
-  private static int register(Flow flow, Field field) {
-    return written(flow, field).map(Long::intValue).orElse(Match.ANY);
+  private static Set<Integer> groups(List<Field> registers, ToLongFunction<Field> content) {
+    Set<Integer> groups = Set.of();
+    for (int index = 0; index < registers.size(); index++) {
+      for (long bits = content.applyAsLong(registers.get(index)); bits != 0; bits &= bits - 1) {
+        groups = new HashSet<>(groups);
+        groups.add(32 * index + Long.numberOfTrailingZeros(bits));
+      }
+    }
+    return groups;
   }
 
   private static Action action(Flow flow) {
@@ -125,7 +142,9 @@ public final class Flows {
           Action.NONE,
           Action.NONE,
           new Stage(
-              register(flow, Field.REG2), register(flow, Field.REG3), register(flow, Field.REG4)));
+              written(flow, Field.REG2).map(Long::intValue).orElse(Match.ANY),
+              groups(SRC_GROUPS, field -> written(flow, field).orElse(0L)),
+              groups(DST_GROUPS, field -> written(flow, field).orElse(0L))));
     }
     int output = Action.NONE;
     int nextPort = Action.NONE;

@@ -11,11 +11,13 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Entry;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Rule;
 import dev.hitless.simulation.scenario.Scenario;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -138,8 +140,8 @@ final class Flows {
     if (rule.actions().contains(new FlowAction.Resubmit(RULES))) {
       return new Action.NextStage(
           (int) valueSet(rule, Field.REG2, 0),
-          (int) valueSet(rule, Field.REG3, Action.NextStage.KEEP),
-          (int) valueSet(rule, Field.REG4, Action.NextStage.KEEP));
+          Groups.of(groups(Field.REG3, each -> valueSet(rule, each, 0)).toArray()),
+          Groups.of(groups(Field.REG7, each -> valueSet(rule, each, 0)).toArray()));
     }
     return new Action.Output(
         (int) (metadata(rule) >>> 32),
@@ -162,7 +164,7 @@ final class Flows {
           case IN_PORT -> Field.IN_PORT;
           case STAGE -> Field.REG2;
           case SRC_GROUP -> Field.REG3;
-          case DST_GROUP -> Field.REG4;
+          case DST_GROUP -> Field.REG7;
           case IP_SRC -> Field.IPV4_SRC;
           case IP_DST -> Field.IPV4_DST;
           case IP_PROTO -> Field.IP_PROTO;
@@ -174,15 +176,12 @@ final class Flows {
           case ICMP_TYPE -> Field.ICMP_TYPE;
           case ICMP_CODE -> Field.ICMP_CODE;
         };
-    if (!flow.match().has(field)) {
+    if (named.form() == MatchField.Form.BIT && !flow.match().masks().rare().isZero()) {
+      return groups(field, flow.match()::value).mapToObj(group -> Condition.of(named, group));
+    } else if (!flow.match().has(field)) {
       return Stream.empty();
     }
     long first = flow.match().value(field);
-    if (named.form() == MatchField.Form.BIT) {
-      return IntStream.range(0, Integer.SIZE)
-          .filter(bit -> (first >> bit & 1) == 1)
-          .mapToObj(bit -> Condition.of(named, bit));
-    }
     return Stream.of(
         field == Field.IP_FRAG
             ? Condition.of(named, first / Field.LATER)
@@ -205,5 +204,16 @@ final class Flows {
       }
     }
     return 0;
+  }
+
+  /** The bits that are set in four registers in a row. */
+  private static IntStream groups(Field first, ToLongFunction<Field> content) {
+    long[] registers =
+        Stream.of(Field.values())
+            .dropWhile(each -> each != first)
+            .limit(4)
+            .mapToLong(content)
+            .toArray();
+    return IntStream.range(0, 128).filter(bit -> (registers[bit / 32] >> (bit % 32) & 1) == 1);
   }
 }

@@ -7,6 +7,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Rule;
@@ -98,7 +99,7 @@ public final class Intent {
    */
   List<Set<Rule>> winners(SwitchId id, Packet packet) {
     var stages = new ArrayList<Set<Rule>>();
-    var state = new Packet.State(0, 0, 0);
+    var state = new Packet.State(0, Groups.NONE, Groups.NONE);
     while (true) {
       var byPriority = new TreeMap<Integer, Set<Rule>>(Map.of(0, Set.of()));
       for (Entry entry : on(id)) {
@@ -108,14 +109,14 @@ public final class Intent {
       }
       stages.add(byPriority.lastEntry().getValue());
       if (!(stages.getLast().stream().findFirst().orElse(null)
-          instanceof Rule(_, _, Action.NextStage(int stage, int sources, int targets)))) {
+          instanceof Rule(_, _, Action.NextStage(int stage, Groups sources, Groups targets)))) {
         return stages;
       }
       state =
           new Packet.State(
               stage,
-              sources < 0 ? state.srcGroups() : sources,
-              targets < 0 ? state.dstGroups() : targets);
+              sources.isEmpty() ? state.srcGroups() : sources,
+              targets.isEmpty() ? state.dstGroups() : targets);
     }
   }
 

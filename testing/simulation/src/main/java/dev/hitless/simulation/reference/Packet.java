@@ -1,6 +1,7 @@
 package dev.hitless.simulation.reference;
 
 import dev.hitless.policy.Condition;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.Match;
 
 /**
@@ -22,7 +23,7 @@ public record Packet(
 
   private static final long ABSENT = -1;
 
-  record State(int stage, int srcGroups, int dstGroups) {}
+  record State(int stage, Groups srcGroups, Groups dstGroups) {}
 
   public Packet arrivingAt(int port, int markedDscp) {
     return new Packet(port, ipSrc, ipDst, ipProto, dstPort, markedDscp, laterFragment, syn);
@@ -46,8 +47,14 @@ public record Packet(
   private long valueOf(Condition asked, State state) {
     return switch (asked.field()) {
       case STAGE -> state.stage();
-      case SRC_GROUP -> (state.srcGroups() >> asked.first()) % 2 == 1 ? asked.first() : ABSENT;
-      case DST_GROUP -> (state.dstGroups() >> asked.first()) % 2 == 1 ? asked.first() : ABSENT;
+      case SRC_GROUP ->
+          state.srcGroups().numbers().anyMatch(each -> each == asked.first())
+              ? asked.first()
+              : ABSENT;
+      case DST_GROUP ->
+          state.dstGroups().numbers().anyMatch(each -> each == asked.first())
+              ? asked.first()
+              : ABSENT;
       case IN_PORT -> inPort;
       case IP_SRC -> Integer.toUnsignedLong(ipSrc);
       case IP_DST -> Integer.toUnsignedLong(ipDst);

@@ -4,6 +4,7 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
@@ -201,14 +202,16 @@ final class Amendments {
       return List.of(filter);
     }
     Rule rule = ruleOf(filter);
-    var grouping = new Action.NextStage(2, rule.priority() % 4 + 1, history.size() / 3 % 4);
+    var grouping =
+        new Action.NextStage(
+            2, Groups.of(rule.priority() % 2 + 32, 127), Groups.of(history.size() / 3 % 2 + 64));
     Match grouped =
         Match.of(
             List.of(
                 Condition.of(MatchField.IP_DST, rule.match().ipDst()),
                 Condition.of(MatchField.STAGE, 2),
-                Condition.of(MatchField.SRC_GROUP, 1),
-                Condition.of(MatchField.DST_GROUP, 0)));
+                Condition.of(MatchField.SRC_GROUP, 32),
+                Condition.of(MatchField.DST_GROUP, 65)));
     return List.of(
         new Item(
             filter.on(),
