@@ -101,14 +101,21 @@ class GroupsTest {
   }
 
   @Test
-void aHundredGroupsTakeNoMoreEntriesForEachMemberThanAFew() {
- String endpoints = lines(1_000, i -> host("m" + i, i, i / 100, "g%d, g%d".formatted(i % 100, i % 97)));
- String rules = lines(100, i -> "- allow: {from: g%d, to: g%d, protocol: tcp, ports: 22, replies: true}\n".formatted(i, i * 7 % 100));
+  void aHundredGroupsTakeNoMoreEntriesForEachMemberThanAFew() {
+    String endpoints =
+        lines(1_000, i -> host("m" + i, i, i / 100, "g%d, g%d".formatted(i % 100, i % 97)));
+    String rules =
+        lines(
+            100,
+            i ->
+                "- allow: {from: g%d, to: g%d, protocol: tcp, ports: 22, replies: true}\n"
+                    .formatted(i, i * 7 % 100));
 
- assertThat(mostEntries(compile(endpoints, rules))).isLessThan(3_000);
-}
+    assertThat(mostEntries(compile(endpoints, rules))).isLessThan(3_000);
+  }
 
-@Test void oneMoreMachineChangesAFewEntriesOfEachSwitch() {
+  @Test
+  void oneMoreMachineChangesAFewEntriesOfEachSwitch() {
     assertThat(
             mostChanged(
                 compile(machines(1_000), hundredRules()), compile(machines(1_001), hundredRules())))

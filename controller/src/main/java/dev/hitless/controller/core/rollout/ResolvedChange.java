@@ -197,8 +197,8 @@ sealed interface ResolvedChange {
       Policy result = basis.policy().after(difference, basis.next());
 
       // A slice remembers its flow entries, so the deciding thread needn't make them.
-difference.edits().keySet().forEach(id -> result.sliceOn(id).asFlows());
-// An automatic rollback brings back only what draining would have let stay.
+      difference.edits().keySet().forEach(id -> result.sliceOn(id).asFlows());
+      // An automatic rollback brings back only what draining would have let stay.
       boolean examined = Rollback.isReserved(call.getRequestId());
       if (examined) {
         Validation.examineReturn(basis.fabric().undrained(), difference, result);
