@@ -1,6 +1,7 @@
 package dev.hitless.cli.agreement;
 
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Condition;
@@ -10,6 +11,7 @@ import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import java.util.List;
@@ -20,6 +22,8 @@ import java.util.stream.IntStream;
  */
 final class RandomRules {
   private static final int VLAN = 7;
+  private static final Addressing ADDRESSES =
+      Addressing.of(Prefix.parse("10.1.1.0/25"), Prefix.parse("10.2.0.1"));
 
   private RandomRules() {}
 
@@ -28,7 +32,12 @@ final class RandomRules {
     var policy = new Change.Builder();
     for (Fabric.Switch on : Judges.FABRIC.switches()) {
       IntStream.rangeClosed(1, Judges.EDGE_PORTS)
-          .forEach(port -> policy.put(on.id(), new Attachment(port, VLAN, port)));
+          .forEach(
+              port ->
+                  policy.put(
+                      on.id(),
+                      new Attachment(
+                          port, vlanAt(port), port, port == 1 ? ADDRESSES : Addressing.NONE)));
       for (int priority = 1; priority <= 40; priority++) {
         Match match = match(draw);
         policy.put(on.id(), new Rule(priority, match, action(draw, on, match)));
@@ -38,10 +47,15 @@ final class RandomRules {
   }
 
   static Sending sending(Draw draw) {
+    int port = edgePort(draw);
     return new Sending(
-        new Port(new SwitchId(draw.of(Draw.LEAVES)), edgePort(draw)),
-        VLAN,
+        new Port(new SwitchId(draw.of(Draw.LEAVES)), port),
+        vlanAt(port),
         draw.packet(draw.of(Draw.PREFIXES), draw.of(Draw.PREFIXES)));
+  }
+
+  private static int vlanAt(int port) {
+    return port == 2 ? Attachment.UNTAGGED : VLAN;
   }
 
   private static int edgePort(Draw draw) {
@@ -90,9 +104,10 @@ final class RandomRules {
           match.stage() + draw.of(List.of(1, 1, 2)), draw.of(groups), draw.of(groups));
     }
     int dscp = draw.of(List.of(Action.Output.KEEP_DSCP, 0, 1));
+    int port = edgePort(draw);
     Action output =
         draw.oneIn(2)
-            ? new Action.Output(edgePort(draw), VLAN, dscp)
+            ? new Action.Output(port, vlanAt(port), dscp)
             : new Action.Output(
                 draw.of(List.copyOf(on.links().keySet())), Action.Output.NO_VLAN, dscp);
     return draw.oneIn(5) ? Action.DROP : output;

@@ -36,16 +36,18 @@ public final class NetworkReader {
         root.find("paths")
             .filter(value -> !value.isNothing())
             .map(value -> value.withKeys("through", "throughOneOf", "avoid"));
-    return new Network(
-        tenant,
-        endpoints,
-        clauses,
-        switches(paths.flatMap(NetworkReader::through)),
-        switches(paths.flatMap(value -> value.find("avoid"))),
-        reader.warnings(endpoints),
-        root.line(),
-        reader.firstOfLevel6().or(() -> nestedOnOnePort(endpoints)),
-        true);
+    var network =
+        new Network(
+            tenant,
+            endpoints,
+            clauses,
+            switches(paths.flatMap(NetworkReader::through)),
+            switches(paths.flatMap(value -> value.find("avoid"))),
+            reader.warnings(endpoints),
+            root.line(),
+            reader.firstOfLevel6().or(() -> nestedOnOnePort(endpoints)),
+            true);
+    return reader.keepsEarlierRules(clauses) ? network.withoutTracking() : network;
   }
 
   private static Optional<SourceLocation> nestedOnOnePort(List<Endpoint> endpoints) {

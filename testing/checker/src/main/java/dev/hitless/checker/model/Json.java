@@ -75,7 +75,11 @@ public final class Json {
   private static Set<Prefix> sources(JsonNode attachment) {
     var sources = new HashSet<Prefix>();
     attachment.path("addresses").forEach(each -> sources.add(Prefix.parse(each.asText())));
+    var remote = new ArrayList<Prefix>();
+    attachment.path("proxyArp").forEach(each -> remote.add(Prefix.parse(each.asText())));
     if (attachment.path("addresses").size() > 1_024
+        || remote.size() > (sources.isEmpty() ? 0 : Attachment.MAX_PROXY_ARP)
+        || remote.stream().anyMatch(Prefix::hasHostBits)
         || sources.stream().anyMatch(Prefix::hasHostBits)
         || (attachment.hasNonNull("subnet") && !isSubnetFor(attachment.path("subnet"), sources))) {
       throw new IllegalArgumentException(
@@ -135,7 +139,9 @@ public final class Json {
         truth(match, "opensConnection") == 1,
         number(match, "icmpType"),
         number(match, "icmpCode"),
-        new Stage(number(match, "stage"), group(match, "srcGroup"), group(match, "dstGroup")));
+        new Stage(number(match, "stage"), group(match, "srcGroup"), group(match, "dstGroup")),
+        truth(match, "reply"),
+        truth(match, "related"));
   }
 
   private static Set<Integer> groups(JsonNode action, String field) {

@@ -68,12 +68,18 @@ public final class Flows {
       return Optional.of(rule(switchId, flow));
     }
     if (flow.table() == ATTACHMENTS && !flow.actions().isEmpty() && !servesHost(flow)) {
-      int vlan = (int) flow.match().value(Field.VLAN_VID) & VLAN_ID;
+
       Set<Prefix> sources = flow.priority() > 1 ? Set.of(prefix(flow, Field.IPV4_SRC)) : Set.of();
-      return Optional.of(
-          new Attachment(switchId, number(flow, Field.IN_PORT), vlan).withSources(sources));
+      return Optional.of(place(switchId, flow).withSources(sources));
     }
     return Optional.empty();
+  }
+
+  static Attachment place(String switchId, Flow ingress) {
+    return new Attachment(
+        switchId,
+        number(ingress, Field.IN_PORT),
+        (int) ingress.match().value(Field.VLAN_VID) & VLAN_ID);
   }
 
   /** Whether an entry of the attachments' table is for ARP or DHCP, and lets nothing in. */
@@ -102,8 +108,16 @@ public final class Flows {
                 new Stage(
                     number(flow, Field.REG2),
                     groups(SRC_GROUPS, flow.match()::value),
-                    groups(DST_GROUPS, flow.match()::value))));
+                    groups(DST_GROUPS, flow.match()::value)),
+                stateBit(flow, Field.CT_REPLY),
+                stateBit(flow, Field.CT_RELATED)));
     return new Rule(switchId, flow.priority(), match, action(flow));
+  }
+
+  private static int stateBit(Flow flow, int bit) {
+    return (flow.match().mask(Field.CT_STATE) & bit) == 0
+        ? Match.ANY
+        : Integer.signum(number(flow, Field.CT_STATE) & bit);
   }
 
   private static int lastOf(Flow flow, Field port) {

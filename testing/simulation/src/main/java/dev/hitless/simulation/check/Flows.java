@@ -163,6 +163,7 @@ final class Flows {
         switch (named) {
           case IN_PORT -> Field.IN_PORT;
           case STAGE -> Field.REG2;
+          case REPLY, RELATED -> Field.CT_STATE;
           case SRC_GROUP -> Field.REG3;
           case DST_GROUP -> Field.REG7;
           case IP_SRC -> Field.IPV4_SRC;
@@ -182,6 +183,11 @@ final class Flows {
       return Stream.empty();
     }
     long first = flow.match().value(field);
+    if (field == Field.CT_STATE) {
+      int bit = named == MatchField.REPLY ? Field.CT_REPLY : Field.CT_RELATED;
+      return Stream.of(Condition.of(named, Long.signum(first & bit)))
+          .filter(_ -> (flow.match().mask(field) & bit) != 0);
+    }
     return Stream.of(
         field == Field.IP_FRAG
             ? Condition.of(named, first / Field.LATER)
