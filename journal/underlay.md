@@ -66,3 +66,10 @@ A watermark of the whole fabric would end that wait sooner, and is not built.
 | A spine drains | 0; 0 | |
 
 None of 84,000 frames was mixed. The kernel datapath was not tried.
+
+## Network files and drains
+
+A file compiles to `towards` unless it has `avoid` or `explicit`. We expected a waypoint to need a mark, since explicit paths tell the two legs apart by their ports. It needs none:
+an edge's filters all name a port, so a carried packet meets only the rule for its destination. Tests of how explicit paths spread, stay and meet blocks now ask for `explicit`, and assert what they did.
+
+`fabric drain --wait` asks the neighbours' agents which targets still leave by those ports, so any controller can answer, and the answer is of the tables.

@@ -165,7 +165,7 @@ class NetworkFilesIT {
 
   @Test
   void aRollbackGoesAroundASpineThatHasBeenDrainedSince() throws IOException {
-    String file = shop("back", 47);
+    String file = shop("back", 47).concat("paths: {explicit: true}\n");
     apply(file).succeeded();
     String packet = "trace back --from office --to web-1 --port 80";
     String spine = lab.json(packet).get("hops").get(1).get("switch").asText();

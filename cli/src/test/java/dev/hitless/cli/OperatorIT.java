@@ -155,7 +155,9 @@ class OperatorIT {
   @Test
   void repeatedApplyJoinsTheFirstThoughTheFabricHasChanged() throws IOException {
     String apply =
-        "apply --request-id once -f " + lab.write("drained.yaml", shop("drained", 25)) + PATIENTLY;
+        "apply --request-id once -f "
+            + lab.write("drained.yaml", shop("drained", 25).concat("paths: {explicit: true}\n"))
+            + PATIENTLY;
     lab.run(apply).succeeded();
     String spine =
         route("drained --from web-1 --to db --port 5432").replaceAll(".*(spine-\\d).*", "$1");
@@ -262,7 +264,10 @@ class OperatorIT {
 
   @Test
   void applyingAgainMovesATenantOffADrainedSwitch() throws IOException {
-    String apply = "apply -f " + lab.write("moving.yaml", shop("moving", 14)) + PATIENTLY;
+    String apply =
+        "apply -f "
+            + lab.write("moving.yaml", shop("moving", 14).concat("paths: {explicit: true}\n"))
+            + PATIENTLY;
     lab.run(apply).succeeded();
     String packet = "moving --from web-1 --to db";
     String spine = route(packet).split(" ")[1];

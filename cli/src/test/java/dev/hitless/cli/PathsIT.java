@@ -98,6 +98,63 @@ class PathsIT {
     assertThat(lab.run("status carried").out()).contains("version 1").doesNotContain("version 2");
   }
 
+  @Test
+  void aDrainMovesFilesAndTheUnderlayAndListsWhoIsLeft() throws IOException {
+    lab.run("apply -f " + file("shared", 4, "{}")).succeeded();
+    lab.run("fabric drain spine-1").succeeded();
+    lab.run("apply -f " + file("pinned", 5, "{explicit: true}")).succeeded();
+    lab.run("fabric undrain spine-1").succeeded();
+    Path byHand =
+        change("by-hand", 6, "{'switch': 'spine-2', 'priority': 1, 'action': {'output': 2}}");
+    lab.run("apply -f " + byHand).succeeded();
+    assertThat(lab.run("switch show spine-2").succeeded())
+        .contains("pinned")
+        .doesNotContain("shared");
+    try {
+      assertThat(lab.run("fabric drain spine-2 --wait").exitedWith(6))
+          .contains("tenant by-hand was not moved")
+          .doesNotContain("pinned", "shared");
+      lab.run("apply -f " + carried("by-hand", 6)).succeeded();
+
+      assertThat(lab.run("fabric drain spine-2 leaf-1:50 --wait").succeeded())
+          .contains("safe to unplug");
+
+      for (int port = 1; port <= 8; port++) {
+        assertThat(lab.run("probe shared --from web --to db --port " + port).succeeded())
+            .contains("spine-1");
+      }
+      assertThat(lab.run("probe pinned --from web --to db").succeeded()).contains("spine-1");
+      assertThat(lab.run("status shared").succeeded()).doesNotContain("version 2");
+    } finally {
+      lab.run("fabric undrain spine-2 leaf-1:50").succeeded();
+    }
+  }
+
+  @Test
+  void aFileGoesThroughItsWaypoint() throws IOException {
+    lab.run("apply -f " + file("guarded", 7, "{through: spine-1}")).succeeded();
+
+    for (int port = 1; port <= 8; port++) {
+      assertThat(lab.run("probe guarded --from web --to db --port " + port).succeeded())
+          .contains("spine-1");
+    }
+  }
+
+  private Path file(String tenant, int vlan, String paths) throws IOException {
+    String text =
+        """
+        tenant: %s
+        endpoints:
+          web: {switch: leaf-1, port: 1, vlan: %d, address: 10.0.0.1}
+          db: {switch: leaf-2, port: 1, vlan: %<d, address: 10.0.0.2}
+        rules:
+          - allow: {from: web, to: db}
+        paths: %s
+        """
+            .formatted(tenant, vlan, paths);
+    return Files.writeString(scratch.resolve(tenant + ".yaml"), text);
+  }
+
   private Path carried(String tenant, int vlan) throws IOException {
     return change(
         tenant, vlan, "{'switch': 'leaf-1', 'priority': 1, 'action': {'towards': 'leaf-2'}}");

@@ -36,6 +36,7 @@ class CompilerTest {
       rules:
       - allow: {from: a, to: b}
       """;
+  private static final String EXPLICIT_PAIR = PAIR + "paths: {explicit: true}";
 
   @Property(tries = 1000, seed = "1", shrinking = ShrinkingMode.OFF)
   void rulesDoWhatTheFileSays(@ForAll Random random) {
@@ -103,7 +104,7 @@ class CompilerTest {
   void tenantsSpreadOverEqualPaths() {
     Map<String, Long> byCore =
         IntStream.range(0, 1000)
-            .mapToObj(i -> core(Clos.compile(PAIR.formatted("t" + i), Clos.WHOLE)))
+            .mapToObj(i -> core(Clos.compile(EXPLICIT_PAIR.formatted("t" + i), Clos.WHOLE)))
             .collect(Collectors.groupingBy(core -> core, Collectors.counting()));
     assertThat(byCore).hasSize(4).allSatisfy((_, count) -> assertThat(count).isBetween(200L, 300L));
   }
@@ -112,8 +113,8 @@ class CompilerTest {
   void drainingASwitchMovesOnlyTheTenantsOnIt() {
     Fabric drained = Clos.draining(Set.of("core-1"));
     for (int i = 0; i < 200; i++) {
-      Policy before = Clos.compile(PAIR.formatted("t" + i), Clos.WHOLE);
-      Policy after = Clos.compile(PAIR.formatted("t" + i), drained);
+      Policy before = Clos.compile(EXPLICIT_PAIR.formatted("t" + i), Clos.WHOLE);
+      Policy after = Clos.compile(EXPLICIT_PAIR.formatted("t" + i), drained);
       assertThat(core(after)).isNotEqualTo("core-1");
       assertThat(before.differenceTo(after).edits().isEmpty())
           .isEqualTo(!core(before).equals("core-1"));
@@ -122,8 +123,21 @@ class CompilerTest {
 
   @Test
   void aTenantKeepsThePathThatEarlierReleasesGaveIt() {
-    assertThat(Clos.compile(PAIR.formatted("acme"), Clos.WHOLE).switches())
+    assertThat(Clos.compile(EXPLICIT_PAIR.formatted("acme"), Clos.WHOLE).switches())
         .hasToString("[agg-0, agg-4, core-1, leaf-0, leaf-9]");
+  }
+
+  @Test
+  void onTheUnderlayOnlyEdgesAndTheWaypointHaveRulesWhateverDrains() {
+    Policy plain = Clos.compile(PAIR.formatted("acme"), Clos.WHOLE);
+    Fabric drained = Clos.draining(Set.of("core-0", "core-1", "core-2", "core-3"));
+
+    assertThat(plain.switches()).hasToString("[leaf-0, leaf-9]");
+    assertThat(plain.differenceTo(Clos.compile(PAIR.formatted("acme"), drained)).edits()).isEmpty();
+    assertThat(
+            Clos.compile(PAIR.formatted("acme") + "paths: {through: core-2}", Clos.WHOLE)
+                .switches())
+        .hasToString("[core-2, leaf-0, leaf-9]");
   }
 
   private static String core(Policy policy) {

@@ -29,6 +29,7 @@ class FileCommitTest {
   private static final String FILE =
       """
       tenant: acme
+      paths: {explicit: true}
       endpoints:
         a: {switch: leaf-0, port: 1, vlan: 7, address: 10.0.0.1}
         b: {switch: leaf-0, port: 2, vlan: 7, address: 10.0.0.2}

@@ -4,6 +4,11 @@ package dev.hitless.policy;
 public sealed interface Action {
   Action DROP = new Drop();
 
+  /** Whether the packet goes to another switch. */
+  default boolean sendsOn() {
+    return this instanceof Towards || (this instanceof Output to && !to.delivers());
+  }
+
   /** Discards the packet. */
   record Drop() implements Action {
     @Override

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.agent.core.pipeline.RouteEntries;
@@ -123,11 +124,20 @@ final class InstalledRoutes {
                 label -> held.rows().stream().noneMatch(row -> row.slice().labels().get(label)));
   }
 
-  Map<Integer, Integer> targetsByPort() {
-    var counts = new TreeMap<Integer, Integer>();
-    table.runs().stream()
-        .filter(run -> run.first() < RouteTable.KEYS_PER_LAYER)
-        .forEach(run -> run.ports().forEach(port -> counts.merge(port, run.size(), Integer::sum)));
-    return counts;
+  Map<Integer, ByteString> targetsByPort() {
+    var labels = new TreeMap<Integer, BitSet>();
+    for (RouteTable.Run run : table.runs()) {
+      if (run.last() < RouteTable.KEYS_PER_LAYER) {
+        run.ports()
+            .forEach(
+                port ->
+                    labels
+                        .computeIfAbsent(port, _ -> new BitSet())
+                        .set(run.first(), run.last() + 1));
+      }
+    }
+    var packed = new TreeMap<Integer, ByteString>();
+    labels.forEach((port, bits) -> packed.put(port, ByteString.copyFrom(bits.toByteArray())));
+    return packed;
   }
 }

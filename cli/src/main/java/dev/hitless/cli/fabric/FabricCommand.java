@@ -4,6 +4,8 @@ import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.cli.session.Milliseconds;
 import dev.hitless.cli.session.TextFiles;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
@@ -11,12 +13,15 @@ import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.EditFabricRequest;
 import dev.hitless.wire.api.FabricDescription;
 import dev.hitless.wire.api.FabricRevision;
+import dev.hitless.wire.api.GetDrainRequest;
 import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PortSpec;
 import dev.hitless.wire.api.PutFabricRequest;
 import dev.hitless.wire.api.SwitchSpec;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
@@ -111,13 +116,49 @@ public final class FabricCommand extends AdminCommand {
 
   @Command(
       description = {
-        "Let no new rule use these switches or links.",
-        "A tenant moves off them when its network is next applied."
+        "Move the underlay's traffic off these switches or links, and let no new rule use them.",
+        "A tenant with explicit paths moves with --wait, or when its network is next applied."
       })
-  void drain(@Parameters(arity = "1..*", paramLabel = ITEM) List<String> items) {
+  void drain(
+      @Parameters(arity = "1..*", paramLabel = ITEM) List<String> items,
+      @Option(
+              names = "--wait",
+              description = "Move those too, and return once it is safe to unplug.")
+          boolean wait,
+      @Option(
+              names = "--timeout",
+              paramLabel = "TIME",
+              converter = Milliseconds.class,
+              defaultValue = "5m",
+              description = "Of --wait (default: ${DEFAULT-VALUE}).")
+          int timeoutMs)
+      throws InterruptedException {
     var edit = EditFabricRequest.newBuilder();
     divide(items, edit::addDrainSwitches, edit::addDrainLinks);
+    if (wait && !session().has(Feature.UNDERLAY)) {
+      throw CommandFailure.notSent("--wait needs format level " + Feature.UNDERLAY.since());
+    }
     submit(edit);
+    if (wait) {
+      awaitDrains(items, new DrainWait(this, Duration.ofMillis(timeoutMs)));
+    }
+  }
+
+  private void awaitDrains(List<String> items, DrainWait wait) throws InterruptedException {
+    var left = new ArrayList<String>();
+    for (String item : items) {
+      var request = GetDrainRequest.newBuilder();
+      divide(
+          List.of(item),
+          request::setId,
+          end -> request.setId(end.getSwitch()).setPort(end.getPort()));
+      left.addAll(wait.await(item, request.build()));
+    }
+    left.forEach(err()::println);
+    if (!left.isEmpty()) {
+      throw new CommandFailure(Exit.PARTLY_DONE, "it drains, but is not yet safe to unplug");
+    }
+    (wantsJson() ? err() : out()).println("It is safe to unplug " + String.join(", ", items) + ".");
   }
 
   @Command(description = "Let new rules use these switches or links again.")

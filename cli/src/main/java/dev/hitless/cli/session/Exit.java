@@ -8,7 +8,8 @@ public enum Exit {
   REFUSED(3, "Refused, denied or not found. Nothing has changed."),
   UNKNOWN(4, "The outcome is unknown. Ask again with the same --request-id."),
   DROPPED(5, "The packet of a trace or probe was not delivered."),
-  PARTLY_DONE(6, "Partly done: only some commits were cancelled, or an upgrade has stopped."),
+  PARTLY_DONE(
+      6, "Partly done: only some commits were cancelled, or an upgrade or a drain has stopped."),
   NOT_PRINTED(7, "Done, but the output could not be written in full.");
 
   private final int code;

@@ -186,7 +186,7 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
             OFFICE,
             hosts.stream().map(Host::yaml).collect(Collectors.joining()),
             lines.stream().map(Line::yaml).collect(Collectors.joining()),
-            throughSpine ? "paths: {through: spine}" : "");
+            throughSpine ? "paths: {explicit: true, through: spine}" : "paths: {explicit: true}");
   }
 
   Sending sending(Draw draw) {

@@ -118,7 +118,7 @@ record Blocks(Policy policy, List<Block> all) {
     boolean rerouted =
         policy.differenceMadeBy(compiled).edits().values().stream()
             .flatMap(edit -> edit.put().rules().stream())
-            .anyMatch(rule -> rule.action() instanceof Action.Output to && !to.delivers());
+            .anyMatch(rule -> rule.action().sendsOn());
     return all.stream().filter(block -> rerouted && reliesOnAPath(block, fabric)).findFirst();
   }
 

@@ -41,11 +41,7 @@ public final class Compiler {
   /** Whether the compiled rules there pass on packets that entered at another switch. */
   public static boolean isTransit(Slice slice) {
     return slice.rules().stream()
-        .anyMatch(
-            rule ->
-                rule.priority() < Priorities.DENY_THE_REST
-                    && rule.action() instanceof Action.Output to
-                    && !to.delivers());
+        .anyMatch(rule -> rule.priority() < Priorities.DENY_THE_REST && rule.action().sendsOn());
   }
 
   private static Change compile(Network network, PlacedNetwork placement) {

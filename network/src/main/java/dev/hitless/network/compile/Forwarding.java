@@ -24,6 +24,7 @@ final class Forwarding {
   private final Routes routes;
   private final Optional<SwitchId> waypoint;
   private final Entries policy;
+  private final boolean usesUnderlay;
   private final Set<Port> sendingToWaypoint = new HashSet<>();
   private final Map<Prefix, Set<SwitchId>> sendingTo = new HashMap<>();
 
@@ -31,6 +32,7 @@ final class Forwarding {
     this.routes = placement.routes();
     this.waypoint = placement.waypoint();
     this.policy = policy;
+    usesUnderlay = placement.usesUnderlay();
   }
 
   /**
@@ -43,6 +45,14 @@ final class Forwarding {
     SwitchId turn = waypoint.orElse(source.switchId());
     PlacedNetwork.requireConnected(routes, source, turn);
     PlacedNetwork.requireConnected(routes, target, turn);
+    if (usesUnderlay) {
+      Action atTurn = carryOn(turn, target);
+      if (turn.equals(source.switchId())) {
+        return atTurn;
+      }
+      lay(turn, target, atTurn);
+      return new Action.Towards(turn, Action.Output.KEEP_DSCP);
+    }
     List<Hop> approach = routes.path(source.switchId(), turn);
     for (int i = 1; i < approach.size() && sendingToWaypoint.add(approach.get(i - 1).in()); i++) {
       Match arriving = from(approach.get(i - 1).in().number());
@@ -50,18 +60,34 @@ final class Forwarding {
       policy.put(next.out().switchId(), new Rule(TO_WAYPOINT, arriving, onto(next)));
     }
     List<Hop> departure = routes.path(turn, target.switchId());
-    var bound = new Match(ANY, Prefix.ANY, target.address(), ANY, ANY, ANY, ANY);
-    int priority = TO_DESTINATION + target.address().length();
-    Set<SwitchId> laid = sendingTo.computeIfAbsent(target.address(), _ -> new HashSet<>());
+
     for (int i = approach.isEmpty() ? 1 : 0; i <= departure.size(); i++) {
       SwitchId at = i == 0 ? turn : departure.get(i - 1).in().switchId();
-      if (!laid.add(at)) {
+      if (!lay(at, target, step(departure, i, target))) {
         // The paths to one target form a tree, so the rest is there too.
         break;
       }
-      policy.put(at, new Rule(priority, bound, step(departure, i, target)));
     }
     return approach.isEmpty() ? step(departure, 0, target) : onto(approach.getFirst());
+  }
+
+  private Action carryOn(SwitchId from, Endpoint target) {
+    Action deliver = step(List.of(), 0, target);
+    if (from.equals(target.switchId())) {
+      return deliver;
+    }
+    lay(target.switchId(), target, deliver);
+    return new Action.Towards(target.switchId(), Action.Output.KEEP_DSCP);
+  }
+
+  /** Gives that switch its rule for the target. False if it has it already. */
+  private boolean lay(SwitchId at, Endpoint target, Action action) {
+    boolean isNew = sendingTo.computeIfAbsent(target.address(), _ -> new HashSet<>()).add(at);
+    if (isNew) {
+      var bound = new Match(ANY, Prefix.ANY, target.address(), ANY, ANY, ANY, ANY);
+      policy.put(at, new Rule(TO_DESTINATION + target.address().length(), bound, action));
+    }
+    return isNew;
   }
 
   private static Action step(List<Hop> path, int index, Endpoint target) {

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** A network checked against a fabric: the routes open to it, and the switch that it must cross. */
-record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint) {
+record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnderlay) {
   /**
    * @param attached has the attachments that may stay on a switch that drains
    * @param routed has the paths that may
@@ -27,7 +27,12 @@ record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint) {
     network.endpoints().forEach(endpoint -> check(endpoint, fabric, avoided, attached));
     network.throughOneOf().forEach(named -> require(fabric, named.id(), named.line()));
     var routes = new Routes(fabric, network.tenant(), avoided, routed);
-    return new PlacedNetwork(routes, waypoint(network, routes));
+    // The underlay crosses what drains if it must.
+    Routes usable =
+        network.usesUnderlay()
+            ? new Routes(fabric.undrained(), network.tenant(), avoided, routed)
+            : routes;
+    return new PlacedNetwork(usable, waypoint(network, routes), network.usesUnderlay());
   }
 
   static void requireConnected(Routes routes, Endpoint endpoint, SwitchId other) {

@@ -100,7 +100,9 @@ final class Routes {
       crossable.set(
           number,
           !avoided.get(number)
-              && (!each.draining() || routed.sliceOn(each.id()).sendsTo(_ -> true)));
+              && (!each.draining()
+                  || routed.sliceOn(each.id()).sendsTo(_ -> true)
+                  || routed.sliceOn(each.id()).usesUnderlay()));
     }
   }
 

@@ -26,10 +26,15 @@ public record Network(
     List<Clause> clauses,
     List<NamedSwitch> throughOneOf,
     List<NamedSwitch> avoid,
+    boolean asksForExplicitPaths,
     List<String> warnings,
     SourceLocation start,
     Optional<SourceLocation> needOfStages,
     boolean isLevel6) {
+  /** Whether its paths are left to the underlay, which can't avoid a switch for one tenant. */
+  public boolean usesUnderlay() {
+    return isLevel6 && avoid.isEmpty() && !asksForExplicitPaths;
+  }
 
   /** Rules can then name no ICMP type, and all of ICMP would be too much to let in instead. */
   public Network belowLevel6() {
@@ -50,7 +55,16 @@ public record Network(
           "below format level 6, replies are told by their ports alone, and don't include ICMP's \"fragmentation needed\". Apply this file again once the level is raised");
     }
     return new Network(
-        tenant, endpoints, kept, throughOneOf, avoid, more, start, needOfStages, false);
+        tenant,
+        endpoints,
+        kept,
+        throughOneOf,
+        avoid,
+        asksForExplicitPaths,
+        more,
+        start,
+        needOfStages,
+        false);
   }
 
   /** With replies told from requests as before format level 6. */
@@ -61,7 +75,16 @@ public record Network(
             .distinct()
             .toList();
     return new Network(
-        tenant, endpoints, stateless, throughOneOf, avoid, warnings, start, needOfStages, isLevel6);
+        tenant,
+        endpoints,
+        stateless,
+        throughOneOf,
+        avoid,
+        asksForExplicitPaths,
+        warnings,
+        start,
+        needOfStages,
+        isLevel6);
   }
 
   /** Addresses behind an attachment. Where endpoints' addresses nest, the longest prefix wins. */

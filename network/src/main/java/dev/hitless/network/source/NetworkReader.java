@@ -35,7 +35,7 @@ public final class NetworkReader {
     Optional<YamlValue> paths =
         root.find("paths")
             .filter(value -> !value.isNothing())
-            .map(value -> value.withKeys("through", "throughOneOf", "avoid"));
+            .map(value -> value.withKeys("through", "throughOneOf", "avoid", "explicit"));
     var network =
         new Network(
             tenant,
@@ -43,6 +43,10 @@ public final class NetworkReader {
             clauses,
             switches(paths.flatMap(NetworkReader::through)),
             switches(paths.flatMap(value -> value.find("avoid"))),
+            paths
+                .flatMap(value -> value.find("explicit"))
+                .filter(NetworkReader::isTrue)
+                .isPresent(),
             reader.warnings(endpoints),
             root.line(),
             reader.firstOfLevel6().or(() -> nestedOnOnePort(endpoints)),
@@ -109,5 +113,13 @@ public final class NetworkReader {
     return list.map(YamlValue::items).orElse(List.of()).stream()
         .map(item -> new NamedSwitch(item.as(SwitchId::new), item.line()))
         .toList();
+  }
+
+  private static boolean isTrue(YamlValue value) {
+    return switch (value.keyword()) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw value.line().error("explicit must be true or false");
+    };
   }
 }

@@ -73,6 +73,10 @@ public final class OperatorApi {
     addChange(OperatorGrpc.getEditFabricMethod(), ADMINISTER, fabrics::edit);
     add(OperatorGrpc.getListSwitchesMethod(), READ, (_, _) -> switches.list());
     add(
+        OperatorGrpc.getGetDrainMethod(),
+        ADMINISTER,
+        (_, request) -> new DrainHandler(parts.desk(), parts.agents()).get(request));
+    add(
         OperatorGrpc.getListLinksMethod(),
         READ,
         (_, request) -> new LinkHandler(parts.desk()).list(request));

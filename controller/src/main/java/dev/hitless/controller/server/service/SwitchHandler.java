@@ -226,7 +226,7 @@ final class SwitchHandler {
     return echo(links, Echo.getDefaultInstance());
   }
 
-  private static Map<SwitchId, Echoed> echo(List<AgentConnection> links, Echo echo) {
+  static Map<SwitchId, Echoed> echo(List<AgentConnection> links, Echo echo) {
     var asked = new HashMap<SwitchId, CompletableFuture<Optional<Report>>>();
     for (AgentConnection link : links) {
       Order.Builder order = Order.newBuilder().setEcho(echo);

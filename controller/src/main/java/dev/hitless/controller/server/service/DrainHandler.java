@@ -1,0 +1,141 @@
+package dev.hitless.controller.server.service;
+
+import dev.hitless.controller.core.links.LinkSnapshot;
+import dev.hitless.controller.server.api.ProblemException;
+import dev.hitless.controller.server.loop.CoreQueries;
+import dev.hitless.controller.server.stream.ConnectedAgents;
+import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.LinkFaults;
+import dev.hitless.wire.agent.Echo;
+import dev.hitless.wire.agent.Echoed;
+import dev.hitless.wire.api.DrainStatus;
+import dev.hitless.wire.api.GetDrainRequest;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Finds what still uses a switch or a link. Of the routes, it believes only the switches. */
+record DrainHandler(CoreQueries core, ConnectedAgents agents) {
+  DrainStatus get(GetDrainRequest request) {
+    var id = new SwitchId(request.getId());
+    core.catchUp();
+    LinkSnapshot now = core.peek(controller -> controller.links().snapshot());
+    Fabric.Switch on =
+        now.fabric()
+            .find(id)
+            .orElseThrow(() -> ProblemException.notFound("there is no switch " + id));
+    var status = DrainStatus.newBuilder();
+    BitSet targets = reachableTargets(now);
+    if (request.getPort() == 0) {
+      targets.clear(now.fabric().labels().of(id));
+      addRoutes(
+          on.links().values().stream().map(Fabric.LinkEnd::peer).toList(), targets, now, status);
+      addTenants(
+          List.of(id),
+          policy -> policy.sliceOn(id).attachmentCount() > 0,
+          policy -> passesOn(policy.sliceOn(id)),
+          status);
+      return status.setDraining(on.draining()).build();
+    }
+    Fabric.LinkEnd link = on.links().get(request.getPort());
+    if (link == null) {
+      throw ProblemException.notFound("that port of " + id + " is in no link");
+    }
+    List<Port> ends = List.of(new Port(id, request.getPort()), link.peer());
+    addRoutes(ends, targets, now, status);
+    addTenants(
+        ends.stream().map(Port::switchId).toList(),
+        _ -> false,
+        policy ->
+            ends.stream()
+                .anyMatch(
+                    end -> policy.sliceOn(end.switchId()).sendsTo(port -> port == end.number())),
+        status);
+    return status.setDraining(link.draining()).build();
+  }
+
+  private static boolean passesOn(Slice slice) {
+    return slice.sendsTo(_ -> true) || slice.usesUnderlay();
+  }
+
+  /** The routes to a switch that has no link left stay as they were, and carry nothing. */
+  private static BitSet reachableTargets(LinkSnapshot now) {
+    var labels = new BitSet();
+    for (Fabric.Switch each : now.fabric().switches()) {
+      if (now.fabric().labels().isTarget(each.id())
+          && each.links().keySet().stream()
+              .anyMatch(port -> mayCarry(new Port(each.id(), port), now))) {
+        labels.set(now.fabric().labels().of(each.id()));
+      }
+    }
+    return labels;
+  }
+
+  private static boolean mayCarry(Port end, LinkSnapshot now) {
+    Fabric.LinkEnd link = now.fabric().require(end.switchId()).links().get(end.number());
+    return !LinkFaults.isDown(now.stateOf(end, Objects.requireNonNull(link).peer()));
+  }
+
+  private void addRoutes(
+      List<Port> entrances, BitSet targets, LinkSnapshot now, DrainStatus.Builder status) {
+    if (targets.isEmpty()) {
+      return;
+    }
+    Map<SwitchId, List<Port>> bySwitch =
+        entrances.stream()
+            .filter(end -> mayCarry(end, now))
+            .collect(Collectors.groupingBy(Port::switchId, TreeMap::new, Collectors.toList()));
+    Map<SwitchId, Echoed> echoes =
+        SwitchHandler.echo(
+            bySwitch.keySet().stream().flatMap(id -> agents.find(id).stream()).toList(),
+            Echo.newBuilder().setWithLinks(true).build());
+    bySwitch.forEach(
+        (id, ports) -> {
+          Echoed echoed = echoes.get(id);
+          if (echoed == null) {
+            status.addSilentSwitches(id.value());
+          } else if (ports.stream()
+              .map(port -> echoed.getRoutedTargetsMap().get(port.number()))
+              .anyMatch(
+                  labels ->
+                      labels != null && BitSet.valueOf(labels.toByteArray()).intersects(targets))) {
+            status.addRoutingSwitches(id.value());
+          }
+        });
+  }
+
+  private void addTenants(
+      List<SwitchId> on,
+      Predicate<Policy> isAttached,
+      Predicate<Policy> crosses,
+      DrainStatus.Builder status) {
+    var seen = new HashSet<TenantId>();
+    on.stream()
+        .flatMap(id -> Paging.tenantsOn(core, id))
+        .filter(tenant -> seen.add(tenant.id()))
+        .forEach(
+            tenant -> {
+              if (isAttached.test(tenant.committed())) {
+                status.addAttachedTenants(tenant.id().value());
+              } else if (crosses.test(tenant.committed())) {
+                status.addCrossingTenants(tenant.id().value());
+              } else if (Stream.concat(
+                      tenant.live().stream(), tenant.open().map(Wave::result).stream())
+                  .anyMatch(crosses)) {
+                status.addLeavingTenants(tenant.id().value());
+              }
+            });
+  }
+}
