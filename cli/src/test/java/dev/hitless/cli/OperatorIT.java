@@ -125,7 +125,7 @@ class OperatorIT {
     assertThat(lab.run(apply).exitedWith(REFUSED)).contains("CONFLICT");
     assertThat(lab.run("status plans once").succeeded()).contains("version 2");
 
-    assertThat(lab.run("diff plans").succeeded()).contains("6 to remove", "dstPort=80 -> output=");
+    assertThat(lab.run("diff plans").succeeded()).contains("6 to remove", "dstPort=80 -> towards=");
     assertThat(lab.run("rollback plans" + PATIENTLY).succeeded()).contains("version 3");
     assertThat(lab.run("diff plans 1").succeeded()).contains("No differences");
     assertThat(lab.run("get plans --source").succeeded()).matches(Pattern.quote(first) + MARK);

@@ -120,7 +120,7 @@ class PathsIT {
           .contains("safe to unplug");
 
       for (int port = 1; port <= 8; port++) {
-        assertThat(lab.run("probe shared --from web --to db --port " + port).succeeded())
+        assertThat(lab.run("probe shared --from web --to db --port " + port).exitedWith(0))
             .contains("spine-1");
       }
       assertThat(lab.run("probe pinned --from web --to db").succeeded()).contains("spine-1");

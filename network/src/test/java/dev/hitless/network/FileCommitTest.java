@@ -140,6 +140,13 @@ class FileCommitTest {
   }
 
   @Test
+  void trafficIsNotMovedToTheUnderlayPastABlock() {
+    edit(new Change.Builder().put(core(), BLOCK));
+
+    assertRefused(FILE.replace("true}\nendpoints", "false}\nendpoints"), "get around a block");
+  }
+
+  @Test
   void aBlockFollowsAnEndpointThatMovesAndSparesItsNewNeighbours() {
     var udp =
         new Match(Match.ANY, Prefix.ANY, Prefix.ANY, Match.UDP, Match.ANY, Match.ANY, Match.ANY);

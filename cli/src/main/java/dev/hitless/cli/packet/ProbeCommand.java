@@ -1,5 +1,7 @@
 package dev.hitless.cli.packet;
 
+import java.util.ArrayList;
+import dev.hitless.policy.Match;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.RuleFlows;
 import dev.hitless.cli.packet.PacketOptions.Sending;
@@ -106,7 +108,7 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
     }
     Integer version = stamp.map(PipelineLayout::versionStampedBy).orElse(null);
     List<Route.Step> steps =
-        trace.hops().stream().flatMap(hop -> Route.Step.at(stop(hop), version)).toList();
+        Route.Step.along(stops(trace.hops()), version);
     boolean delivered = trace.ending() == FrameFate.LEFT;
     return new Route(
         options.tenant(),
@@ -125,7 +127,26 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
         .hasAttachment(sending.entry().number(), sending.vlan());
   }
 
-  private static PacketPath.Stop stop(Hop hop) {
+  /** As trace has them: the switches that only carried the frame are named apart. */
+private List<PacketPath.Stop> stops(List<Hop> hops) {
+var stops = new ArrayList<PacketPath.Stop>();
+for (Hop hop : hops) {
+PacketPath.Stop stop = stop(hop);
+if (stops.isEmpty() || !(stops.getLast().rule().orElse(null) instanceof Rule(int priority, Match match, Action.ToLabel to))) {
+stops.add(stop);
+} else if (hit(hop, PipelineLayout.VERSIONS).isPresent()) {
+PacketPath.Stop sender = stops.removeLast();
+var named = new Rule(priority, match, new Action.Towards(stop.in().switchId(), to.setDscp()));
+stops.add(new PacketPath.Stop(sender.in(), sender.earlier(), Optional.of(named)));
+stops.add(stop);
+} else {
+err().println("The underlay brought it to " + stop.in() + ".");
+}
+}
+return stops;
+}
+
+private static PacketPath.Stop stop(Hop hop) {
     List<Rule> rules =
         hop.hits().stream()
             .filter(flow -> flow.table() == PipelineLayout.RULES)

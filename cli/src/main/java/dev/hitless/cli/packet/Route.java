@@ -1,5 +1,8 @@
 package dev.hitless.cli.packet;
 
+import dev.hitless.policy.Action;
+import java.util.ArrayList;
+import dev.hitless.policy.SwitchId;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -29,16 +32,26 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
       @Nullable String match,
       @Nullable String action) {
 
-    /** One for each stage. */
-    static Stream<Step> at(PacketPath.Stop stop, @Nullable Integer version) {
+    /** A packet that the underlay has brought comes in by port 0, which no rule names. */
+static List<Step> along(List<PacketPath.Stop> stops, @Nullable Integer version) {
+var steps = new ArrayList<Step>();
+boolean wasCarried = false;
+for (PacketPath.Stop stop : stops) {
+at(stop, wasCarried ? 0 : stop.in().number(), version).forEach(steps::add);
+wasCarried = stop.rule().filter(rule -> rule.action() instanceof Action.Towards).isPresent();
+}
+return steps;
+}
+
+/** One for each stage. */
+private static Stream<Step> at(PacketPath.Stop stop, int inPort, @Nullable Integer version) {
       return Stream.concat(stop.earlier().stream().map(Optional::of), Stream.of(stop.rule()))
-          .map(rule -> of(stop.in(), version, rule));
+          .map(rule -> of(stop.in().switchId(), inPort, version, rule));
     }
 
-    private static Step of(Port in, @Nullable Integer version, Optional<Rule> rule) {
+    private static Step of(SwitchId on, int inPort, @Nullable Integer version, Optional<Rule> rule) {
       return new Step(
-          in.switchId().value(),
-          in.number(),
+          on.value(), inPort,
           version,
           rule.map(Rule::priority).orElse(null),
           rule.map(hit -> hit.match().toString()).orElse(null),

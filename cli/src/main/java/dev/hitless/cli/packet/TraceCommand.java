@@ -71,7 +71,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
       err().printf("Version %d is not yet in force at every edge.%n", stored.getVersion());
     }
     List<Route.Step> steps =
-        journey.stops().stream().flatMap(stop -> Route.Step.at(stop, stored.getVersion())).toList();
+        Route.Step.along(journey.stops(), stored.getVersion());
     Optional<String> broken = version == null ? brokenWay(journey, stored) : Optional.empty();
     boolean delivered = broken.isEmpty() && journey.ending() == PacketPath.Ending.DELIVERED;
     int exit =
