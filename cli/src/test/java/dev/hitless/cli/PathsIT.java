@@ -83,7 +83,7 @@ class PathsIT {
       eventually()
           .untilAsserted(
               () ->
-                  assertThat(lab.run("probe" + packet).out())
+                  assertThat(lab.run("probe" + packet).exitedWith(0))
                       .contains(other, "Delivered at leaf-2"));
       assertThat(lab.run("trace" + packet).out()).contains("towards=leaf-2", "at leaf-2 port 1");
       plug(2, spine);

@@ -1,7 +1,5 @@
 package dev.hitless.cli.packet;
 
-import java.util.ArrayList;
-import dev.hitless.policy.Match;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.RuleFlows;
 import dev.hitless.cli.packet.PacketOptions.Sending;
@@ -22,11 +20,13 @@ import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.frame.Trace;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.TenantPolicy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -107,8 +107,7 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
       throw new CommandFailure(Exit.REFUSED, "refused: that attachment is another tenant's");
     }
     Integer version = stamp.map(PipelineLayout::versionStampedBy).orElse(null);
-    List<Route.Step> steps =
-        Route.Step.along(stops(trace.hops()), version);
+    List<Route.Step> steps = Route.Step.along(stops(trace.hops()), version);
     boolean delivered = trace.ending() == FrameFate.LEFT;
     return new Route(
         options.tenant(),
@@ -128,25 +127,28 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
   }
 
   /** As trace has them: the switches that only carried the frame are named apart. */
-private List<PacketPath.Stop> stops(List<Hop> hops) {
-var stops = new ArrayList<PacketPath.Stop>();
-for (Hop hop : hops) {
-PacketPath.Stop stop = stop(hop);
-if (stops.isEmpty() || !(stops.getLast().rule().orElse(null) instanceof Rule(int priority, Match match, Action.ToLabel to))) {
-stops.add(stop);
-} else if (hit(hop, PipelineLayout.VERSIONS).isPresent()) {
-PacketPath.Stop sender = stops.removeLast();
-var named = new Rule(priority, match, new Action.Towards(stop.in().switchId(), to.setDscp()));
-stops.add(new PacketPath.Stop(sender.in(), sender.earlier(), Optional.of(named)));
-stops.add(stop);
-} else {
-err().println("The underlay brought it to " + stop.in() + ".");
-}
-}
-return stops;
-}
+  private List<PacketPath.Stop> stops(List<Hop> hops) {
+    var stops = new ArrayList<PacketPath.Stop>();
+    for (Hop hop : hops) {
+      PacketPath.Stop stop = stop(hop);
+      if (stops.isEmpty()
+          || !(stops.getLast().rule().orElse(null)
+              instanceof Rule(int priority, Match match, Action.ToLabel to))) {
+        stops.add(stop);
+      } else if (hit(hop, PipelineLayout.VERSIONS).isPresent()) {
+        PacketPath.Stop sender = stops.removeLast();
+        var named =
+            new Rule(priority, match, new Action.Towards(stop.in().switchId(), to.setDscp()));
+        stops.add(new PacketPath.Stop(sender.in(), sender.earlier(), Optional.of(named)));
+        stops.add(stop);
+      } else {
+        err().println("The underlay brought it to " + stop.in() + ".");
+      }
+    }
+    return stops;
+  }
 
-private static PacketPath.Stop stop(Hop hop) {
+  private static PacketPath.Stop stop(Hop hop) {
     List<Rule> rules =
         hop.hits().stream()
             .filter(flow -> flow.table() == PipelineLayout.RULES)

@@ -1,8 +1,5 @@
 package dev.hitless.cli.packet;
 
-import dev.hitless.policy.Action;
-import java.util.ArrayList;
-import dev.hitless.policy.SwitchId;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -11,11 +8,13 @@ import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.trace.Packet;
 import dev.hitless.network.trace.PacketPath;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Match;
-import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -33,25 +32,28 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
       @Nullable String action) {
 
     /** A packet that the underlay has brought comes in by port 0, which no rule names. */
-static List<Step> along(List<PacketPath.Stop> stops, @Nullable Integer version) {
-var steps = new ArrayList<Step>();
-boolean wasCarried = false;
-for (PacketPath.Stop stop : stops) {
-at(stop, wasCarried ? 0 : stop.in().number(), version).forEach(steps::add);
-wasCarried = stop.rule().filter(rule -> rule.action() instanceof Action.Towards).isPresent();
-}
-return steps;
-}
+    static List<Step> along(List<PacketPath.Stop> stops, @Nullable Integer version) {
+      var steps = new ArrayList<Step>();
+      boolean wasCarried = false;
+      for (PacketPath.Stop stop : stops) {
+        at(stop, wasCarried ? 0 : stop.in().number(), version).forEach(steps::add);
+        wasCarried =
+            stop.rule().filter(rule -> rule.action() instanceof Action.Towards).isPresent();
+      }
+      return steps;
+    }
 
-/** One for each stage. */
-private static Stream<Step> at(PacketPath.Stop stop, int inPort, @Nullable Integer version) {
+    /** One for each stage. */
+    private static Stream<Step> at(PacketPath.Stop stop, int inPort, @Nullable Integer version) {
       return Stream.concat(stop.earlier().stream().map(Optional::of), Stream.of(stop.rule()))
           .map(rule -> of(stop.in().switchId(), inPort, version, rule));
     }
 
-    private static Step of(SwitchId on, int inPort, @Nullable Integer version, Optional<Rule> rule) {
+    private static Step of(
+        SwitchId on, int inPort, @Nullable Integer version, Optional<Rule> rule) {
       return new Step(
-          on.value(), inPort,
+          on.value(),
+          inPort,
           version,
           rule.map(Rule::priority).orElse(null),
           rule.map(hit -> hit.match().toString()).orElse(null),

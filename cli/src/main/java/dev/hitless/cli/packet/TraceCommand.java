@@ -70,8 +70,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
     if (stored.getInForceVersion() < stored.getVersion()) {
       err().printf("Version %d is not yet in force at every edge.%n", stored.getVersion());
     }
-    List<Route.Step> steps =
-        Route.Step.along(journey.stops(), stored.getVersion());
+    List<Route.Step> steps = Route.Step.along(journey.stops(), stored.getVersion());
     Optional<String> broken = version == null ? brokenWay(journey, stored) : Optional.empty();
     boolean delivered = broken.isEmpty() && journey.ending() == PacketPath.Ending.DELIVERED;
     int exit =

@@ -9,8 +9,8 @@ public enum Scenario {
   GRAY(300, 100),
   /** A release day, with a quarter as many commits again that are network files. */
   GROUPS(300, 20),
-/** Tenants with network files, and so on the underlay, while links and spines fail. */
-PATHS(300, 20),
+  /** Tenants with network files, and so on the underlay, while links and spines fail. */
+  PATHS(300, 20),
   /** The length is that of each of its two rounds. */
   BURST(30, 500),
   PRESSURE(120, 20),

@@ -52,7 +52,7 @@ final class Script {
       case PEAK -> peak();
       case GRAY -> gray();
       case GROUPS -> groups();
-case PATHS -> paths();
+      case PATHS -> paths();
       case BURST -> burst();
       case PRESSURE -> pressure();
       case CHAOS -> chaos();
@@ -104,27 +104,39 @@ case PATHS -> paths();
   }
 
   /** Only the files are committed, since they need no spine. Two cuts, then a spine freezes. */
-private void paths() {
-applyFiles();
-for (int turn = 1; turn < 10; turn++) {
-Clos.Node from = Draw.one(clos.leaves(), random);
-List<Clos.Node> path = clos.path(from, Draw.one(clos.leaves(), random), clos.anyLane(random));
-int hop = random.nextInt(path.size() - 1);
-if (turn % 3 == 0) {
-faults.add(turn * recipe.lengthMs() / 10, "pauseSwitches", Map.of("switches", List.of(path.get(1).id()), "forMs", 3_000));
-} else {
-faults.add(turn * recipe.lengthMs() / 10, "cutLink", Map.of("switch", path.get(hop).id(), "port", Clos.port(path.get(hop), path.get(hop + 1)), "forMs", recipe.lengthMs() / 15));
-}
-}
-faults.add(recipe.lengthMs() / 2, "killController", Map.of("target", "leader", "forMs", 5_000));
-}
+  private void paths() {
+    applyFiles();
+    for (int turn = 1; turn < 10; turn++) {
+      Clos.Node from = Draw.one(clos.leaves(), random);
+      List<Clos.Node> path = clos.path(from, Draw.one(clos.leaves(), random), clos.anyLane(random));
+      int hop = random.nextInt(path.size() - 1);
+      if (turn % 3 == 0) {
+        faults.add(
+            turn * recipe.lengthMs() / 10,
+            "pauseSwitches",
+            Map.of("switches", List.of(path.get(1).id()), "forMs", 3_000));
+      } else {
+        faults.add(
+            turn * recipe.lengthMs() / 10,
+            "cutLink",
+            Map.of(
+                "switch",
+                path.get(hop).id(),
+                "port",
+                Clos.port(path.get(hop), path.get(hop + 1)),
+                "forMs",
+                recipe.lengthMs() / 15));
+      }
+    }
+    faults.add(recipe.lengthMs() / 2, "killController", Map.of("target", "leader", "forMs", 5_000));
+  }
 
-private void groups() {
-release();
-applyFiles();
-}
+  private void groups() {
+    release();
+    applyFiles();
+  }
 
-private void applyFiles() {
+  private void applyFiles() {
     grouped.draw(
         recipe,
         clos,
