@@ -35,9 +35,13 @@ class Machine:
     def restart_open_vswitch(self, build: str) -> None:
         pid_files = [Path(f"/run/openvswitch/{name}.pid") for name in DAEMONS]
         before = {file.read_text() for file in pid_files}
+        ofctl = ["ovs-ofctl", "-O", "OpenFlow14"]
+        run(*ofctl, "add-flow", plan.LEAVES[0], "table=20,cookie=0x20,actions=drop")
         print(run(f"{build}/packaging/bin/hitless-restart-ovs", "--timeout", str(PATIENCE_S // 2)))
         if before & {file.read_text() for file in pid_files}:
             raise RuntimeError("a daemon of Open vSwitch has not been restarted")
+        if "cookie=0x20" not in run(*ofctl, "dump-flows", plan.LEAVES[0], "table=20"):
+            raise RuntimeError("the restart has lost another program's flow")
 
     def start_traffic(self, by_dhcp: bool) -> None:
         for host in (host for own in self._hosts.values() for host in own):
