@@ -1,5 +1,6 @@
 package dev.hitless.cli;
 
+import dev.hitless.lab.deploy.OwnLab;
 import static dev.hitless.cli.SteppedLab.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;

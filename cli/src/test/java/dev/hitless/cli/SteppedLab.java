@@ -1,5 +1,6 @@
 package dev.hitless.cli;
 
+import dev.hitless.lab.deploy.OwnLab;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.client.ClientSettings;

@@ -1,5 +1,6 @@
 package dev.hitless.cli;
 
+import dev.hitless.lab.deploy.OwnLab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.client.HitlessClient;

@@ -1,5 +1,6 @@
 package dev.hitless.cli.inplace;
 
+import dev.hitless.lab.deploy.OwnLab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.checker.history.Event;
@@ -7,7 +8,6 @@ import dev.hitless.checker.model.Change;
 import dev.hitless.checker.model.Json;
 import dev.hitless.checker.verdict.Breach;
 import dev.hitless.checker.verdict.Verdict;
-import dev.hitless.cli.OwnLab;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.command.CheckCommand;

@@ -1,12 +1,12 @@
 package dev.hitless.cli.traffic;
 
+import dev.hitless.lab.deploy.OwnLab;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import dev.hitless.checker.model.Json;
-import dev.hitless.cli.OwnLab;
 import dev.hitless.cli.inplace.InPlaceUpdater;
 import dev.hitless.cli.traffic.Traffic.Tally;
 import dev.hitless.client.HitlessClient;

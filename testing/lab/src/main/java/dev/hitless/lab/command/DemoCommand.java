@@ -1,5 +1,7 @@
 package dev.hitless.lab.command;
 
+import dev.hitless.lab.dataplane.Dataplane;
+import dev.hitless.lab.hosts.HostsTour;
 import dev.hitless.lab.LabException;
 import dev.hitless.lab.generate.Generator;
 import dev.hitless.lab.generate.Recipe;
@@ -45,10 +47,22 @@ public final class DemoCommand extends LabStep {
   @Option(names = "--stay-up", description = "Leave the network running, and print its address.")
   private boolean stayUp;
 
-  @Override
+  private static void showRealHosts(Path dir) {
+ if (!HostsTour.canRun()) {
+   System.out.println("As root, with python3, busybox, ip and ethtool, the demo begins with real Linux hosts.\n");
+   return;
+ }
+ System.out.println("First, two unmodified Linux hosts on a fabric of four switches.");
+ try {
+   HostsTour.run(Files.createTempDirectory(Files.createDirectories(dir), "h"), Dataplane.BUILTIN, line -> System.out.println("  " + line));
+ } catch (IOException e) { throw new LabException("can't run the real hosts", e); }
+ System.out.println();
+ }
+
+ @Override
   boolean perform() {
-    System.out.println(INTRODUCTION);
     Path dir = root == null ? Scratch.folder("demo") : root;
+ showRealHosts(dir); System.out.println(INTRODUCTION);
     Path workload = dir.resolve("workload");
     try {
       Recipe recipe = Recipe.of(Scenario.STEADY, SCALE, 1);

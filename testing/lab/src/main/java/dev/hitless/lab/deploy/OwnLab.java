@@ -1,10 +1,6 @@
-package dev.hitless.cli;
+package dev.hitless.lab.deploy;
 
 import dev.hitless.lab.dataplane.Dataplane;
-import dev.hitless.lab.deploy.Lab;
-import dev.hitless.lab.deploy.Preparation;
-import dev.hitless.lab.deploy.Routes;
-import dev.hitless.lab.deploy.Teardown;
 import dev.hitless.lab.layout.LabDir;
 import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Shape;
@@ -17,7 +13,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.OptionalInt;
 
-/** A prepared lab, of which a test starts the parts that it wants. They all end with the test. */
+/** A prepared lab, of which its owner starts the parts that it wants. They all end when it is closed. */
 public final class OwnLab implements AutoCloseable {
   private static final int CONTROLLERS = 3;
 

@@ -1,0 +1,63 @@
+package dev.hitless.lab.hosts;
+
+import dev.hitless.lab.LabException;
+import dev.hitless.lab.dataplane.Dataplane;
+import dev.hitless.lab.layout.LabFile;
+import dev.hitless.openflow.connection.Endpoint;
+import dev.hitless.openflow.ovs.PrivateOvs;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Objects;
+
+/** A Linux machine that runs {@code machine.py}. It ends with its input, and so with this program. */
+final class Machine implements AutoCloseable {
+  private static final String TRIAL = "PATH=$PATH:/usr/sbin:/sbin; hash python3 ethtool && busybox udhcpc --help && ip link add name one type veth peer name other";
+
+  private final LabFile lab;
+  private final Process program;
+
+  /** It keeps a file in that folder. */
+  Machine(LabFile lab, String mac, Path folder) throws IOException {
+    this.lab = lab;
+    try (InputStream source = Objects.requireNonNull(Machine.class.getResourceAsStream("machine.py"))) {
+      String text = new String(source.readAllBytes(), StandardCharsets.UTF_8);
+      program = new ProcessBuilder("unshare", "--net", "python3", "-c", text, mac, folder.toString()).redirectError(Redirect.INHERIT).start();
+    }
+  }
+
+  static boolean canBeMade() {
+    try {
+      return new ProcessBuilder("unshare", "--net", "sh", "-c", TRIAL).redirectErrorStream(true).redirectOutput(Redirect.DISCARD).start().onExit().join().exitValue() == 0;
+    } catch (IOException noSuchProgram) {
+      return false;
+    }
+  }
+
+  /** It uses the first such port until it is told to "move". */
+  void plugInto(String switchId, int port) throws IOException {
+    String frames = lab.switches().stream().filter(each -> each.id().equals(switchId)).findAny().orElseThrow().frames();
+    Path socket = ((Endpoint.Unix) Endpoint.parse(frames)).path();
+    if (Dataplane.named(lab.dataplane()).isTransparent()) {
+      tell("plug", socket.toString(), switchId + " " + port);
+    } else {
+      tell("plug", PrivateOvs.port(socket, port).path().toString(), "");
+    }
+  }
+
+  String tell(String... order) throws IOException {
+    program.outputWriter().append(String.join("\t", order)).append('\n').flush();
+    String answer = program.inputReader().readLine();
+    if (answer == null) {
+      throw new LabException("a host failed at: " + String.join(" ", order));
+    }
+    return answer;
+  }
+
+  @Override
+  public void close() {
+    program.destroyForcibly().onExit().join();
+  }
+}

@@ -1,0 +1,2 @@
+/** Unmodified Linux machines at the edge ports of a lab. */
+package dev.hitless.lab.hosts;
