@@ -1,6 +1,5 @@
 package dev.hitless.cli;
 
-import dev.hitless.lab.deploy.OwnLab;
 import static dev.hitless.cli.SteppedLab.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -10,6 +9,7 @@ import dev.hitless.client.HitlessClient;
 import dev.hitless.client.Outcome;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.deploy.Lab;
+import dev.hitless.lab.deploy.OwnLab;
 import dev.hitless.lab.deploy.Routes;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.layout.Site;

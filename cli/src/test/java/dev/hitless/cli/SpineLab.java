@@ -1,6 +1,5 @@
 package dev.hitless.cli;
 
-import dev.hitless.lab.deploy.OwnLab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.core.pipeline.PipelineLayout;
@@ -10,6 +9,7 @@ import dev.hitless.client.Outcome;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.dataplane.Loops;
 import dev.hitless.lab.deploy.Lab;
+import dev.hitless.lab.deploy.OwnLab;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.observe.Flows;
 import dev.hitless.lab.workload.Workload;

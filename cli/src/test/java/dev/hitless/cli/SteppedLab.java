@@ -1,6 +1,5 @@
 package dev.hitless.cli;
 
-import dev.hitless.lab.deploy.OwnLab;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.client.ClientSettings;
@@ -11,6 +10,7 @@ import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.dataplane.Loops;
 import dev.hitless.lab.deploy.Health;
 import dev.hitless.lab.deploy.Lab;
+import dev.hitless.lab.deploy.OwnLab;
 import dev.hitless.lab.deploy.Routes;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.layout.Layout;

@@ -1,6 +1,5 @@
 package dev.hitless.cli;
 
-import dev.hitless.lab.deploy.OwnLab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.client.HitlessClient;
@@ -9,6 +8,7 @@ import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.deploy.Lab;
+import dev.hitless.lab.deploy.OwnLab;
 import dev.hitless.lab.deploy.Routes;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.layout.Site;

@@ -49,18 +49,28 @@ public sealed interface Action {
   }
 
   /** Sends the packet onto a link or, with a VLAN, to one of the tenant's attachments. */
-  record Output(int port, int vlan, int setDscp) implements Action {
+  record Output(int port, int vlan, int setDscp, boolean copies) implements Action {
+    /** Where a delivery that copies has the switch look its copy up. */
+    public static final int COPY_STAGE = NextStage.HIGHEST + 1;
+
     public static final int NO_VLAN = 0;
     public static final int KEEP_DSCP = -1;
 
     public Output {
       InvalidPolicyException.requireRange("output", port, 1, Port.HIGHEST);
+      if (copies && (vlan == NO_VLAN || setDscp != KEEP_DSCP)) {
+        throw new InvalidPolicyException("copy goes with a delivery that has no setDscp");
+      }
       if (vlan != NO_VLAN && vlan != Attachment.UNTAGGED) {
         Attachment.requireVlanId(vlan);
       }
       if (setDscp != KEEP_DSCP) {
         InvalidPolicyException.requireRange("setDscp", setDscp, 0, 63);
       }
+    }
+
+    public Output(int port, int vlan, int setDscp) {
+      this(port, vlan, setDscp, false);
     }
 
     public boolean delivers() {
@@ -72,7 +82,8 @@ public sealed interface Action {
       return (setDscp == KEEP_DSCP ? "" : "setDscp=" + setDscp + " ")
           + "output="
           + port
-          + (delivers() ? " " + Attachment.describeVlan("vlan=", vlan) : "");
+          + (delivers() ? " " + Attachment.describeVlan("vlan=", vlan) : "")
+          + (copies ? " copy" : "");
     }
   }
 }

@@ -25,6 +25,10 @@ final class EntryEncoding {
   private static final int ACTION_BITS = 35;
   private static final int LENGTHS = 33;
   private static final int TCP_OPENING = 256;
+
+  /** In the place of setDscp, and beyond its values. */
+  private static final int COPIES = 0x7f;
+
   private static final long HIGH_HALF = -1L << 32;
 
   // Of a ternary's low word.
@@ -84,8 +88,8 @@ final class EntryEncoding {
   private static long actionOf(Action action) {
     return switch (action) {
       case Action.Drop _, Action.NextStage _ -> 0;
-      case Action.Output(int port, int vlan, int setDscp) ->
-          (long) port << 19 | (long) vlan << 7 | (setDscp + 1);
+      case Action.Output(int port, int vlan, int setDscp, boolean copies) ->
+          (long) port << 19 | (long) vlan << 7 | (copies ? COPIES : setDscp + 1);
     };
   }
 
@@ -114,6 +118,9 @@ final class EntryEncoding {
 
   static Action unpackAction(long third) {
     int output = outputOf(third);
+    if (output != 0 && (third & 0x7f) == COPIES) {
+      return new Action.Output(output, (int) (third >>> 7) & 0xfff, Action.Output.KEEP_DSCP, true);
+    }
     return output == 0
         ? Action.DROP
         : new Action.Output(output, (int) (third >>> 7) & 0xfff, (int) (third & 0x7f) - 1);

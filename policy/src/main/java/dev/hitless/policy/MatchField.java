@@ -25,7 +25,7 @@ public enum MatchField {
   OPENS_CONNECTION("opensConnection", 5, Form.TRUTH, 1, 1, TCP),
   ICMP_TYPE("icmpType", 6, Form.NUMBER, 0, 255, ICMP),
   ICMP_CODE("icmpCode", 6, Form.NUMBER, 0, 255, ICMP),
-  STAGE("stage", 6, Form.NUMBER, 0, Action.NextStage.HIGHEST),
+  STAGE("stage", 6, Form.NUMBER, 0, Action.Output.COPY_STAGE),
   SRC_GROUP("srcGroup", 6, Form.BIT, 0, Action.NextStage.GROUPS - 1),
   DST_GROUP("dstGroup", 6, Form.BIT, 0, Action.NextStage.GROUPS - 1),
   REPLY("reply", 6, Form.TRUTH, 0, 1),

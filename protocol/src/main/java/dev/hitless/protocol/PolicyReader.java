@@ -127,7 +127,7 @@ public final class PolicyReader {
       throw new InvalidPolicyException("the action needs either \"drop\": true or an output");
     }
     if (spec.getDrop()) {
-      if (spec.hasVlan() || spec.getUntagged() || spec.hasSetDscp()) {
+      if (spec.hasVlan() || spec.getUntagged() || spec.hasSetDscp() || spec.getCopy()) {
         throw new InvalidPolicyException("vlan and setDscp go with output, not with drop");
       }
       return Action.DROP;
@@ -138,7 +138,8 @@ public final class PolicyReader {
         spec.hasVlan() || spec.getUntagged()
             ? AttachmentSpecs.vlan(spec.getVlan(), spec.getUntagged())
             : Action.Output.NO_VLAN,
-        spec.hasSetDscp() ? number("setDscp", spec.getSetDscp()) : Action.Output.KEEP_DSCP);
+        spec.hasSetDscp() ? number("setDscp", spec.getSetDscp()) : Action.Output.KEEP_DSCP,
+        spec.getCopy());
   }
 
   /** Java reads 4,294,967,295 as -1, which the policy types take to mean "absent". */

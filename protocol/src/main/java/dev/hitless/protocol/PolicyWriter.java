@@ -59,7 +59,10 @@ public final class PolicyWriter {
         setUnless(Action.NextStage.KEEP, dstGroups, spec::setSetDstGroups);
       }
       case Action.Drop _ -> spec.setDrop(true);
-      case Action.Output(int port, int vlan, int setDscp) -> {
+      case Action.Output(int port, int vlan, int setDscp, boolean copies) -> {
+        if (copies) {
+          spec.setCopy(true);
+        }
         spec.setOutput(port);
         if (vlan == Attachment.UNTAGGED) {
           spec.setUntagged(true);

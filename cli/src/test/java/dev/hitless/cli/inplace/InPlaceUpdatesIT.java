@@ -1,6 +1,5 @@
 package dev.hitless.cli.inplace;
 
-import dev.hitless.lab.deploy.OwnLab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.checker.history.Event;
@@ -14,6 +13,7 @@ import dev.hitless.lab.command.CheckCommand;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.dataplane.Tap;
 import dev.hitless.lab.deploy.Lab;
+import dev.hitless.lab.deploy.OwnLab;
 import dev.hitless.lab.generate.Generator;
 import dev.hitless.lab.generate.Recipe;
 import dev.hitless.lab.generate.Scenario;

@@ -1,5 +1,8 @@
 package dev.hitless.cli.traffic;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.hosts.HostsTour;
 import java.io.IOException;
@@ -9,19 +12,25 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 /** The real hosts of the demo, on both kinds of switch. */
 class MovingHostsIT {
   @ParameterizedTest
   @EnumSource
-  void machinesMoveWithNoPacketLostAndKeepTheirConnection(Dataplane dataplane, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
-    assumeTrue(HostsTour.canRun() || "true".equals(System.getenv("CI")), "this user can't make Linux hosts");
+  void machinesMoveWithNoPacketLostAndKeepTheirConnection(
+      Dataplane dataplane, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+      throws IOException {
+    assumeTrue(
+        HostsTour.canRun() || "true".equals(System.getenv("CI")),
+        "this user can't make Linux hosts");
     var told = new ArrayList<String>();
 
     HostsTour.run(folder, dataplane, told::add);
 
-    assertThat(told).contains("web boots on leaf-1, and DHCP gives it 10.0.1.1/16 via 10.0.0.1.", "db moves from leaf-2 to leaf-3.", "The rule is removed, which cuts the connection.");
+    assertThat(told)
+        .contains(
+            "web boots on leaf-1, and DHCP gives it 10.0.1.1/16 via 10.0.0.1.",
+            "db moves from leaf-2 to leaf-3.",
+            "The rule is removed, which cuts the connection.");
   }
 }

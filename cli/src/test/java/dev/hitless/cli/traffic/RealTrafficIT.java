@@ -1,6 +1,5 @@
 package dev.hitless.cli.traffic;
 
-import dev.hitless.lab.deploy.OwnLab;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -14,6 +13,7 @@ import dev.hitless.client.Outcome;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.deploy.Lab;
+import dev.hitless.lab.deploy.OwnLab;
 import dev.hitless.lab.drive.Cluster;
 import dev.hitless.lab.drive.Loader;
 import dev.hitless.lab.layout.LabFile;

@@ -62,6 +62,6 @@ public final class Compiler {
     } else {
       new PairRules(network.withoutTracking(), forwarding, policy, effort).add();
     }
-    return policy.asWholePolicy();
+    return Moves.addTo(policy.asWholePolicy(), network, placement);
   }
 }

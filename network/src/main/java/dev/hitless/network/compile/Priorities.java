@@ -3,8 +3,10 @@ package dev.hitless.network.compile;
 /** The bands of priority. Within one, a longer prefix ranks higher. */
 final class Priorities {
   static final int TO_DESTINATION = 100;
+  static final int TO_SECOND_PLACE = 200;
   static final int TO_WAYPOINT = 500;
   static final int DENY_THE_REST = 900;
+  static final int COPIES = 950;
   static final int FILTER = 1000;
 
   // Stages share the band of FILTER. Each kind has its own part, which spares the ambiguity check.

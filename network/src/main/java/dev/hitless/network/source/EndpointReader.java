@@ -14,6 +14,7 @@ import java.util.List;
 final class EndpointReader {
   private EndpointReader() {}
 
+  /** A machine's second place has the name, and so the rights, of its first. */
   static List<Endpoint> read(YamlValue file) {
     var subnets = new SubnetReader(file);
     var endpoints = new ArrayList<Endpoint>();
@@ -21,7 +22,17 @@ final class EndpointReader {
       endpoints.addAll(endpoints(value, subnets));
     }
     requireDistinct(endpoints);
-    return List.copyOf(endpoints);
+    var names = new HashMap<Prefix, String>();
+    return endpoints.stream()
+        .map(
+            each ->
+                new Endpoint(
+                    names.computeIfAbsent(each.address(), _ -> each.name()),
+                    each.switchId(),
+                    each.attachment(),
+                    each.address(),
+                    each.line()))
+        .toList();
   }
 
   /** One for each of its addresses. */
@@ -86,8 +97,11 @@ final class EndpointReader {
     var byPort = new HashMap<Port, List<Endpoint>>();
     for (Endpoint later : endpoints) {
       Endpoint twin = byAddress.putIfAbsent(later.address(), later);
-      if (twin != null) {
-        throw clash(twin, later, "has the address of %s (line %d). Give it its own");
+      if (twin != null && !isSecondPlace(twin, later)) {
+        throw clash(
+            twin,
+            later,
+            "has the address of %s (line %d). Give it its own. A moving machine's second place is called %2$s-next, comes below it, and has its mac and single addresses");
       }
       List<Endpoint> neighbours =
           byPort.computeIfAbsent(
@@ -95,6 +109,14 @@ final class EndpointReader {
       neighbours.forEach(earlier -> requireDistinctOnOnePort(earlier, later));
       neighbours.add(later);
     }
+  }
+
+  private static boolean isSecondPlace(Endpoint first, Endpoint later) {
+    return later.name().equals(first.name() + "-next")
+        && later.address().isSingle()
+        && later.attachment().mac() == first.attachment().mac()
+        && !(later.switchId().equals(first.switchId())
+            && later.attachment().port() == first.attachment().port());
   }
 
   /** Rules can't see VLANs, so a wide prefix on one could send as an address on another. */

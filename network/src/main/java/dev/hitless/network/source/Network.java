@@ -37,7 +37,7 @@ public record Network(
       throw needOfStages
           .get()
           .error(
-              "groups, prefixes, port ranges, ICMP types, SCTP's ports, replies over UDP and endpoints that share a port and addresses need format level 6. Raise the level first");
+              "groups, prefixes, port ranges, ICMP types, SCTP's ports, replies over UDP, second places and endpoints that share a port and addresses need format level 6. Raise the level first");
     }
     List<Clause> stateless = withoutTracking().clauses;
     List<Clause> kept =

@@ -9,6 +9,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -45,9 +46,20 @@ public final class NetworkReader {
             switches(paths.flatMap(value -> value.find("avoid"))),
             reader.warnings(endpoints),
             root.line(),
-            reader.firstOfLevel6().or(() -> nestedOnOnePort(endpoints)),
+            reader
+                .firstOfLevel6()
+                .or(() -> nestedOnOnePort(endpoints))
+                .or(() -> secondPlace(endpoints)),
             true);
     return reader.keepsEarlierRules(clauses) ? network.withoutTracking() : network;
+  }
+
+  private static Optional<SourceLocation> secondPlace(List<Endpoint> endpoints) {
+    var seen = new HashSet<Prefix>();
+    return endpoints.stream()
+        .filter(each -> !seen.add(each.address()))
+        .map(Endpoint::line)
+        .findFirst();
   }
 
   private static Optional<SourceLocation> nestedOnOnePort(List<Endpoint> endpoints) {

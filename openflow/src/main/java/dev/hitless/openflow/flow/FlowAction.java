@@ -150,6 +150,17 @@ public sealed interface FlowAction {
     }
   }
 
+  /**
+   * Open vSwitch's extension: a copy, with that value in {@link Field#REG2}, goes through that
+   * table first.
+   */
+  record ResubmitCopy(int reg2, int table) implements FlowAction {
+    @Override
+    public String toString() {
+      return "clone(set_field:%d->reg2,resubmit(,%d))".formatted(reg2, table);
+    }
+  }
+
   /** As {@link SetInPort}, with the last two bytes of the Ethernet source. */
   record SetInPortFromSource() implements FlowAction {
     @Override

@@ -133,6 +133,7 @@ final class ActionCodec {
         HostActionCodec.write(out, commit);
         return;
       }
+      case FlowAction.ResubmitCopy copy -> HostActionCodec.write(out, copy);
       case FlowAction.Note note -> HostActionCodec.write(out, note);
       case FlowAction.ReplyToArp reply -> {
         HostActionCodec.write(out, reply);

@@ -40,6 +40,7 @@ final class HostActionCodec {
   private static final int MOVED_FIELD_AT = 16;
   private static final int ZONE_AT = 16;
   private static final int CLONED_AT = 16;
+  private static final int COPY_TABLE_AT = 28;
   private static final int ARP_REPLY_BYTES = 8 * 24 + 3 * 16;
 
   private HostActionCodec() {}
@@ -90,6 +91,18 @@ final class HostActionCodec {
     extension(out, CLEAR_CONNTRACK, () -> {});
   }
 
+  static void write(ByteBuf out, FlowAction.ResubmitCopy copy) {
+    extension(
+        out,
+        CLONE,
+        () -> {
+          ActionCodec.write(
+              out.writeZero(6),
+              new FlowAction.SetField(Field.REG2, Integer.toUnsignedLong(copy.reg2())));
+          ActionCodec.write(out, new FlowAction.Resubmit(copy.table()));
+        });
+  }
+
   static void writeInPortFromSource(ByteBuf out) {
     extension(
         out,
@@ -132,7 +145,7 @@ final class HostActionCodec {
               : null;
       case CLONE ->
           run.readableBytes() > CLONED_AT + ZONE_AT
-              ? guessCommit(run.skipBytes(CLONED_AT).slice())
+              ? guessClone(run.skipBytes(CLONED_AT).slice())
               : null;
       case PUSH ->
           run.readableBytes() < ARP_REPLY_BYTES
@@ -140,6 +153,16 @@ final class HostActionCodec {
               : new FlowAction.ReplyToArp(run.getLong(ARP_REPLY_BYTES - Long.BYTES) >>> 16);
       default -> null;
     };
+  }
+
+  private static @Nullable FlowAction guessClone(ByteBuf actions) {
+    if (actions.getUnsignedShort(0) != ActionCodec.SET_FIELD) {
+      return guessCommit(actions);
+    }
+    return actions.readableBytes() > COPY_TABLE_AT
+        ? new FlowAction.ResubmitCopy(
+            actions.getInt(Long.BYTES), actions.getUnsignedByte(COPY_TABLE_AT))
+        : null;
   }
 
   private static FlowAction guessCommit(ByteBuf conntrack) {

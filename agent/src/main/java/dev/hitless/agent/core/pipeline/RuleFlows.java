@@ -56,6 +56,10 @@ public final class RuleFlows {
   private static final Map<MatchField, Integer> STATE_BITS =
       new EnumMap<>(Map.of(MatchField.REPLY, Field.CT_REPLY, MatchField.RELATED, Field.CT_RELATED));
 
+  /** It is made before the delivery table, which drops all for an interface that has gone. */
+  private static final FlowAction COPY =
+      new FlowAction.ResubmitCopy(Output.COPY_STAGE, PipelineLayout.RULES);
+
   private RuleFlows() {}
 
   /** The entry that the packets of all generations but the {@code lacking} ones see. */
@@ -137,6 +141,9 @@ public final class RuleFlows {
 
   private static List<FlowAction> actionsOf(Output output) {
     var actions = new ArrayList<FlowAction>(5);
+    if (output.copies()) {
+      actions.add(COPY);
+    }
     if (output.setDscp() != Output.KEEP_DSCP) {
       actions.add(new SetField(Field.IP_DSCP, output.setDscp()));
     }
@@ -186,7 +193,8 @@ public final class RuleFlows {
         new Output(
             PipelineLayout.portIn(ActionValues.metadata(flow)),
             PipelineLayout.vlanIn(ActionValues.field(flow, Field.VLAN_VID, Output.NO_VLAN)),
-            (int) ActionValues.field(flow, Field.IP_DSCP, Output.KEEP_DSCP));
+            (int) ActionValues.field(flow, Field.IP_DSCP, Output.KEEP_DSCP),
+            flow.actions().getFirst() instanceof FlowAction.ResubmitCopy);
     return new Rule(flow.priority(), packets, output);
   }
 

@@ -17,10 +17,14 @@ import dev.hitless.openflow.frame.DhcpMessage;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Condition;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.api.PortStatus;
@@ -170,6 +174,33 @@ class HostServicesTest {
 
     assertArpIsAnswered(moved, 20, 2, 1);
     assertThat(ask(moved, 20, DhcpMessage.DISCOVER, 0).leased()).isEqualTo(address(2));
+  }
+
+  @Test
+  void aCopyIsReadBackAndGoesOnWhenTheFirstInterfaceHasGone() throws Exception {
+    Match arriving = Match.of(List.of(Condition.of(MatchField.STAGE, 0)));
+    Match copies = Match.of(List.of(Condition.of(MatchField.STAGE, Action.Output.COPY_STAGE)));
+    Slice moving =
+        SLICE.with(
+            Slice.of(
+                new Rule(200, arriving, new Action.Output(2, 20, Action.Output.KEEP_DSCP, true)),
+                new Rule(200, copies, deliver(1, 1, Attachment.UNTAGGED).action())));
+    commit(2, moving);
+    awaitPortTwo(PortStatus.State.UP);
+    agent.stop(Site.ID);
+    agent = site.startAgent(ovs.openflow());
+    peer = site.surveyed(1, 100);
+    commit(3, moving);
+    assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+
+    one.send(datagram(0, 1, 2));
+    assertThat(two.receive()).hasSize(one.receive().length + Headers.TAG_BYTES);
+
+    ovs.vsctl("del-port", "two");
+    awaitPortTwo(PortStatus.State.MISSING);
+    commit(4, moving);
+    one.send(datagram(0, 1, 2));
+    assertThat(Headers.of(one.receive()).get(Field.IPV4_DST)).isEqualTo(address(2));
   }
 
   @Test

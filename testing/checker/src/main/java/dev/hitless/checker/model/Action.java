@@ -32,7 +32,16 @@ public record Action(int output, int vlan, int setDscp, Stage next) {
   }
 
   public boolean goesOn() {
-    return !next.equals(Stage.UNNAMED);
+    return !next.equals(Stage.UNNAMED) && output == NONE;
+  }
+
+  /** The same delivery, which also has the switch look a copy up. */
+  public Action copying() {
+    return new Action(output, vlan, setDscp, Stage.OF_COPIES);
+  }
+
+  boolean copies() {
+    return next.equals(Stage.OF_COPIES) && output != NONE;
   }
 
   public boolean delivers() {
@@ -49,6 +58,7 @@ public record Action(int output, int vlan, int setDscp, Stage next) {
     return (setDscp == NONE ? "" : "setDscp " + setDscp + " ")
         + "output "
         + output
-        + (delivers() ? " vlan " + vlan : "");
+        + (delivers() ? " vlan " + vlan : "")
+        + (copies() ? " and copy" : "");
   }
 }

@@ -189,7 +189,7 @@ public final class Json {
     if (node.path("drop").asBoolean() != action.drops()) {
       throw new IllegalArgumentException("the action " + node + " must either drop or output");
     }
-    return action;
+    return truth(node, "copy") == 1 ? action.copying() : action;
   }
 
   private static Prefix prefix(JsonNode parent, String field) {

@@ -8,6 +8,7 @@ import static dev.hitless.checker.model.Match.ANY;
  */
 public record Stage(int number, int srcGroups, int dstGroups) {
   public static final Stage UNNAMED = new Stage(ANY, ANY, ANY);
+  static final Stage OF_COPIES = new Stage(49, UNNAMED.srcGroups, UNNAMED.dstGroups);
   static final Stage ON_ARRIVAL = new Stage(0, 0, 0);
 
   boolean meets(Stage asked) {

@@ -77,6 +77,12 @@ public final class Validity {
       return "delivers to no attachment of its tenant";
     }
     int stage = rule.match().details().stage().number();
+    if (action.copies()
+        && !(action.delivers()
+            && action.setDscp() == Action.NONE
+            && within(stage, 0, LAST_STAGE))) {
+      return "can't copy";
+    }
     if (action.goesOn()
         && (stage == Match.ANY || !within(action.next().number(), stage + 1, LAST_STAGE))) {
       return "leads to no later stage";
@@ -102,7 +108,7 @@ public final class Validity {
         && !match.ipSrc().hasHostBits()
         && !match.ipDst().hasHostBits()
         && match.ipProto() <= 255
-        && details.stage().number() <= LAST_STAGE
+        && details.stage().number() <= Stage.OF_COPIES.number()
         && Math.max(match.srcPort(), match.dstPort()) <= 65_535
         && match.dscp() <= LAST_DSCP
         && Math.max(details.icmpType(), details.icmpCode()) <= 255

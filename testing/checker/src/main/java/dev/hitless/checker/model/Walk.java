@@ -13,11 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param lastSwitch where it ends
  * @param dscp what it carries at the end
  * @param exit where it is delivered, if it is
+ * @param copy the whole way of the copy that its delivery makes, but for the rule that the copy
+ *     meets on that switch
  */
 public record Walk(
-    List<List<Rule>> steps, Fate fate, String lastSwitch, int dscp, @Nullable Attachment exit) {
+    List<List<Rule>> steps,
+    Fate fate,
+    String lastSwitch,
+    int dscp,
+    @Nullable Attachment exit,
+    @Nullable Walk copy) {
   Walk(List<List<Rule>> steps, Fate fate, String lastSwitch, int dscp) {
-    this(steps, fate, lastSwitch, dscp, null);
+    this(steps, fate, lastSwitch, dscp, null, null);
   }
 
   public enum Fate {

@@ -44,6 +44,11 @@ public final class Walker {
   }
 
   private Walk follow(Question question) {
+    return follow(question, 0);
+  }
+
+  /** At the first so many deliveries that copy, it goes on with the copy. */
+  private Walk follow(Question question, int copies) {
     Attachment entry = question.entry();
     int version = question.version();
     if (!(policy.at(entry, version) instanceof Attachment admitting)
@@ -57,6 +62,7 @@ public final class Walker {
     var at = new Fabric.Port(entry.switchId(), entry.port());
     int dscp = 0;
     Stage stage = Stage.ON_ARRIVAL;
+    int copied = 0;
     for (int hops = 0; hops < MAX_HOPS; ) {
       String here = at.switchId();
       List<Rule> winners =
@@ -67,9 +73,11 @@ public final class Walker {
         boolean hasRules = policy.rulesOn(here).stream().anyMatch(rule -> rule.at(version) != null);
         return new Walk(steps, hasRules ? Fate.NO_MATCH : Fate.NO_RULES, here, dscp);
       }
-      steps.add(winners);
+      if (stage.number() != Stage.OF_COPIES.number()) {
+        steps.add(winners);
+      }
       Action action = winners.getFirst().action();
-      if (action.goesOn()) {
+      if (action.goesOn() || (action.copies() && copied++ < copies)) {
         stage = stage.after(action.next());
         continue;
       }
@@ -82,7 +90,13 @@ public final class Walker {
             policy.at(named, version) instanceof Attachment held
                 ? held.withSources(Set.of())
                 : named;
-        return new Walk(steps, Fate.DELIVERED, here, dscp, exit);
+        return new Walk(
+            steps,
+            Fate.DELIVERED,
+            here,
+            dscp,
+            exit,
+            action.copies() ? follow(question, copies + 1) : null);
       }
       Fabric.Port next = fabric.peer(here, action.output());
       if (next == null) {

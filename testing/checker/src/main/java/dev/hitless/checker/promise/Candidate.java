@@ -1,5 +1,6 @@
 package dev.hitless.checker.promise;
 
+import dev.hitless.checker.history.Ending;
 import dev.hitless.checker.history.Event.Probe;
 import dev.hitless.checker.model.Walk;
 
@@ -14,8 +15,13 @@ record Candidate(Probe probe, Tenant tenant, int version, Walk walk) {
     return walk.fate() != Walk.Fate.NOT_ADMITTED;
   }
 
+  /** Of a probe and its copies, only the first to end is recorded. */
   boolean explains() {
-    return Traces.equal(probe, tenant.name(), walk);
+    Walk way = walk;
+    while (way != null && !Traces.equal(probe, tenant.name(), way)) {
+      way = probe.ending() instanceof Ending.Lost ? null : way.copy();
+    }
+    return way != null;
   }
 
   boolean wasCutShort() {

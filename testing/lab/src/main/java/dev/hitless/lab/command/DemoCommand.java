@@ -1,11 +1,11 @@
 package dev.hitless.lab.command;
 
-import dev.hitless.lab.dataplane.Dataplane;
-import dev.hitless.lab.hosts.HostsTour;
 import dev.hitless.lab.LabException;
+import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.generate.Generator;
 import dev.hitless.lab.generate.Recipe;
 import dev.hitless.lab.generate.Scenario;
+import dev.hitless.lab.hosts.HostsTour;
 import dev.hitless.lab.process.Scratch;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,21 +48,28 @@ public final class DemoCommand extends LabStep {
   private boolean stayUp;
 
   private static void showRealHosts(Path dir) {
- if (!HostsTour.canRun()) {
-   System.out.println("As root, with python3, busybox, ip and ethtool, the demo begins with real Linux hosts.\n");
-   return;
- }
- System.out.println("First, two unmodified Linux hosts on a fabric of four switches.");
- try {
-   HostsTour.run(Files.createTempDirectory(Files.createDirectories(dir), "h"), Dataplane.BUILTIN, line -> System.out.println("  " + line));
- } catch (IOException e) { throw new LabException("can't run the real hosts", e); }
- System.out.println();
- }
+    if (!HostsTour.canRun()) {
+      System.out.println(
+          "As root, with python3, busybox, ip and ethtool, the demo begins with real Linux hosts.\n");
+      return;
+    }
+    System.out.println("First, two unmodified Linux hosts on a fabric of four switches.");
+    try {
+      HostsTour.run(
+          Files.createTempDirectory(Files.createDirectories(dir), "h"),
+          Dataplane.BUILTIN,
+          line -> System.out.println("  " + line));
+    } catch (IOException e) {
+      throw new LabException("can't run the real hosts", e);
+    }
+    System.out.println();
+  }
 
- @Override
+  @Override
   boolean perform() {
     Path dir = root == null ? Scratch.folder("demo") : root;
- showRealHosts(dir); System.out.println(INTRODUCTION);
+    showRealHosts(dir);
+    System.out.println(INTRODUCTION);
     Path workload = dir.resolve("workload");
     try {
       Recipe recipe = Recipe.of(Scenario.STEADY, SCALE, 1);

@@ -13,7 +13,10 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.OptionalInt;
 
-/** A prepared lab, of which its owner starts the parts that it wants. They all end when it is closed. */
+/**
+ * A prepared lab, of which its owner starts the parts that it wants. They all end when it is
+ * closed.
+ */
 public final class OwnLab implements AutoCloseable {
   private static final int CONTROLLERS = 3;
 

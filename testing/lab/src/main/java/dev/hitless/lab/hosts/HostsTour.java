@@ -44,20 +44,25 @@ public final class HostsTour {
       endpoints:
       """;
 
-  private static final String RULE = "rules:\n- allow: {from: web, to: db, ports: 5432, protocol: tcp}\n- allow: {from: web, to: db, ports: 5432, protocol: udp}\n";
+  private static final String RULE =
+      "rules:\n- allow: {from: web, to: db, ports: 5432, protocol: tcp}\n- allow: {from: web, to: db, ports: 5432, protocol: udp}\n";
 
   private record Host(String name, String address, String mac, int port, List<String> switches) {
     String endpoints() {
       var text = new StringBuilder();
       for (String on : switches) {
-        text.append("  %s: {switch: %s, port: %d, mac: %s, addresses: %s}\n".formatted(text.isEmpty() ? name : name + "-next", on, port, mac, address));
+        text.append(
+            "  %s: {switch: %s, port: %d, mac: %s, addresses: %s}\n"
+                .formatted(text.isEmpty() ? name : name + "-next", on, port, mac, address));
       }
       return text.toString();
     }
   }
 
-  private final Host web = new Host("web", "10.0.1.1", "52:54:00:00:01:01", 1, new ArrayList<>(List.of("leaf-1")));
-  private final Host db = new Host("db", "10.0.2.1", "52:54:00:00:02:01", 2, new ArrayList<>(List.of("leaf-2")));
+  private final Host web =
+      new Host("web", "10.0.1.1", "52:54:00:00:01:01", 1, new ArrayList<>(List.of("leaf-1")));
+  private final Host db =
+      new Host("db", "10.0.2.1", "52:54:00:00:02:01", 2, new ArrayList<>(List.of("leaf-2")));
   private final HitlessClient client;
   private final Consumer<String> tell;
 
@@ -72,13 +77,17 @@ public final class HostsTour {
   }
 
   /** In a lab of its own, in that folder. */
-  public static void run(Path folder, Dataplane dataplane, Consumer<String> tell) throws IOException {
-    try (var own = new OwnLab(folder.resolve("lab"), workload(folder.resolve("workload")), dataplane)) {
+  public static void run(Path folder, Dataplane dataplane, Consumer<String> tell)
+      throws IOException {
+    try (var own =
+        new OwnLab(folder.resolve("lab"), workload(folder.resolve("workload")), dataplane)) {
       LabFile lab = own.lab().start();
-      try (var cluster = new Cluster(lab); HitlessClient client = lab.client()) {
+      try (var cluster = new Cluster(lab);
+          HitlessClient client = lab.client()) {
         new Loader(cluster, (_, _) -> {}).load(Workload.in(folder.resolve("workload")));
         var tour = new HostsTour(client, tell);
-        try (var web = new Machine(lab, tour.web.mac(), folder); var db = new Machine(lab, tour.db.mac(), folder)) {
+        try (var web = new Machine(lab, tour.web.mac(), folder);
+            var db = new Machine(lab, tour.db.mac(), folder)) {
           tour.run(web, db);
         }
       }
@@ -89,9 +98,14 @@ public final class HostsTour {
   private static Workload workload(Path folder) throws IOException {
     Files.createDirectories(folder.resolve("tenants"));
     Files.writeString(folder.resolve("fabric.json"), FABRIC);
-    String probe = """
+    String probe =
+        """
         {"tenant": "shop", "switch": "leaf-%d", "port": %d, "untagged": true, "ipSrc": "10.0.1.1", "ipDst": "10.0.2.1"}""";
-    Files.write(folder.resolve("probes.jsonl"), Stream.of(1, 2, 3).flatMap(leaf -> Stream.of(1, 2).map(port -> probe.formatted(leaf, port))).toList());
+    Files.write(
+        folder.resolve("probes.jsonl"),
+        Stream.of(1, 2, 3)
+            .flatMap(leaf -> Stream.of(1, 2).map(port -> probe.formatted(leaf, port)))
+            .toList());
     return Workload.in(folder);
   }
 
@@ -103,12 +117,16 @@ public final class HostsTour {
     dbMachine.tell("serve", "5432");
     webMachine.tell("talk", db.address(), "5432");
     tell.accept("web connects to db's port 5432, and keeps asking over TCP and UDP.");
-    requireNo(dbMachine.tell("connects", web.address(), "22", "5432"), "db can't connect to web, not even from that port.");
+    requireNo(
+        dbMachine.tell("connects", web.address(), "22", "5432"),
+        "db can't connect to web, not even from that port.");
 
     move(db, dbMachine, "leaf-3", webMachine);
     move(web, webMachine, "leaf-2", webMachine);
     move(db, dbMachine, "leaf-2", webMachine);
-    tell.accept("All %s questions were answered, over the one connection and over UDP.".formatted(webMachine.tell("stop")));
+    tell.accept(
+        "All %s questions were answered, over the one connection and over UDP."
+            .formatted(webMachine.tell("stop")));
 
     apply("");
     requireNo(webMachine.tell("is answered"), "The rule is removed, which cuts the connection.");
@@ -116,7 +134,9 @@ public final class HostsTour {
 
   private void boot(Host host, Machine machine) throws IOException {
     machine.plugInto(host.switches().getFirst(), host.port());
-    tell.accept("%s boots on %s, and DHCP gives it %s.".formatted(host.name(), host.switches().getFirst(), machine.tell("lease")));
+    tell.accept(
+        "%s boots on %s, and DHCP gives it %s."
+            .formatted(host.name(), host.switches().getFirst(), machine.tell("lease")));
   }
 
   private void move(Host host, Machine machine, String to, Machine asker) throws IOException {
@@ -140,7 +160,11 @@ public final class HostsTour {
   }
 
   private void apply(String rules) {
-    var request = CommitRequest.newBuilder().setTenant("shop").setTimeoutMs(PATIENCE_MS).setNetwork(SUBNET + web.endpoints() + db.endpoints() + rules);
+    var request =
+        CommitRequest.newBuilder()
+            .setTenant("shop")
+            .setTimeoutMs(PATIENCE_MS)
+            .setNetwork(SUBNET + web.endpoints() + db.endpoints() + rules);
     Outcome outcome = Waiting.result("apply the network", client.commit(request.build()));
     if (!(outcome instanceof Outcome.Committed)) {
       throw new LabException("the network was not applied: " + outcome);

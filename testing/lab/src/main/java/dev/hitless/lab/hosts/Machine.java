@@ -12,9 +12,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Objects;
 
-/** A Linux machine that runs {@code machine.py}. It ends with its input, and so with this program. */
+/**
+ * A Linux machine that runs {@code machine.py}. It ends with its input, and so with this program.
+ */
 final class Machine implements AutoCloseable {
-  private static final String TRIAL = "PATH=$PATH:/usr/sbin:/sbin; hash python3 ethtool && busybox udhcpc --help && ip link add name one type veth peer name other";
+  private static final String TRIAL =
+      "PATH=$PATH:/usr/sbin:/sbin; hash python3 ethtool && busybox udhcpc --help && ip link add name one type veth peer name other";
 
   private final LabFile lab;
   private final Process program;
@@ -22,15 +25,26 @@ final class Machine implements AutoCloseable {
   /** It keeps a file in that folder. */
   Machine(LabFile lab, String mac, Path folder) throws IOException {
     this.lab = lab;
-    try (InputStream source = Objects.requireNonNull(Machine.class.getResourceAsStream("machine.py"))) {
+    try (InputStream source =
+        Objects.requireNonNull(Machine.class.getResourceAsStream("machine.py"))) {
       String text = new String(source.readAllBytes(), StandardCharsets.UTF_8);
-      program = new ProcessBuilder("unshare", "--net", "python3", "-c", text, mac, folder.toString()).redirectError(Redirect.INHERIT).start();
+      program =
+          new ProcessBuilder("unshare", "--net", "python3", "-c", text, mac, folder.toString())
+              .redirectError(Redirect.INHERIT)
+              .start();
     }
   }
 
   static boolean canBeMade() {
     try {
-      return new ProcessBuilder("unshare", "--net", "sh", "-c", TRIAL).redirectErrorStream(true).redirectOutput(Redirect.DISCARD).start().onExit().join().exitValue() == 0;
+      return new ProcessBuilder("unshare", "--net", "sh", "-c", TRIAL)
+              .redirectErrorStream(true)
+              .redirectOutput(Redirect.DISCARD)
+              .start()
+              .onExit()
+              .join()
+              .exitValue()
+          == 0;
     } catch (IOException noSuchProgram) {
       return false;
     }
@@ -38,7 +52,12 @@ final class Machine implements AutoCloseable {
 
   /** It uses the first such port until it is told to "move". */
   void plugInto(String switchId, int port) throws IOException {
-    String frames = lab.switches().stream().filter(each -> each.id().equals(switchId)).findAny().orElseThrow().frames();
+    String frames =
+        lab.switches().stream()
+            .filter(each -> each.id().equals(switchId))
+            .findAny()
+            .orElseThrow()
+            .frames();
     Path socket = ((Endpoint.Unix) Endpoint.parse(frames)).path();
     if (Dataplane.named(lab.dataplane()).isTransparent()) {
       tell("plug", socket.toString(), switchId + " " + port);

@@ -156,7 +156,10 @@ public final class Flows {
         default -> {}
       }
     }
-    return new Action(output, vlan, dscp);
+    var action = new Action(output, vlan, dscp);
+    return !flow.actions().isEmpty() && flow.actions().getFirst() instanceof FlowAction.ResubmitCopy
+        ? action.copying()
+        : action;
   }
 
   private static Optional<Long> written(Flow flow, Field field) {

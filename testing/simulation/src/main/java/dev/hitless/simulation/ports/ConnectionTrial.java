@@ -47,6 +47,9 @@ public final class ConnectionTrial {
   private static final int CLIENT = 1;
   private static final int SERVER = 2;
 
+  /** In every other version the server is moving to this port. */
+  private static final int NEXT_PLACE = 3;
+
   /** The client has one of these besides, which is also its lease. */
   private static final List<Integer> LEASES = List.of(3, 4);
 
@@ -56,7 +59,11 @@ public final class ConnectionTrial {
           OptionalInt.empty(),
           Optional.of(new Subnet.Dhcp(List.of(), OptionalInt.empty())));
 
-  private record Terms(int version, boolean allowsReplies, int lease) {}
+  private record Terms(int version, boolean allowsReplies, int lease) {
+    boolean isMoving() {
+      return version % 2 == 0;
+    }
+  }
 
   private static final class Tenant {
     final int vlan;
@@ -91,7 +98,7 @@ public final class ConnectionTrial {
   }
 
   public void play() {
-    bridge.interfaces.putAll(Map.of(CLIENT, "client", SERVER, "server"));
+    bridge.interfaces.putAll(Map.of(CLIENT, "client", SERVER, "server", NEXT_PLACE, "next"));
     bridge.bindings.putAll(bridge.interfaces);
     agent.settle();
     for (int step = 0; step < STEPS; step++) {
@@ -138,7 +145,9 @@ public final class ConnectionTrial {
 
   private void request(Tenant tenant, int port) {
     engine.note(this, () -> "VLAN %d asks from port %d".formatted(tenant.vlan, port));
-    require(true, passes(tenant, CLIENT, CLIENT, port, SERVICE), tenant, "a request");
+    List<String> exits = exits(tenant, CLIENT, CLIENT, port, SERVICE);
+    require(true, exits.contains("server"), tenant, "a request");
+    require(tenant.stamped.isMoving(), exits.contains("next"), tenant, "its copy");
     if (tenant.isTracked()) {
       tenant.requests.add(port);
     }
@@ -186,9 +195,13 @@ public final class ConnectionTrial {
   }
 
   private boolean passes(Tenant tenant, int port, int source, int srcPort, int dstPort) {
+    return !exits(tenant, port, source, srcPort, dstPort).isEmpty();
+  }
+
+  private List<String> exits(Tenant tenant, int port, int source, int srcPort, int dstPort) {
     var packet =
         new Probe(0, 0, tenant.vlan, source, CLIENT + SERVER - port, Match.UDP, srcPort, dstPort);
-    return !bridge.forward(port, packet.toFrame()).isEmpty();
+    return bridge.exits(port, packet.toFrame());
   }
 
   private void onReport(Report report) {
@@ -220,6 +233,19 @@ public final class ConnectionTrial {
     entries.add(delivering(Condition.of(MatchField.IN_PORT, CLIENT), SERVER, vlan));
     if (terms.allowsReplies()) {
       entries.add(delivering(Condition.of(MatchField.REPLY, 1), CLIENT, vlan));
+    }
+    if (terms.isMoving()) {
+      Match requests =
+          Match.of(
+              List.of(Condition.of(MatchField.IN_PORT, CLIENT), Condition.of(MatchField.STAGE, 0)));
+      entries.add(new Attachment(NEXT_PLACE, vlan, Attachment.NO_MAC));
+      entries.add(
+          new Rule(
+              NEXT_PLACE,
+              requests,
+              new Action.Output(SERVER, vlan, Action.Output.KEEP_DSCP, true)));
+      entries.add(
+          delivering(Condition.of(MatchField.STAGE, Action.Output.COPY_STAGE), NEXT_PLACE, vlan));
     }
     return Slice.of(entries);
   }

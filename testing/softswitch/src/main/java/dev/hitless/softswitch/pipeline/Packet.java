@@ -29,6 +29,12 @@ final class Packet {
     ipFromEnd = ip == Headers.ABSENT ? Headers.ABSENT : frame.length - ip;
   }
 
+  Packet(Packet original) {
+    frame = original.frame.clone();
+    headers = original.headers;
+    ipFromEnd = original.ipFromEnd;
+  }
+
   Bits headers() {
     return headers;
   }

@@ -7,7 +7,6 @@ import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.frame.FrameFate;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.softswitch.pipeline.Verdict.Departure;
-import dev.hitless.softswitch.table.Connections;
 import dev.hitless.softswitch.table.FlowTables;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,7 @@ public final class Pipeline {
   private static final int FINISHED = -1;
   private static final int MAX_RESUBMITS = 64;
 
-  private final Connections connections;
+  private final FlowTables tables;
   private final Packet packet;
   private final List<Flow> hits = new ArrayList<>();
   private final List<Departure> departures = new ArrayList<>(1);
@@ -29,10 +28,10 @@ public final class Pipeline {
   private int trackedZone;
   private FrameFate ifNoDeparture = FrameFate.DROPPED;
 
-  private Pipeline(Connections connections, int inPort, byte[] frame) {
-    this.connections = connections;
+  private Pipeline(FlowTables tables, int inPort, Packet packet) {
+    this.tables = tables;
     this.inPort = inPort;
-    this.packet = new Packet(inPort, frame);
+    this.packet = packet;
   }
 
   /** Counts the frame on the entries that it hits, and leaves the array as it is. */
@@ -40,18 +39,18 @@ public final class Pipeline {
     if (frame.length < Headers.ETHERNET_BYTES) {
       return new Verdict(List.of(), List.of(), FrameFate.MALFORMED, 0, frame);
     }
-    return new Pipeline(tables.connections(), inPort, frame).run(tables);
+    return new Pipeline(tables, inPort, new Packet(inPort, frame)).runFrom(0);
   }
 
-  private Verdict run(FlowTables tables) {
+  private Verdict runFrom(int first) {
     if (packet.isFragment() && tables.fragmentMode() == FragmentMode.DROP) {
       return new Verdict(hits, departures, FrameFate.DROPPED, 0, packet.copyOfFrame());
     }
     if (packet.isFragment() && tables.fragmentMode() == FragmentMode.NORMAL) {
       packet.hidePorts();
     }
-    int table = 0;
-    for (int next = 0; next != FINISHED; ) {
+    int table = first;
+    for (int next = first; next != FINISHED; ) {
       table = next;
       Flow flow = tables.hit(table, packet.headers());
       if (flow == null) {
@@ -63,6 +62,18 @@ public final class Pipeline {
     }
     FrameFate drop = departures.isEmpty() ? ifNoDeparture : null;
     return new Verdict(hits, departures, drop, table, packet.copyOfFrame());
+  }
+
+  /** What the copy hits is left out of the verdict, which follows the frame itself. */
+  private void sendCopy(int reg2, int table) {
+    if (++resubmits <= MAX_RESUBMITS) {
+      var copy = new Pipeline(tables, inPort, new Packet(packet));
+      copy.packet.set(Field.REG2, Integer.toUnsignedLong(reg2));
+      copy.trackedZone = trackedZone;
+      copy.resubmits = resubmits;
+      departures.addAll(copy.runFrom(table).departures());
+      resubmits = copy.resubmits;
+    }
   }
 
   /** Returns the table to go to. */
@@ -96,15 +107,18 @@ public final class Pipeline {
         }
         case FlowAction.Track(int zone, int next) -> {
           trackedZone = zone;
-          packet.set(Field.CT_STATE, connections.stateOf(zone, packet.copyOfFrame()));
+          packet.set(Field.CT_STATE, tables.connections().stateOf(zone, packet.copyOfFrame()));
           return ++resubmits > MAX_RESUBMITS ? FINISHED : next;
         }
         case FlowAction.CommitConnection(int zone) -> {
-          connections.commit(
-              zone == FlowAction.CommitConnection.SAME_ZONE ? trackedZone : zone,
-              packet.copyOfFrame());
+          tables
+              .connections()
+              .commit(
+                  zone == FlowAction.CommitConnection.SAME_ZONE ? trackedZone : zone,
+                  packet.copyOfFrame());
           packet.set(Field.CT_STATE, 0);
         }
+        case FlowAction.ResubmitCopy(int reg2, int next) -> sendCopy(reg2, next);
         case FlowAction.ReplyToArp(long mac) -> packet.replyToArp(mac);
         case FlowAction.OutputToLive _ -> throw new IllegalStateException("it is never accepted");
         case FlowAction.Resubmit(int next) -> {

@@ -38,6 +38,7 @@ final class ActionLists {
   private static final int TRACK = -5;
   private static final int COMMIT_CONNECTION = -6;
   private static final int SET_IN_PORT_FROM_SOURCE = -7;
+  private static final int RESUBMIT_COPY = -8;
 
   /** Plus the field's ordinal. */
   private static final int SET_FIELD = 9;
@@ -68,6 +69,8 @@ final class ActionLists {
                 prepend(TRACK, (long) zone << Integer.SIZE | table, list);
             case FlowAction.CommitConnection(int zone) -> prepend(COMMIT_CONNECTION, zone, list);
             case FlowAction.SetInPortFromSource _ -> prepend(SET_IN_PORT_FROM_SOURCE, 0, list);
+            case FlowAction.ResubmitCopy(int reg2, int table) ->
+                prepend(RESUBMIT_COPY, (long) reg2 << Integer.SIZE | table, list);
             case FlowAction.Meter(int id) -> prepend(METER, id, list);
             case FlowAction.ReplyToArp(long mac) -> prepend(REPLY_TO_ARP, mac, list);
             case FlowAction.Note(List<Long> words) -> prependNote(words, list);
@@ -131,6 +134,8 @@ final class ActionLists {
       case TRACK -> new FlowAction.Track((int) (operand >>> Integer.SIZE), (int) operand);
       case COMMIT_CONNECTION -> new FlowAction.CommitConnection((int) operand);
       case SET_IN_PORT_FROM_SOURCE -> new FlowAction.SetInPortFromSource();
+      case RESUBMIT_COPY ->
+          new FlowAction.ResubmitCopy((int) (operand >>> Integer.SIZE), (int) operand);
       case METER -> new FlowAction.Meter((int) operand);
       case REPLY_TO_ARP -> new FlowAction.ReplyToArp(operand);
       case NOTE ->

@@ -82,6 +82,8 @@ public final class Validation {
           OpenFlowError.MATCH_INCONSISTENT.unless(match.guarantees(Field.IP_PROTO));
           OpenFlowError.BAD_ACTION.unless(last && FlowTables.exists(next));
         }
+        case FlowAction.ResubmitCopy(_, int next) ->
+            OpenFlowError.BAD_ACTION.unless(FlowTables.exists(next));
         case FlowAction.Meter _ -> OpenFlowError.REPEATED_INSTRUCTION.unless(i == 0);
         case FlowAction.Note(List<Long> words) -> {
           noted += words.size();

@@ -1,0 +1,66 @@
+package dev.hitless.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hitless.network.trace.Packet;
+import dev.hitless.network.trace.PacketPath;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MovesTest {
+  private static final String FILE =
+      """
+      tenant: acme
+      endpoints:
+        web: {switch: leaf-0, port: 1, vlan: 7, address: 10.0.0.1}
+        db: {switch: leaf-9, port: 2, vlan: 7, address: 10.0.0.2}
+        db-next: {switch: leaf-4, port: 3, vlan: 7, address: 10.0.0.2}
+      rules:
+      - allow: {from: web, to: db}
+      - allow: {from: db, to: web}
+      """;
+
+  @ParameterizedTest
+  @CsvSource({"leaf-0, leaf-4", "leaf-0, leaf-0", "leaf-0, leaf-9", "leaf-9, leaf-8"})
+  void bothPlacesSendAndTheFirstPassesCopiesOn(String ofWeb, String second) {
+    Policy policy =
+        Clos.compile(FILE.replace("leaf-0", ofWeb).replace("leaf-4", second), Clos.WHOLE);
+
+    assertThat(lastAction(policy, Clos.port("leaf-9", 2), 2, 1)).isEqualTo("output=1 vlan=7");
+    assertThat(lastAction(policy, Clos.port(second, 3), 2, 1)).isEqualTo("output=1 vlan=7");
+    assertThat(lastAction(policy, Clos.port(ofWeb, 1), 1, 2)).isEqualTo("output=2 vlan=7 copy");
+    assertThat(policy.sliceOn(new SwitchId(second)).rules())
+        .map(rule -> rule.action().toString())
+        .containsOnlyOnce("output=3 vlan=7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      db-next  | spare                            | is called db-next
+      port: 3, | port: 3, mac: 02:00:00:00:00:09, | has its mac
+      """)
+  void anotherMachineCannotHaveTheAddress(String right, String wrong, String fix) {
+    assertThatThrownBy(() -> Clos.compile(FILE.replace(right, wrong), Clos.WHOLE))
+        .hasMessageStartingWith("net.yaml:5: ")
+        .hasMessageContaining(fix);
+  }
+
+  private static String lastAction(Policy policy, Port entry, int from, int to) {
+    var packet = new Packet(10 << 24 | from, 10 << 24 | to, Match.UDP, 1, 2, 0, Packet.Part.WHOLE);
+    return PacketPath.of(Clos.WHOLE, policy, entry, 7, packet)
+        .stops()
+        .getLast()
+        .rule()
+        .orElseThrow()
+        .action()
+        .toString();
+  }
+}
