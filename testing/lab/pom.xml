@@ -48,6 +48,9 @@
   <build>
     <resources>
       <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
         <directory>../../packaging/jvm</directory>
         <targetPath>dev/hitless/lab/process</targetPath>
       </resource>

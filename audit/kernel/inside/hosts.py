@@ -1,7 +1,6 @@
 """A Linux host: a network namespace with a cable to its leaf."""
 
 import ctypes
-import json
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,6 +15,7 @@ class Host:
     def __init__(self, tenant: plan.Tenant, leaf: int, tags: bool) -> None:
         self._device = "tagged" if tags else "eth0"
         self.leaf = leaf
+        self._set_up_by = (0, 0)
         self.address = plan.address(leaf)
         self.cable = f"{tenant.name}-{1 + leaf}"
         self._namespace = f"/run/netns/{self.cable}"
@@ -38,6 +38,7 @@ class Host:
         script.write_text('#!/bin/sh\n[ "$1" != bound ] || ip address add "$ip/$mask" dev "$interface"\n')
         script.chmod(0o700)
         run(*self.command("busybox", "udhcpc", "-fqn", "-t", "20", "-i", self._device, "-s", str(script)))
+        self._set_up_by = self.packets()
 
     def command(self, *words: str) -> list[str]:
         return ["nsenter", f"--net={self._namespace}", *words]
@@ -53,7 +54,7 @@ class Host:
             return thread_of_its_own.submit(inside).result()
 
     def packets(self) -> tuple[int, int]:
-        """Sent and received. A lost TCP segment shows here, although TCP sends it again."""
-        shown = run(*self.command("ip", "-json", "-statistics", "link", "show", self._device))
-        counts = json.loads(shown)[0]["stats64"]
-        return counts["tx"]["packets"], counts["rx"]["packets"]
+        """IP packets sent and received. A lost TCP segment shows here, although TCP sends it again."""
+        names, values, *_ = run(*self.command("cat", "/proc/net/snmp")).splitlines()
+        counts = dict(zip(names.split(), values.split(), strict=True))
+        return int(counts["OutRequests"]) - self._set_up_by[0], int(counts["InReceives"]) - self._set_up_by[1]

@@ -8,12 +8,6 @@ public record Rule(int priority, Match match, Action action) implements Entry {
 
   public Rule {
     InvalidPolicyException.requireRange("priority", priority, 1, HIGHEST_PRIORITY);
-    if (action instanceof Action.Output to
-        && to.copies()
-        && (match.stage() == Match.ANY || match.stage() >= Action.Output.COPY_STAGE)) {
-      throw new InvalidPolicyException(
-          "a rule with copy must match a stage below " + Action.Output.COPY_STAGE);
-    }
     if (action instanceof Action.NextStage next
         && (match.stage() == Match.ANY || match.stage() >= next.stage())) {
       throw new InvalidPolicyException(

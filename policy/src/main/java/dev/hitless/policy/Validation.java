@@ -175,6 +175,7 @@ public final class Validation {
     }
     for (Rule rule : edit.put().rules()) {
       checkLink(on, rule);
+      checkCopy(on, rule);
     }
     checkDraining(fabric, on, edit, policy);
     for (Rule rule : delivering(edit, result).rules()) {
@@ -186,6 +187,19 @@ public final class Validation {
             rule,
             "delivers to an attachment that this tenant would not have. Put the attachment, or delete the rule");
       }
+    }
+  }
+
+  /** No copy is copied again on its switch. */
+  private static void checkCopy(Fabric.Switch on, Rule rule) {
+    if (rule.action() instanceof Action.Output to
+        && to.copies()
+        && (rule.match().stage() == Match.ANY
+            || rule.match().stage() == Action.Output.COPY_STAGE)) {
+      throw invalid(
+          on,
+          rule,
+          "could copy its own copy. Have it match a stage below " + Action.Output.COPY_STAGE);
     }
   }
 

@@ -17,6 +17,9 @@ record ZoneLimits(Path controlSocket, String datapath) {
   /** The kernel takes them in one message of bounded size. */
   private static final int ZONES_PER_CALL = 1_000;
 
+  /** The least that Open vSwitch allows. Its default is 1,200 bytes. */
+  private static final String SHORTEST_FRAGMENT = "400";
+
   CompletableFuture<Void> set(List<Integer> zones) {
     return zones.isEmpty()
         ? CompletableFuture.completedFuture(null)
@@ -32,6 +35,9 @@ record ZoneLimits(Path controlSocket, String datapath) {
     try (var control = new JsonRpc(controlSocket)) {
       control.send("dpctl/ct-set-limits", Stream.concat(Stream.of(datapath), limits).toArray());
       OpenFlowError.NO_TRACKER.unless(control.receive("dpctl/ct-set-limits").isPresent());
+      // In user space, shorter fragments would never be reassembled. The kernel refuses this.
+      control.send("dpctl/ipf-set-min-frag", datapath, "v4", SHORTEST_FRAGMENT);
+      var _ = control.receive("dpctl/ipf-set-min-frag");
     } catch (IOException e) {
       throw new CompletionException(e);
     }

@@ -46,7 +46,7 @@ class ConnectionTrackingTest {
   private static final int LAST_PORT = 65_535;
   private static final int IP_AT = 18;
   private static final int MORE_FRAGMENTS = 0x2000;
-  private static final int FRAGMENT_BYTES = 1_400;
+  private static final int FRAGMENT_BYTES = 552;
 
   private final Path folder;
   private final Site site;
