@@ -1,5 +1,7 @@
 package dev.hitless.policy;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +31,9 @@ final class Extension {
   static Extension of(Entry entry) {
     if (entry instanceof Attachment attachment && !attachment.addressing().isNone()) {
       return new Extension(attachment.addressing().toWords(), 0);
+    }
+    if (entry instanceof Rule(int priority, Match match, Action.Towards to)) {
+      return of(new Rule(priority, match, Action.DROP)).withName(to.target());
     }
     if (!(entry instanceof Rule rule) || rule.match().wide().isEmpty()) {
       return NONE;
@@ -65,6 +70,9 @@ final class Extension {
 
   /** A rule that leads to a later stage sends nothing anywhere, so its three words say drop. */
   private Action extend(Action head) {
+    if (head instanceof Action.ToLabel(int label, int setDscp) && words.length > identityWords) {
+      return new Action.Towards(name(), label, setDscp);
+    }
     if (!(head instanceof Action.Drop) || words.length != identityWords + NEXT_STAGE_WORDS) {
       return head;
     }
@@ -73,6 +81,23 @@ final class Extension {
         (int) words[at],
         new Groups(words[at + 1], words[at + 2]),
         new Groups(words[at + 3], words[at + 4]));
+  }
+
+  /** The value words hold its letters, and then zeros. */
+  private Extension withName(SwitchId target) {
+    byte[] letters = target.value().getBytes(StandardCharsets.US_ASCII);
+    int count = Math.ceilDiv(letters.length, Long.BYTES);
+    long[] all = Arrays.copyOf(words, identityWords + count);
+    ByteBuffer.wrap(Arrays.copyOf(letters, count * Long.BYTES))
+        .asLongBuffer()
+        .get(all, identityWords, count);
+    return new Extension(all, identityWords);
+  }
+
+  private SwitchId name() {
+    var letters = ByteBuffer.allocate((words.length - identityWords) * Long.BYTES);
+    letters.asLongBuffer().put(words, identityWords, words.length - identityWords);
+    return new SwitchId(new String(letters.array(), StandardCharsets.US_ASCII).trim());
   }
 
   /** Whether some condition admits several values. */

@@ -38,7 +38,7 @@ public final class Validation {
                 fabric.require(id);
               }
             });
-    Change difference = before.differenceMadeBy(change);
+    Change difference = before.differenceMadeBy(fabric.labels().applyTo(change));
     if (difference.entryCount() > Change.MAX_ENTRIES) {
       throw new InvalidPolicyException(
           "this change adds and removes %,d rules and attachments, and the limit is %,d. Split it"
@@ -131,16 +131,18 @@ public final class Validation {
 
   /** Whether two fabrics agree in all that checking those exact edits reads of them. */
   public static boolean isAlike(Fabric one, Fabric other, Change difference) {
-    return difference.edits().keySet().stream()
-        .map(one::require)
-        .allMatch(
-            on ->
-                other.find(on.id()).equals(Optional.of(on))
-                    && on.links().values().stream()
-                        .map(link -> link.peer().switchId())
-                        .allMatch(
-                            peer ->
-                                one.require(peer).draining() == other.require(peer).draining()));
+    return difference.edits().values().stream().noneMatch(edit -> edit.put().usesUnderlay())
+        && difference.edits().keySet().stream()
+            .map(one::require)
+            .allMatch(
+                on ->
+                    other.find(on.id()).equals(Optional.of(on))
+                        && on.links().values().stream()
+                            .map(link -> link.peer().switchId())
+                            .allMatch(
+                                peer ->
+                                    one.require(peer).draining()
+                                        == other.require(peer).draining()));
   }
 
   private static void checkSlice(
@@ -176,6 +178,7 @@ public final class Validation {
     for (Rule rule : edit.put().rules()) {
       checkLink(on, rule);
       checkCopy(on, rule);
+      checkTarget(fabric, on, rule);
     }
     checkDraining(fabric, on, edit, policy);
     for (Rule rule : delivering(edit, result).rules()) {
@@ -200,6 +203,18 @@ public final class Validation {
           on,
           rule,
           "could copy its own copy. Have it match a stage below " + Action.Output.COPY_STAGE);
+    }
+  }
+
+  private static void checkTarget(Fabric fabric, Fabric.Switch on, Rule rule) {
+    if (rule.action() instanceof Action.Towards to) {
+      if (to.target().equals(on.id())) {
+        throw invalid(on, rule, "sends towards its own switch. Deliver the packet instead");
+      } else if (fabric.find(to.target()).isEmpty()) {
+        throw invalid(on, rule, "sends towards a switch that is not in the fabric");
+      } else if (fabric.switches().size() > SwitchLabels.HIGHEST) {
+        throw invalid(on, rule, "needs a fabric of at most " + SwitchLabels.HIGHEST + " switches");
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.hitless.agent.core;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Release;
@@ -84,14 +85,15 @@ final class ReportBuilder {
                 .setUnsurveyed(unsurveyed));
   }
 
-  static Report.Builder surveyed(Survey survey, InstalledTables tables) {
+  static Report.Builder surveyed(Survey survey, InstalledTables tables, RouteTable routes) {
     if (!SwitchSettings.isSensible(survey)) {
       return declined(
           Declined.Cause.FAILED, "a survey's shard count, key, capacity or port is out of range");
     }
     List<Long> digests =
         tables.shardDigests(survey.getShardCount(), DigestKeys.read(survey.getDigestKey()));
-    return Report.newBuilder().setSurveyed(Surveyed.newBuilder().addAllDigests(digests));
+    return Report.newBuilder()
+        .setSurveyed(Surveyed.newBuilder().addAllDigests(digests).setRoutesDigest(routes.digest()));
   }
 
   static Report.Builder listed(ListSlices request, InstalledTables tables) {

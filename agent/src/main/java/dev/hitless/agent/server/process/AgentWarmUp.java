@@ -108,6 +108,7 @@ final class AgentWarmUp {
             Effect.Stalled _,
             Effect.EndStream _,
             Effect.SendFrames _,
+            Effect.RunBfd _,
             Effect.Unfit _ ->
             throw new IllegalStateException("" + effect);
       }

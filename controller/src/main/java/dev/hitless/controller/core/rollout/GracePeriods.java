@@ -156,13 +156,15 @@ final class GracePeriods {
             () -> Footprint.of(versions, fabric),
             footprint ->
                 drain =
-                    sessions
-                        .drains()
-                        .begin(
-                            footprint,
-                            sinceMs + tuning.graceMs() / 16,
-                            on -> isExcused(on, versions, harmless),
-                            onNews)));
+                    footprint.equals(Footprint.UNBOUNDED)
+                        ? null
+                        : sessions
+                            .drains()
+                            .begin(
+                                footprint,
+                                sinceMs + tuning.graceMs() / 16,
+                                on -> isExcused(on, versions, harmless),
+                                onNews)));
   }
 
   private boolean isExcused(SwitchId on, List<Policy> versions, Map<SwitchId, Boolean> known) {
@@ -181,6 +183,7 @@ final class GracePeriods {
 
   private static boolean onlyDelivers(Policy version, Fabric.Switch on) {
     return version.sliceOn(on.id()).attachmentCount() > 0
+        && !version.usesUnderlay()
         && !version.sliceOn(on.id()).sendsTo(on.links()::containsKey);
   }
 

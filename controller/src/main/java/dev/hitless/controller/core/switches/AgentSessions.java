@@ -33,7 +33,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -73,6 +75,7 @@ public final class AgentSessions {
   private int openLines;
   private long changes;
   private long lastOrderId;
+  private final SortedSet<SwitchId> wantedTargets = new TreeSet<>();
 
   public AgentSessions(
       LedgerReplica replica, Outbox out, Consumer<SurveyScheduler.Findings> onFindings) {
@@ -219,6 +222,11 @@ public final class AgentSessions {
   public List<String> linkAlarms() {
     return Stream.concat(links.alarms(this::reaches).stream(), linkStates.alarms().stream())
         .toList();
+  }
+
+  /** The switches to which commits here are waiting for the underlay to lead. */
+  public SortedSet<SwitchId> wantedTargets() {
+    return wantedTargets;
   }
 
   public LinkStates linkStates() {
