@@ -151,7 +151,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
   /** The first on its way that an agent knows to carry nothing. */
   private Optional<String> brokenLink(PacketPath journey) {
     for (PacketPath.Stop stop : journey.stops().subList(0, journey.stops().size() - 1)) {
-      if (!(stop.rule().orElseThrow().action() instanceof Action.Output(int port, _, _))) {
+      if (!(stop.rule().orElseThrow().action() instanceof Action.Output(int port, _, _, _))) {
         continue;
       }
       String at = stop.in().switchId().value();

@@ -95,6 +95,7 @@ public record PacketPath(List<Stop> stops, Ending ending) {
             return new PacketPath(stops, Ending.NO_ROUTE);
           }
           in = arrival.get();
+          packet = packet.as(Packet.State.NONE);
           packet = to.setDscp() == Action.Output.KEEP_DSCP ? packet : packet.withDscp(to.setDscp());
           continue;
         }
