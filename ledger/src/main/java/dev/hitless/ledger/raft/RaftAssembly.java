@@ -39,6 +39,7 @@ final class RaftAssembly {
   final InboundRaftFilter doorkeeper;
   final Transport transport;
   final SnapshotStore shelf;
+  final StoreExaminer examiner;
   int port;
 
   private final LogSettings settings;
@@ -63,6 +64,7 @@ final class RaftAssembly {
             RatisSettings.logFolder(settings), this::commitIndex, this::votesAlone, alarm);
     shelf = new SnapshotStore(settings.directory());
     snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
+    examiner = new StoreExaminer(shelf, state, alarm);
     var label = new ClusterIdFile(settings.directory(), alarm);
     driver = new StateDriver(decidingThread, state, label, packer, standing, snapshotter, alarm);
     receiver = new SnapshotReceiver(shelf, folder, alarm);
@@ -128,6 +130,7 @@ final class RaftAssembly {
     spawn("candidacy", candidacy);
     spawn("watchdog", new Watchdog(settings, raft, driver, snapshotter, alarm));
     spawn("sync-timer", syncTimer);
+    spawn("examiner", examiner);
     spawn("succession", new DeadLeaderElection(raft, rollCall, standing, settings.tuning()));
     spawn("handover", handover::yieldWhileUnfit);
   }

@@ -41,6 +41,9 @@ public interface ReplicatedState {
     return true;
   }
 
+  /** Checks a copy of the store, which it may change. It comes rarely, on a thread of its own. */
+  default void examine(Store copy) {}
+
   /** None until the state has one. Asked on any thread, and must not block. */
   default ClusterId cluster() {
     return ClusterId.NONE;

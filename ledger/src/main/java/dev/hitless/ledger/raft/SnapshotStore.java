@@ -117,6 +117,11 @@ final class SnapshotStore implements StateMachineStorage {
     return RocksStore.open(live);
   }
 
+  /** Likewise, unless the snapshot is just being replaced. */
+  synchronized Optional<RocksStore> openCopy() throws IOException {
+    return receiving ? Optional.empty() : Optional.of(openLive());
+  }
+
   /** An unused place for a checkpoint. For one thread only. */
   Path freshDraft() throws IOException {
     Folders.delete(draft);

@@ -180,8 +180,8 @@ public final class Archive {
     budget.add(tenant, version, kept.build().toByteArray());
   }
 
-  void trimHistory(Tenant tenant, Retention kept) {
-    budget.trim(tenant, Version.NONE, kept);
+  HistoryBudget history() {
+    return budget;
   }
 
   void add(TenantId tenant, String requestId, Outcome outcome, String account, long ageMs) {
@@ -220,13 +220,13 @@ public final class Archive {
   /**
    * Forgets a bounded amount of what has expired. An outcome may be a tick younger than it seems.
    *
-   * @return the tenants of whose commits something was forgotten
+   * @return by tenant, the latest version whose request id was forgotten
    */
-  Set<TenantId> trim(long ageMs, Retention kept, Function<TenantId, Tenant> tenants) {
+  Map<TenantId, Version> trim(long ageMs, Retention kept) {
     byte[] until =
         Keys.expiry(Math.max(0, ageMs - LedgerClock.TICK_MS - kept.getMs() + 1), new byte[0]);
     if (Arrays.compareUnsigned(trimmedUntil, until) >= 0) {
-      return Set.of();
+      return Map.of();
     }
     var expired = new ArrayList<Map.Entry<byte[], byte[]>>();
     store.scan(
@@ -250,9 +250,8 @@ public final class Archive {
         expiredVersions.merge(tenant, new Version(entry.getVersion()), Version::max);
       }
     }
-    expiredVersions.forEach((tenant, version) -> budget.trim(tenants.apply(tenant), version, kept));
     trimmedUntil = expired.size() < MAX_TRIMMED_AT_ONCE ? until : expired.getLast().getKey();
     store.put(Keys.LAST_TRIM, trimmedUntil);
-    return expiredVersions.keySet();
+    return expiredVersions;
   }
 }

@@ -147,7 +147,11 @@ record FabricChange(
     Set<Integer> changed = changedPorts(old, next, mayCut);
     Set<Integer> linked = linked(old);
     SwitchTotals held = tenants.on(id);
-    if (changed.stream().noneMatch(held::sendsTo)
+    List<Slice> uncounted =
+        changed.isEmpty() ? List.of() : tenants.untidyOn(id).flatMap(tenant -> tenant.sliceOn(id).generations().stream()).toList();
+    Predicate<Integer> isSentTo =
+        port -> held.sendsTo(port) || uncounted.stream().anyMatch(slice -> slice.sendsTo(port::equals));
+    if (changed.stream().noneMatch(isSentTo)
         && (linked.isEmpty() || !held.hasAttachmentOn(linked::contains))) {
       return Optional.empty();
     }
@@ -155,7 +159,7 @@ record FabricChange(
         changed.stream()
             .filter(
                 port ->
-                    held.sendsTo(port)
+                    isSentTo.test(port)
                         || (linked.contains(port) && held.hasAttachmentOn(port::equals)))
             .toList();
     return usedBy(id, slice -> uses(slice, changed, linked))
@@ -249,11 +253,8 @@ record FabricChange(
   private Optional<String> usedBy(SwitchId id, Predicate<Slice> uses) {
     List<String> users =
         tenants.on(id).tenants().stream()
-            .flatMap(number -> tenants.find(number).stream())
-            .filter(
-                tenant ->
-                    tenant.sliceOn(id).rows().stream().anyMatch(row -> uses.test(row.slice())))
-            .map(tenant -> tenant.id().value())
+            .filter(number -> tenants.slicesOn(id, number).stream().anyMatch(uses))
+            .map(number -> tenants.stored.nameOf(number).orElseThrow().value())
             .sorted()
             .toList();
     String named = String.join(", ", users.subList(0, Math.min(users.size(), MAX_NAMED)));

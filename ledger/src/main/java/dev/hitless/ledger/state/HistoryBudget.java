@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import java.util.List;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
@@ -44,8 +45,7 @@ final class HistoryBudget {
   }
 
   /** Steps up to the expired version may go for their age, and any for the room that they take. */
-  void trim(Tenant tenant, Version expired, Retention kept) {
-    TenantNumber number = tenant.number();
+  void trim(TenantNumber number, Version committed, List<Policy> live, Version expired, Retention kept) {
     HistoryUsage before = usage(number);
     HistoryUsage.Builder usage = before.toBuilder();
     var from = new Version(usage.getTrimmedThrough() + 1);
@@ -53,7 +53,7 @@ final class HistoryBudget {
       var gone = new ArrayList<byte[]>();
       store.scan(
           Keys.step(number, from),
-          Keys.step(number, tenant.version()),
+          Keys.step(number, committed),
           (key, step) -> {
             Version version = Keys.versionOfStep(key);
             if (!mayGo(version, usage, expired, kept)) {
@@ -67,7 +67,7 @@ final class HistoryBudget {
           });
       gone.forEach(store::delete);
     }
-    saveUnreachable(tenant, usage);
+    saveUnreachable(number, live, usage);
     HistoryUsage after = usage.build();
     if (!after.equals(before)) {
       store.put(Keys.historyUsage(number), after.toByteArray());
@@ -81,22 +81,22 @@ final class HistoryBudget {
             || (usage.getSteps() > kept.getVersions() && !expired.isBefore(oldest)));
   }
 
-  private void saveUnreachable(Tenant tenant, HistoryUsage.Builder usage) {
+  private void saveUnreachable(TenantNumber tenant, List<Policy> policies, HistoryUsage.Builder usage) {
     var unneeded = new TreeSet<>(usage.getSavedList());
     usage.clearSaved();
-    for (Policy live : tenant.live()) {
+    for (Policy live : policies) {
       int version = live.version().value();
       if (version > 0 && version < usage.getTrimmedThrough()) {
         usage.addSaved(version);
         if (!unneeded.remove(version)) {
           store.put(
-              Keys.savedPolicy(tenant.number(), live.version()),
+              Keys.savedPolicy(tenant, live.version()),
               PackedChanges.pack(Policy.NONE.differenceTo(live)).toByteArray());
         }
       }
     }
     unneeded.forEach(
-        version -> store.delete(Keys.savedPolicy(tenant.number(), new Version(version))));
+        version -> store.delete(Keys.savedPolicy(tenant, new Version(version))));
   }
 
   /** A version that was stored whole. It shares with the later policy the slices that are alike. */

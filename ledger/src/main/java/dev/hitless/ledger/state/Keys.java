@@ -31,6 +31,17 @@ final class Keys {
   static final byte[] BINDINGS = {'i'};
   static final byte[] DOUBTS = {'D'};
 
+  /**
+   * Keys under this only repeat what the tenants' say. Releases
+   * before 0.3 leave them as they are, so they count only if {@link Marks#isIndexed}.
+   */
+  static final byte[] INDEX = {'X'};
+
+  static final byte[] WHOLE_SUMS = {'X', 'w'};
+  static final byte[] LISTED_SUMS = {'X', 'l'};
+  static final byte[] TENANT_NAMES = {'X', 'n'};
+  static final byte[] SUMMARIES = {'X', 's'};
+
   /** In a tenant's own key, where its slices' keys have a switch. Sorts after any switch. */
   static final String NO_SWITCH = "~";
 
@@ -158,9 +169,37 @@ final class Keys {
     return key;
   }
 
-  /** The first key past all that start with a one-letter prefix. */
+  /** The first key past all that start with those letters. */
   static byte[] end(byte[] prefix) {
-    return new byte[] {(byte) (prefix[0] + 1)};
+    byte[] end = prefix.clone();
+    end[end.length - 1]++;
+    return end;
+  }
+
+  /** The first key that can follow that one. */
+  static byte[] after(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  static boolean startsWith(byte[] key, byte[] prefix) {
+    return Arrays.mismatch(key, prefix) == prefix.length;
+  }
+
+  static byte[] numbered(byte[] prefix, long number) {
+    return ByteBuffer.allocate(prefix.length + Long.BYTES).put(prefix).putLong(number).array();
+  }
+
+  static long numberOf(byte[] numbered) {
+    return ByteBuffer.wrap(numbered).getLong(numbered.length - Long.BYTES);
+  }
+
+  static byte[] summary(TenantId tenant) {
+    return text("Xs" + tenant);
+  }
+
+  /** What the keys of its slices begin with. */
+  static byte[] slices(TenantId tenant) {
+    return text("t" + tenant + ' ');
   }
 
   /** A textual key without its first letter. */

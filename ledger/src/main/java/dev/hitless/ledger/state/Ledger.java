@@ -1,5 +1,7 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.wire.api.TenantSummary;
+import dev.hitless.policy.Slice;
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Attachment;
@@ -83,13 +85,40 @@ public final class Ledger {
     ownership =
         map == null ? Ownership.NONE : new Ownership(Keys.parse(StoredOwnership.parser(), map));
     requireUnderstood(ownership.level());
-    tenants = new Tenants(store, archive);
+    tenants = new Tenants(store, archive, administration::fabric);
     tenants.found(ownership);
-    tenants.load(fabric());
+    if (marks.isIndexed()) {
+      tenants.load();
+    } else {
+      tenants.recountAll();
+      marks.setIndexed(true);
+    }
+  }
+
+  /**
+   * Works the sums out afresh from every policy, and names one that is otherwise. It takes long and
+   * spoils the store, so it is for a copy.
+   */
+  public Optional<String> findWrongSum() {
+    var afresh = new Tenants(store, archive, administration::fabric);
+    afresh.found(ownership);
+    afresh.recountAll();
+    return afresh.sums.differenceFrom(tenants.sums);
+  }
+
+  /** Only under such keys do the stores of two replicas differ. */
+  public static boolean holdsSums(byte[] key) {
+    return Keys.startsWith(key, Keys.WHOLE_SUMS) || Keys.startsWith(key, Keys.LISTED_SUMS);
+  }
+
+  /** Has the next start work the sums out afresh. */
+  public void distrustSums() {
+    marks.setIndexed(false);
   }
 
   public Applied apply(LedgerRecord record) {
     Applied applied = carryOut(record);
+    tenants.sums.endRecord();
     if (!(applied instanceof Applied.Stale)) {
       marks.add(record, ownership.epoch());
     }
@@ -228,8 +257,8 @@ public final class Ledger {
 
   private void trim(LedgerRecord record) {
     archive
-        .trim(age.ms(), retentionOf(record), this::tenantOrUnborn)
-        .forEach(id -> tenants.measure(tenantOrUnborn(id)));
+        .trim(age.ms(), retentionOf(record))
+        .forEach((id, expired) -> tenants.trimHistory(id, expired, retentionOf(record)));
   }
 
   static Retention retentionOf(LedgerRecord record) {
@@ -265,8 +294,7 @@ public final class Ledger {
       tenants.save(next);
     }
     if (record.hasCommit()) {
-      archive.trimHistory(next, retentionOf(envelope));
-      tenants.measure(next);
+      tenants.trimHistory(id, Version.NONE, retentionOf(envelope));
     }
     trim(envelope);
     return new Applied.Advanced(id, transition.outcomes());
@@ -330,9 +358,7 @@ public final class Ledger {
       Tenant tenant, Policy result, SwitchId switchId, Predicate<Tenant> keepsOldVersions) {
     SwitchTotals holdings = tenants.on(switchId);
     TableCounts kept = holdings.reservations.roomKeptFrom(tenant);
-    holdings.tenants().stream()
-        .flatMap(number -> tenants.find(number).stream())
-        .filter(other -> other.untidy().contains(switchId))
+    tenants.untidyOn(switchId)
         .filter(keepsOldVersions)
         .forEach(other -> kept.add(TableUsage.ofOldVersions(switchId, other), 1));
     return holdings.room.admit(fabric().require(switchId), tenant, result, kept).stream()
@@ -517,14 +543,40 @@ public final class Ledger {
     return tenants.find(id).orElseGet(() -> Tenant.unborn(id));
   }
 
-  /** A live view, in the order of their names. */
+  /** A live view, in the order of their names. Going through it reads every policy from the store. */
   public Collection<Tenant> tenants() {
     return tenants.all();
   }
 
-  /** A live view, in the order of their names. */
-  public Collection<Tenant> tenantsAfter(TenantId id) {
-    return tenants.after(id);
+  /** In the order of their names. It reads no policy. */
+  public List<TenantSummary> tenantsAfter(Optional<TenantId> id, int most) {
+    return tenants.stored.summariesAfter(id, most);
+  }
+
+  public Optional<TenantId> nameOf(TenantNumber number) {
+    return tenants.stored.nameOf(number);
+  }
+
+  public Optional<Tenant> unfinishedTenant(TenantNumber number) {
+    return tenants.findUnfinished(number);
+  }
+
+  public Version highestVersion() {
+    return tenants.highestVersion();
+  }
+
+  public TenantNumber highestCountedNumber() {
+    return tenants.highestCountedNumber();
+  }
+
+  /** That of all that the tenant should have on the switch; 0 for nothing. */
+  public long digest(SwitchId switchId, TenantNumber tenant) {
+    return tenants.on(switchId).digest(tenant);
+  }
+
+  /** Reads that slice alone. */
+  public Slice committedSlice(TenantId tenant, SwitchId on) {
+    return tenants.stored.committedSlice(tenant, on);
   }
 
   /** The tenants that should have a slice on a switch, in order. */

@@ -20,10 +20,14 @@ public final class Marks {
   static final int MAX_RECORDS = 1 << 20;
   static final int MAX_EPOCHS = 1 << 16;
 
+  /** Raise it when the index changes. Each replica then makes its own afresh, once. */
+  private static final byte INDEX_FORMAT = 1;
+
   private final Store store;
   private final int maxRecords;
   private final int maxEpochs;
   private long hash;
+  private boolean isIndexed;
   private Mark newest = Mark.getDefaultInstance();
 
   Marks(Store store, int maxRecords, int maxEpochs) {
@@ -35,7 +39,21 @@ public final class Marks {
       var fields = ByteBuffer.wrap(stored);
       hash = fields.getLong();
       newest = mark(fields.getLong(), fields.getLong(), fields.getInt());
+      isIndexed = fields.hasRemaining() && fields.get() == INDEX_FORMAT;
     }
+  }
+
+  /**
+   * Whether the store's {@link Keys#INDEX index} is as new as its newest record. A byte after the
+   * newest mark says so, which a release that keeps no index drops with its first record.
+   */
+  boolean isIndexed() {
+    return isIndexed;
+  }
+
+  /** The next record stores it. */
+  void setIndexed(boolean indexed) {
+    isIndexed = indexed;
   }
 
   /** That of the newest record that had an effect. */
@@ -90,11 +108,12 @@ public final class Marks {
         ByteBuffer.allocate(Integer.BYTES).putInt(newest.getRecordHash()).array());
     store.put(
         Keys.NEWEST_MARK,
-        ByteBuffer.allocate(3 * Long.BYTES + Integer.BYTES)
+        ByteBuffer.allocate(3 * Long.BYTES + Integer.BYTES + 1)
             .putLong(hash)
             .putLong(epoch.value())
             .putLong(position)
             .putInt(epochHash)
+            .put(isIndexed ? INDEX_FORMAT : 0)
             .array());
   }
 

@@ -31,8 +31,8 @@ record RestoreTransition(Ledger ledger, Tenants tenants, long timeMs) {
       Tenant renewed = tenant.renewedAs(version, ledger.fabric());
       ledger.archive().add(tenant.number(), version, step(tenant.version(), version), timeMs);
       ledger.recentCommits().add(tenant.id(), version);
-      tenants.saveSlices(tenant.id(), renewed.committed(), renewed.committed().switches());
       tenants.save(tenants.recount(tenant, renewed, renewed.untidy()));
+      tenants.stored.saveSlices(tenant.id(), renewed.committed(), renewed.committed().switches());
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.hitless.ledger.state;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import dev.hitless.policy.Edit;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
@@ -17,7 +20,7 @@ import java.util.function.IntPredicate;
 
 /** What one switch should hold, summed over its tenants and kept up to date record by record. */
 final class SwitchTotals {
-  final TableUsage room = new TableUsage();
+  final TableUsage room;
   final RollbackReservations reservations = new RollbackReservations();
   final DigestKey key;
 
@@ -25,65 +28,67 @@ final class SwitchTotals {
   long revision;
 
   private final long[] digestByShard;
-  private final Int2IntOpenHashMap tenantByPlace = new Int2IntOpenHashMap();
-  // A rule counts once for each row that has it.
-  private final Int2IntOpenHashMap rulesByOutput = new Int2IntOpenHashMap();
-  private final IntOpenHashSet tenants = new IntOpenHashSet();
+  private final StoredSums.Sums digestByTenant;
+  private final StoredSums.Sums tenantByPlace;
+  private final StoredSums.Sums committedRulesByOutput;
 
-  SwitchTotals(int shardCount, DigestKey key) {
+  SwitchTotals(SwitchId id, StoredSums sums, int shardCount, DigestKey key) {
     this.key = key;
+    room = new TableUsage(sums.named("tables of " + id));
+    digestByTenant = sums.named("digests on " + id);
+    tenantByPlace = sums.named("attachments on " + id);
+    committedRulesByOutput = sums.named("outputs of " + id);
     digestByShard = new long[shardCount];
+    for (var each : Int2LongMaps.fastIterable(digestByTenant.all())) {
+      digestByShard[new TenantNumber(each.getIntKey()).shard(shardCount)] += each.getLongValue();
+    }
   }
 
   /** Takes away a tenant's share as it was, and adds it as it is. */
   void recount(SwitchId switchId, Tenant before, Tenant after) {
     revision++;
-    TenantNumber number = after.number();
     LiveSlice was = before.sliceOn(switchId);
     LiveSlice is = after.sliceOn(switchId);
-    digestByShard[number.shard(digestByShard.length)] +=
-        is.digest(number, key) - was.digest(number, key);
-    room.expect(was.at(before.version()), nextOf(before, was), -1);
-    room.expect(is.at(after.version()), nextOf(after, is), 1);
+    restamp(after.number(), is);
+    Slice wasCommitted = was.at(before.version());
+    Slice committed = is.at(after.version());
+    room.expect(wasCommitted, nextOf(before, was), -1);
+    room.expect(committed, nextOf(after, is), 1);
+    if (!committed.equals(wasCommitted)) {
+      countOutputs(committed.editFrom(wasCommitted));
+    }
     // A commit changes only the stamp, and what follows is most of the work.
-    if (was.rows().equals(is.rows())) {
-      return;
+    if (!was.rows().equals(is.rows())) {
+      room.hold(was, -1);
+      room.hold(is, 1);
+      claim(after.number(), placesOf(was), placesOf(is));
     }
-    room.hold(was, -1);
-    room.hold(is, 1);
-    countOutputs(was, is);
-    if (was.isAbsent()) {
-      tenants.add(number.value());
-    } else if (is.isAbsent()) {
-      tenants.remove(number.value());
-    }
-    IntSet claimed = placesOf(was);
-    IntSet claims = placesOf(is);
-    if (!claimed.equals(claims)) {
-      claimed.forEach((int place) -> tenantByPlace.remove(place));
-      claims.forEach((int place) -> tenantByPlace.put(place, number.value()));
+    room.save();
+  }
+
+  private void claim(TenantNumber tenant, IntSet before, IntSet places) {
+    if (!before.equals(places)) {
+      before.removeAll(places);
+      before.forEach((int place) -> tenantByPlace.set(place, 0));
+      places.forEach((int place) -> tenantByPlace.set(place, tenant.value()));
     }
   }
 
-  private void countOutputs(LiveSlice was, LiveSlice is) {
-    var gone = new ArrayList<Slice>(was.rows().size());
-    was.rows().forEach(row -> gone.add(row.slice()));
-    for (LiveSlice.Row row : is.rows()) {
-      if (!gone.remove(row.slice())) {
-        row.slice().forEachOutput(port -> rulesByOutput.addTo(port, 1));
-      }
-    }
-    gone.forEach(slice -> slice.forEachOutput(port -> rulesByOutput.addTo(port, -1)));
+  private void countOutputs(Edit edit) {
+    var added = new Int2IntOpenHashMap(4);
+    edit.put().forEachOutput(port -> added.addTo(port, 1));
+    edit.delete().forEachOutput(port -> added.addTo(port, -1));
+    Int2IntMaps.fastForEach(added, each -> committedRulesByOutput.add(each.getIntKey(), each.getIntValue()));
   }
 
-  /** Whether a rule of a live or open version outputs to that port. */
+  /** Whether a rule of a committed policy outputs to that port. */
   boolean sendsTo(int port) {
-    return rulesByOutput.get(port) > 0;
+    return committedRulesByOutput.get(port) > 0;
   }
 
   /** Whether a live or open version has an attachment on one of those ports. */
   boolean hasAttachmentOn(IntPredicate port) {
-    return tenantByPlace.keySet().intStream().map(Attachment::portOf).anyMatch(port);
+    return tenantByPlace.all().keySet().intStream().map(Attachment::portOf).anyMatch(port);
   }
 
   private static Slice nextOf(Tenant tenant, LiveSlice all) {
@@ -98,11 +103,15 @@ final class SwitchTotals {
     return places;
   }
 
-  /** An edge that a commit only flips: nothing moves but its digest. */
-  void restamp(TenantNumber tenant, LiveSlice flipped, Stamp before) {
-    var unflipped = new LiveSlice(flipped.rows(), flipped.openEnded(), before);
-    digestByShard[tenant.shard(digestByShard.length)] +=
-        flipped.digest(tenant, key) - unflipped.digest(tenant, key);
+  /** At an edge that a commit only flips, nothing else moves. */
+  void restamp(TenantNumber tenant, LiveSlice slice) {
+    long digest = slice.digest(tenant, key);
+    digestByShard[tenant.shard(digestByShard.length)] += digest - digestByTenant.set(tenant.value(), digest);
+  }
+
+  /** 0 if it has nothing here. */
+  long digest(TenantNumber tenant) {
+    return digestByTenant.get(tenant.value());
   }
 
   long digest(int shard) {
@@ -110,12 +119,12 @@ final class SwitchTotals {
   }
 
   List<TenantNumber> tenants() {
-    return tenants.intStream().sorted().mapToObj(TenantNumber::new).toList();
+    return digestByTenant.all().keySet().intStream().sorted().mapToObj(TenantNumber::new).toList();
   }
 
   /** The tenant that has this port and VLAN in a live or open version. */
   Optional<TenantNumber> claimant(Attachment attachment) {
-    int number = tenantByPlace.get(attachment.place());
+    int number = (int) tenantByPlace.get(attachment.place());
     return number == 0 ? Optional.empty() : Optional.of(new TenantNumber(number));
   }
 }

@@ -18,6 +18,25 @@ final class TableCounts {
     this.least = least;
   }
 
+  /** Fills the arrays with what {@link #write} was given. */
+  static void read(StoredSums.Sums stored, int[]... counts) {
+    int key = 0;
+    for (int[] byTable : counts) {
+      for (int table = 0; table < byTable.length; table++) {
+        byTable[table] = (int) stored.get(key++);
+      }
+    }
+  }
+
+  static void write(StoredSums.Sums stored, int[]... counts) {
+    int key = 0;
+    for (int[] byTable : counts) {
+      for (int count : byTable) {
+        stored.set(key++, count);
+      }
+    }
+  }
+
   /** With a sign of -1, takes it away. Returns this. */
   TableCounts add(TableCounts other, int sign) {
     for (int index = 0; index < held.length; index++) {

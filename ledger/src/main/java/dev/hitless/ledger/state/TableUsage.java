@@ -52,6 +52,17 @@ public final class TableUsage {
   // What is left after collection if each open wave ends in the way that needs less.
   private final int[] least = new int[TABLES.size()];
 
+  private final StoredSums.Sums stored;
+
+  TableUsage(StoredSums.Sums stored) {
+    this.stored = stored;
+    TableCounts.read(stored, committed, held, least);
+  }
+
+  void save() {
+    TableCounts.write(stored, committed, held, least);
+  }
+
   /** Adds all that a tenant has on the switch, or with a sign of -1 takes it away. */
   void hold(LiveSlice all, int sign) {
     int[] sizes = Table.in(all);

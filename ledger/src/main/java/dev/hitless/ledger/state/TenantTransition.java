@@ -154,12 +154,12 @@ final class TenantTransition {
               .build(),
           tenant.id().value());
     }
-    tenants.saveSlices(tenant.id(), wave.result(), wave.touched());
+    tenants.stored.saveSlices(tenant.id(), wave.result(), wave.touched());
     Tenant committed = tenant.committing(wave, ledger.fabric(), ledger.cutOffs(), this::windowOf);
     var touched = new HashSet<>(wave.touched());
     for (SwitchId edge : wave.result().edges()) {
       if (!touched.contains(edge)) {
-        tenants.on(edge).restamp(tenant.number(), committed.sliceOn(edge), tenant.stamp());
+        tenants.on(edge).restamp(tenant.number(), committed.sliceOn(edge));
       }
     }
     return tenants.recount(tenant, committed, wave.touched());

@@ -1,5 +1,12 @@
 package dev.hitless.ledger.state;
 
+import java.util.SortedSet;
+import java.util.LinkedHashSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import com.google.common.collect.Collections2;
+import static java.util.Objects.requireNonNull;
+import dev.hitless.wire.ledger.Retention;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
@@ -26,24 +33,33 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Every tenant, in memory and in the store, and what they add up to on each switch. */
+/**
+ * Every tenant, and what they add up to on each switch. The sums and the unfinished tenants are in
+ * memory. The others are read when they are asked for.
+ */
 final class Tenants {
-  private final Store store;
-  private final Archive archive;
-  // A commit looks its tenant up a dozen times, and a sorted map of all would miss the cache at
-  // each step.
-  private final Map<TenantId, Tenant> byName = new HashMap<>();
-  private final NavigableSet<TenantId> names = new TreeSet<>();
-  private final SortedMap<TenantId, Tenant> unfinished = new TreeMap<>();
-  private final List<Map<TenantNumber, Tenant>> byShard = new ArrayList<>();
-  private final Map<SwitchId, SwitchTotals> holdings = new HashMap<>();
-  private final Map<String, TokenUse> useByToken = new HashMap<>();
+  private static final int HIGHEST_VERSION = 0;
+  private static final int HIGHEST_COUNTED_NUMBER = 1;
+  private static final int COUNT = 2;
 
+  final StoredTenants stored;
+  final StoredSums sums;
+  private final Archive archive;
+  private final TenantCache finished;
+  // A commit looks its tenant up a dozen times, and a sorted map would miss the cache at each step.
+  private final Map<TenantId, Tenant> unfinishedByName = new HashMap<>();
+  private final Map<TenantNumber, Tenant> unfinishedByNumber = new HashMap<>();
+  private final SortedSet<TenantId> unfinishedNames = new TreeSet<>();
+  private final Map<SwitchId, SwitchTotals> holdings = new HashMap<>();
+
+  private int shards;
   private DigestKey key = new DigestKey(0, 0);
 
-  Tenants(Store store, Archive archive) {
-    this.store = store;
+  Tenants(Store store, Archive archive, Supplier<Fabric> fabric) {
     this.archive = archive;
+    stored = new StoredTenants(store, archive, fabric);
+    sums = new StoredSums(store);
+    finished = new TenantCache(stored);
   }
 
   /**
@@ -51,59 +67,103 @@ final class Tenants {
    * tenant.
    */
   void found(Ownership map) {
-    while (byShard.size() < map.shardCount()) {
-      byShard.add(new HashMap<>());
+    if (shards < map.shardCount()) {
+      shards = map.shardCount();
       key = map.digestKey();
       holdings.clear();
     }
   }
 
+  /** Takes up the index, and the unfinished tenants. */
+  void load() {
+    sums.load();
+    for (int number : sums.named("unfinished").all().keySet()) {
+      TenantId id = stored.nameOf(new TenantNumber(number)).orElseThrow();
+      StoredTenant header = stored.header(id).orElseThrow();
+      hold(Tenant.unborn(id), stored.whole(id, header, stored.committed(id, header)));
+    }
+  }
+
+  /** Makes the index afresh, from every policy. */
+  void recountAll() {
+    Store store = stored.store();
+    var outdated = new ArrayList<byte[]>();
+    store.scan(Keys.INDEX, Keys.end(Keys.INDEX), (each, _) -> outdated.add(each));
+    outdated.forEach(store::delete);
+    sums.recount(() -> stored.forEach(this::count));
+  }
+
+  private void count(Tenant tenant) {
+    Tenant unborn = Tenant.unborn(tenant.id());
+    index(unborn, tenant);
+    var switches = new LinkedHashSet<>(tenant.committed().switches());
+    switches.addAll(tenant.untidy());
+    recount(unborn, tenant, switches);
+  }
+
+  /** In the order of their names. Going through them reads every policy. */
   Collection<Tenant> all() {
-    return named(names);
-  }
-
-  Collection<Tenant> after(TenantId id) {
-    return named(names.tailSet(id, false));
-  }
-
-  private Collection<Tenant> named(Collection<TenantId> some) {
     return new AbstractCollection<>() {
       @Override
       public Iterator<Tenant> iterator() {
-        return some.stream().map(name -> find(name).orElseThrow()).iterator();
+        return stored.summariesAfter(Optional.empty(), Integer.MAX_VALUE).stream()
+            .map(each -> find(new TenantId(each.getTenant())).orElseThrow())
+            .iterator();
       }
 
       @Override
       public int size() {
-        return some.size();
+        return (int) overall().get(COUNT);
       }
     };
   }
 
+  /** A live view, in the order of their names. */
   Collection<Tenant> unfinished() {
-    return Collections.unmodifiableCollection(unfinished.values());
+    return Collections.unmodifiableCollection(
+        Collections2.transform(unfinishedNames, id -> requireNonNull(unfinishedByName.get(id))));
+  }
+
+  Optional<Tenant> findUnfinished(TenantNumber number) {
+    return Optional.ofNullable(unfinishedByNumber.get(number));
   }
 
   Optional<Tenant> find(TenantId id) {
-    return Optional.ofNullable(byName.get(id));
+    Tenant unfinished = unfinishedByName.get(id);
+    return unfinished != null ? Optional.of(unfinished) : finished.find(id);
   }
 
   Optional<Tenant> find(TenantNumber number) {
-    return number.value() <= 0
-        ? Optional.empty()
-        : Optional.ofNullable(byShard.get(number.shard(byShard.size())).get(number));
+    return findUnfinished(number).or(() -> stored.nameOf(number).flatMap(finished::find));
+  }
+
+  /** Those that may have more on the switch than their committed slices. */
+  Stream<Tenant> untidyOn(SwitchId switchId) {
+    return on(switchId).tenants().stream()
+        .flatMap(number -> findUnfinished(number).stream())
+        .filter(tenant -> tenant.untidy().contains(switchId));
+  }
+
+  /** The slices of all its rows there, without reading any other. */
+  List<Slice> slicesOn(SwitchId switchId, TenantNumber number) {
+    return findUnfinished(number)
+        .map(tenant -> tenant.sliceOn(switchId).generations())
+        .orElseGet(() -> List.of(stored.committedSlice(stored.nameOf(number).orElseThrow(), switchId).asFlows()));
   }
 
   SwitchTotals on(SwitchId switchId) {
-    return holdings.computeIfAbsent(
-        switchId, _ -> new SwitchTotals(byShard.size(), key.forSwitch(switchId)));
+    SwitchTotals totals = holdings.get(switchId);
+    if (totals == null) {
+      totals = new SwitchTotals(switchId, sums, shards, key.forSwitch(switchId));
+      holdings.put(switchId, totals);
+    }
+    return totals;
   }
 
   /** A new tenant with the shard's next number, which is above what a restore has skipped to. */
   Tenant create(TenantId id, int shard, TenantNumber skippedTo) {
-    int place = skippedTo.value() / byShard.size() + byShard.get(shard).size() + 1;
-    return new Tenant(
-        id, new TenantNumber(Math.addExact(Math.multiplyExact(place, byShard.size()), shard)));
+    int place = skippedTo.value() / shards + (int) sums.named("tenants by shard").get(shard) + 1;
+    return new Tenant(id, new TenantNumber(Math.addExact(Math.multiplyExact(place, shards), shard)));
   }
 
   /**
@@ -111,31 +171,50 @@ final class Tenants {
    * of a lost history, which a switch that nobody has heard from may still be stamping.
    */
   Tenant draw(TenantId id, int shard, long seed) {
-    int shards = byShard.size();
     int first = Math.ceilDiv(TenantNumber.FIRST_DRAWN, shards);
     int places = Integer.MAX_VALUE / shards - first;
     for (long attempt = seed; ; attempt++) {
       int place = first + Math.floorMod(HashCommon.murmurHash3(attempt), places);
       var number = new TenantNumber(place * shards + shard);
-      if (find(number).isEmpty()) {
+      if (stored.nameOf(number).isEmpty()) {
         return new Tenant(id, number);
       }
     }
   }
 
   TokenUse useOf(String token) {
-    return useByToken.getOrDefault(token, new TokenUse(token));
+    return new TokenUse(token, sums);
   }
 
   /** Call it whenever the archive has changed what it holds of the tenant. */
   void measure(Tenant tenant) {
     if (!tenant.chargedTo().isEmpty()) {
-      useOf(tenant.chargedTo()).setBytes(tenant.id(), archive.storedBytes(tenant));
+      useOf(tenant.chargedTo()).setBytes(tenant.number(), archive.storedBytes(tenant));
+    }
+  }
+
+  /** The request ids of its commits up to that one have expired. Mostly no policy is read. */
+  void trimHistory(TenantId id, Version expired, Retention kept) {
+    StoredTenant header = unfinishedByName.containsKey(id) ? null : stored.header(id).orElseThrow();
+    if (header != null && header.getLiveCount() == 1 && header.getChargedTo().isEmpty()) {
+      archive.history().trim(new TenantNumber(header.getNumber()), StoredTenants.versionOf(header), List.of(), expired, kept);
+    } else {
+      Tenant tenant = find(id).orElseThrow();
+      archive.history().trim(tenant.number(), tenant.version(), tenant.live(), expired, kept);
+      measure(tenant);
     }
   }
 
   Version highestVersion() {
-    return byName.values().stream().map(Tenant::version).reduce(Version.NONE, Version::max);
+    return new Version((int) overall().get(HIGHEST_VERSION));
+  }
+
+  TenantNumber highestCountedNumber() {
+    return new TenantNumber((int) overall().get(HIGHEST_COUNTED_NUMBER));
+  }
+
+  private StoredSums.Sums overall() {
+    return sums.named("all tenants");
   }
 
   /** Moves the switches' sums from one state of a tenant to the next, which differ only there. */
@@ -145,104 +224,53 @@ final class Tenants {
   }
 
   void save(Tenant tenant) {
-    store.put(Keys.tenant(tenant.id()), tenant.stored().toByteArray());
-    index(tenant);
+    Tenant before = find(tenant.id()).orElseGet(() -> Tenant.unborn(tenant.id()));
+    stored.saveHeader(tenant);
+    index(before, tenant);
   }
 
-  /** Stores the slices that a newly committed policy has changed. */
-  void saveSlices(TenantId tenant, Policy policy, List<SwitchId> changed) {
-    for (SwitchId each : changed) {
-      Slice slice = policy.sliceOn(each);
-      if (slice.isEmpty()) {
-        store.delete(Keys.slice(tenant, each));
-      } else {
-        byte[] entries = slice.toBytes();
-        store.put(
-            Keys.slice(tenant, each),
-            ByteBuffer.allocate(Integer.BYTES + entries.length)
-                .putInt(policy.changedAt(each).value())
-                .put(entries)
-                .array());
-      }
+  private void index(Tenant before, Tenant tenant) {
+    int number = tenant.number().value();
+    boolean isNew = before.number().value() != number;
+    if (isNew) {
+      stored.saveName(tenant);
+      overall().add(COUNT, 1);
+      sums.named("tenants by shard").add(tenant.number().shard(shards), 1);
+      raise(HIGHEST_COUNTED_NUMBER, number < TenantNumber.FIRST_DRAWN ? number : 0);
     }
-  }
-
-  private void index(Tenant tenant) {
-    Tenant before = byName.put(tenant.id(), tenant);
-    if (before == null) {
-      names.add(tenant.id());
-    } else {
-      for (SwitchId each : before.reserved().keySet()) {
-        on(each).reservations.remove(each, before);
-        on(each).revision++;
-      }
+    if (isNew || !before.version().equals(tenant.version())) {
+      stored.saveSummary(tenant);
+      raise(HIGHEST_VERSION, tenant.version().value());
     }
-    tenant.reserved().keySet().forEach(each -> on(each).reservations.add(each, tenant));
     if (!tenant.chargedTo().isEmpty()) {
-      useByToken
-          .computeIfAbsent(tenant.chargedTo(), TokenUse::new)
-          .recount(before == null ? Tenant.unborn(tenant.id()) : before, tenant);
+      useOf(tenant.chargedTo()).recount(before, tenant);
       measure(tenant);
     }
-    byShard.get(tenant.number().shard(byShard.size())).put(tenant.number(), tenant);
+    sums.named("unfinished").set(number, tenant.isUnfinished() ? 1 : 0);
+    hold(before, tenant);
+  }
+
+  private void raise(int highest, int value) {
+    overall().set(highest, Math.max(overall().get(highest), value));
+  }
+
+  private void hold(Tenant before, Tenant tenant) {
+    for (SwitchId each : before.reserved().keySet()) {
+      on(each).reservations.remove(each, before);
+      on(each).revision++;
+    }
+    tenant.reserved().keySet().forEach(each -> on(each).reservations.add(each, tenant));
     if (tenant.isUnfinished()) {
-      unfinished.put(tenant.id(), tenant);
+      unfinishedByNumber.put(tenant.number(), tenant);
+      if (unfinishedByName.put(tenant.id(), tenant) == null) {
+        unfinishedNames.add(tenant.id());
+        finished.remove(tenant.id());
+      }
     } else {
-      unfinished.remove(tenant.id());
+      unfinishedByNumber.remove(tenant.number());
+      unfinishedByName.remove(tenant.id());
+      unfinishedNames.remove(tenant.id());
+      finished.put(tenant);
     }
-  }
-
-  /** Reads every tenant back. In the store, a tenant's slices come just before the tenant. */
-  void load(Fabric fabric) {
-    var committed = new Policy.Builder[] {new Policy.Builder()};
-    store.scan(
-        Keys.TENANTS,
-        Keys.end(Keys.TENANTS),
-        (key, value) -> {
-          String name = Keys.rest(key);
-          int gap = name.indexOf(' ');
-          if (name.endsWith(Keys.NO_SWITCH)) {
-            load(
-                new TenantId(name.substring(0, gap)),
-                Keys.parse(StoredTenant.parser(), value),
-                committed[0],
-                fabric);
-            committed[0] = new Policy.Builder();
-          } else {
-            var bytes = ByteBuffer.wrap(value);
-            var changedAt = new Version(bytes.getInt());
-            committed[0].add(
-                fabric.require(new SwitchId(name.substring(gap + 1))).id(),
-                Slice.fromBytes(bytes),
-                changedAt);
-          }
-          return true;
-        });
-  }
-
-  private void load(TenantId id, StoredTenant stored, Policy.Builder committed, Fabric fabric) {
-    Policy policy = committed.build(new Version(stored.getLiveList().getLast()));
-    var live = new ArrayList<Policy>();
-    for (int version : stored.getLiveList().reversed()) {
-      policy =
-          archive
-              .liveBefore(
-                  new TenantNumber(stored.getNumber()), policy, new Version(version), fabric)
-              .orElseThrow(
-                  () ->
-                      new IllegalStateException(
-                          "the history of " + id + " lacks live version " + version));
-      live.addFirst(policy);
-    }
-    Tenant tenant = Tenant.restored(id, stored, live, fabric);
-    if (tenant.rollback().isPresent()) {
-      tenant =
-          tenant.reserving(
-              archive.storedStep(tenant.number(), tenant.version()).orElseThrow(), fabric);
-    }
-    index(tenant);
-    var switches = new TreeSet<>(tenant.untidy());
-    switches.addAll(tenant.committed().switches());
-    recount(Tenant.unborn(id), tenant, switches);
   }
 }

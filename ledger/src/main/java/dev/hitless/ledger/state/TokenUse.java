@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
@@ -17,13 +18,27 @@ import java.util.Optional;
 
 /** What the tenants that are charged to one operator's token take together, and its bounds. */
 final class TokenUse {
-  private final String token;
-  private final Map<TenantId, Long> bytesByTenant = new HashMap<>();
-  private final Map<SwitchId, TableCounts> room = new HashMap<>();
-  private long bytes;
+  private static final int TENANTS = 0;
+  private static final int BYTES = 1;
 
-  TokenUse(String token) {
+  private final String token;
+  private final StoredSums sums;
+  private final StoredSums.Sums overall;
+
+  TokenUse(String token, StoredSums sums) {
     this.token = token;
+    this.sums = sums;
+    overall = sums.named("use by " + token);
+  }
+
+  private StoredSums.Sums storedRoomOn(SwitchId on) {
+    return sums.named("entries on " + on + " by " + token);
+  }
+
+  private TableCounts roomOn(SwitchId on) {
+    var room = new TableCounts();
+    TableCounts.read(storedRoomOn(on), room.held, room.least);
+    return room;
   }
 
   /** Takes away a tenant's part of the tables as it was, and adds it as it is. */
@@ -31,20 +46,20 @@ final class TokenUse {
     var switches = new HashSet<SwitchId>();
     if (before.chargedTo().isEmpty()) {
       switches.addAll(after.committed().switches());
+      overall.add(TENANTS, 1);
     }
     for (Tenant each : List.of(before, after)) {
       switches.addAll(each.untidy());
       switches.addAll(each.reserved().keySet());
     }
     for (SwitchId on : switches) {
-      TableCounts sum = room.computeIfAbsent(on, _ -> new TableCounts());
-      sum.add(partOf(before, on), -1).add(partOf(after, on), 1);
+      TableCounts sum = roomOn(on).add(partOf(before, on), -1).add(partOf(after, on), 1);
+      TableCounts.write(storedRoomOn(on), sum.held, sum.least);
     }
   }
 
-  void setBytes(TenantId tenant, long now) {
-    bytes += now - bytesByTenant.getOrDefault(tenant, 0L);
-    bytesByTenant.put(tenant, now);
+  void setBytes(TenantNumber tenant, long now) {
+    overall.add(BYTES, now - sums.named("bytes by " + token).set(tenant.value(), now));
   }
 
   private static TableCounts partOf(Tenant tenant, SwitchId on) {
@@ -64,15 +79,15 @@ final class TokenUse {
   Optional<Blocker> obstacleToCreating(Tenant tenant, Retention limits) {
     return tenant.chargedTo().isEmpty()
             && tenant.version().equals(Version.NONE)
-            && bytesByTenant.size() >= limits.getTokenTenants()
+            && overall.get(TENANTS) >= limits.getTokenTenants()
         ? exceeded(
             "token %s has %d tenants, and may create no more. Use one of those, or have --max-token-tenants raised"
-                .formatted(token, bytesByTenant.size()))
+                .formatted(token, overall.get(TENANTS)))
         : Optional.empty();
   }
 
   Optional<Blocker> obstacleToStoring(Retention limits) {
-    return bytes >= limits.getTokenBytes()
+    return overall.get(BYTES) >= limits.getTokenBytes()
         ? exceeded(
             "the tenants of token %s take all the room on the controllers' disks that they may. Wait for history to expire, or have --max-token-bytes raised"
                 .formatted(token))
@@ -98,8 +113,7 @@ final class TokenUse {
       return Optional.empty();
     }
     TableCounts others =
-        new TableCounts()
-            .add(room.getOrDefault(id, new TableCounts()), 1)
+        roomOn(id)
             .add(partOf(counted, id), -1);
     Optional<Blocker> found = Optional.empty();
     for (TableUsage.Table table : growing) {

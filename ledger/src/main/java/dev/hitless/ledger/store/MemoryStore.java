@@ -24,6 +24,12 @@ public final class MemoryStore implements Store {
     return values.get(key);
   }
 
+  /** So little that even a test's few tenants are dropped and read again. */
+  @Override
+  public long cacheBytes() {
+    return 4_000;
+  }
+
   @Override
   public void put(byte[] key, byte[] value) {
     values.put(key, value);

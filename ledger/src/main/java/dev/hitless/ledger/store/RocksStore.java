@@ -72,6 +72,12 @@ public final class RocksStore implements Store, AutoCloseable {
     }
   }
 
+  /** About five million rules. */
+  @Override
+  public long cacheBytes() {
+    return 160L << 20;
+  }
+
   public Path directory() {
     return directory;
   }

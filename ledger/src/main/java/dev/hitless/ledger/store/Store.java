@@ -17,6 +17,9 @@ public interface Store {
 
   void delete(byte[] key);
 
+  /** How much of the heap is worth spending so as not to read the same policies again. */
+  long cacheBytes();
+
   /** Visits the keys in [from, until) in unsigned byte order, while the visitor returns true. */
   void scan(byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor);
 }

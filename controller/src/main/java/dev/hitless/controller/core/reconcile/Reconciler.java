@@ -191,25 +191,23 @@ public final class Reconciler {
   }
 
   private long expectedDigest(SwitchId id, TenantNumber number) {
-    Ledger ledger = replica.ledger();
-    return ledger
-        .tenant(number)
-        .map(tenant -> tenant.sliceOn(id).digest(number, ledger.digestKey(id)))
-        .orElse(0L);
+    return replica.ledger().digest(id, number);
   }
 
   /** A slice that has yet to get a write may differ for that reason alone. */
   private void enqueue(RepairQueue queue, SwitchId id, Repair repair) {
     queue.add(id, repair);
-    replica
-        .ledger()
-        .tenant(repair.tenant())
-        .filter(
-            tenant ->
-                (repair.missing() && !tenant.committed().sliceOn(id).isEmpty())
-                    || sessions.doubts().mayHaveDrifted(id, tenant.number())
-                    || !rollouts.awaitsWrite(tenant.id(), id))
-        .ifPresent(tenant -> sessions.doubts().onWrong(id, tenant.number()));
+    Ledger ledger = replica.ledger();
+    TenantNumber number = repair.tenant();
+    boolean lacksCommitted =
+        repair.missing()
+            && ledger.unfinishedTenant(number).filter(tenant -> tenant.committed().sliceOn(id).isEmpty()).isEmpty();
+    if (lacksCommitted
+        || ledger.nameOf(number)
+            .filter(name -> sessions.doubts().mayHaveDrifted(id, number) || !rollouts.awaitsWrite(name, id))
+            .isPresent()) {
+      sessions.doubts().onWrong(id, number);
+    }
   }
 
   /** Returns the number of entries that it sends. */

@@ -30,7 +30,6 @@ final class DivergedTenants {
   }
 
   void add(SwitchId id, SliceList list) {
-    DigestKey key = ledger.digestKey(id);
     var missing = new TreeSet<>(ledger.tenantsOn(id));
     int count =
         Math.min(list.getTenantsCount(), Math.min(list.getDigestsCount(), list.getStampsCount()));
@@ -38,7 +37,7 @@ final class DivergedTenants {
       var number = new TenantNumber(list.getTenants(i));
       missing.remove(number);
       long expected =
-          ledger.tenant(number).map(tenant -> tenant.sliceOn(id).digest(number, key)).orElse(0L);
+          ledger.digest(id, number);
       if (number.value() > 0 && expected != list.getDigests(i)) {
         switchesOf(number).add(id);
       }

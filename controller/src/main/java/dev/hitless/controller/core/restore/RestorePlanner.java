@@ -117,12 +117,8 @@ public final class RestorePlanner {
   }
 
   private static Seen seenBy(Ledger ledger) {
-    int version = ledger.skippedToVersion().value();
-    int number = ledger.skippedToNumber().value();
-    for (Tenant tenant : ledger.tenants()) {
-      version = Math.max(version, tenant.version().value());
-      number = Math.max(number, counted(tenant.number().value()));
-    }
+    int version = ledger.skippedToVersion().max(ledger.highestVersion()).value();
+    int number = Math.max(ledger.skippedToNumber().value(), ledger.highestCountedNumber().value());
     return new Seen(ledger.ownership().epoch().value(), version, number, ledger.surveyRevision());
   }
 

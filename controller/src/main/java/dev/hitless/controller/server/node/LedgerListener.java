@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.node;
 
+import dev.hitless.controller.core.event.Effect;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -143,6 +144,20 @@ final class LedgerListener implements ReplicatedState {
         .filter(each -> !health.restrictions().contains(each))
         .forEach(each -> logger.error("{}", each));
     health.setRestrictions(restrictions);
+  }
+
+  /** It goes on, since a fault in the code would be on every replica, and would stop them all. */
+  @Override
+  public void examine(Store copy) {
+    new Ledger(copy)
+        .findWrongSum()
+        .map("this controller's count of the %s is wrong. Restart it, so that it counts again, and report this bug"::formatted)
+        .ifPresent(
+            message -> {
+              decider.execute(() -> decider.core().ledger().distrustSums());
+              logger.error("{}", message);
+              health.raise(new Effect.Alarm(message, Optional.empty()));
+            });
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.hitless.controller.server.service;
 
+import dev.hitless.wire.api.TenantSummary;
+import java.util.Map;
+import dev.hitless.policy.Slice;
 import dev.hitless.controller.server.api.LargeResponseLimit;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
@@ -15,6 +18,7 @@ import java.util.stream.Stream;
 /** Sizes and tokens of pages. */
 final class Paging {
   private static final int TENANTS_AT_ONCE = 2_000;
+  private static final int SLICES_AT_ONCE = 50;
 
   private Paging() {}
 
@@ -31,40 +35,33 @@ final class Paging {
   }
 
   /** In the order of their names, fetched a few at a time so that commits can go on between. */
-  static Stream<Tenant> tenantsAfter(CoreQueries desk, Optional<TenantId> after) {
+  static Stream<TenantSummary> tenantsAfter(CoreQueries desk, Optional<TenantId> after) {
     LargeResponseLimit.awaitTurn();
     return Stream.iterate(
             fetch(desk, after),
             part -> !part.isEmpty(),
-            part -> fetch(desk, Optional.of(part.getLast().id())))
+            part -> fetch(desk, Optional.of(new TenantId(part.getLast().getTenant()))))
         .flatMap(List::stream);
   }
 
-  /** Likewise those that have a slice on a switch, in the order of their numbers. */
-  static Stream<Tenant> tenantsOn(CoreQueries desk, SwitchId switchId) {
+  /** Likewise the committed slices on a switch, in the order of their tenants' numbers. */
+  static Stream<Map.Entry<TenantId, Slice>> slicesOn(CoreQueries desk, SwitchId switchId) {
     LargeResponseLimit.awaitTurn();
     return desk.peek(core -> core.ledger().tenantsOn(switchId)).stream()
-        .gather(Gatherers.windowFixed(TENANTS_AT_ONCE))
+        .gather(Gatherers.windowFixed(SLICES_AT_ONCE))
         .map(
             part ->
                 desk.peek(
                     core ->
                         part.stream()
-                            .flatMap(each -> core.ledger().tenant(each).stream())
+                            .flatMap(each -> core.ledger().nameOf(each).stream())
+                            .map(id -> Map.entry(id, core.ledger().committedSlice(id, switchId)))
                             .toList()))
-        .flatMap(List::stream);
+        .flatMap(List::stream)
+        .filter(each -> !each.getValue().isEmpty());
   }
 
-  private static List<Tenant> fetch(CoreQueries desk, Optional<TenantId> after) {
-    return desk.peek(
-        core -> {
-          var all = after.map(core.ledger()::tenantsAfter).orElseGet(core.ledger()::tenants);
-          // A stream would first count them all.
-          var part = new ArrayList<Tenant>();
-          for (var each = all.iterator(); each.hasNext() && part.size() < TENANTS_AT_ONCE; ) {
-            part.add(each.next());
-          }
-          return part;
-        });
+  private static List<TenantSummary> fetch(CoreQueries desk, Optional<TenantId> after) {
+    return desk.peek(core -> core.ledger().tenantsAfter(after, TENANTS_AT_ONCE));
   }
 }

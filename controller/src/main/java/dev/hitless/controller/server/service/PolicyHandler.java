@@ -123,11 +123,10 @@ final class PolicyHandler {
     desk.catchUp();
     List<TenantSummary> found =
         Paging.tenantsAfter(desk, after)
-            .filter(tenant -> !tenant.version().equals(Version.NONE))
-            .filter(tenant -> tenant.id().value().startsWith(request.getPrefix()))
-            .filter(tenant -> caller.sees(tenant.id().value()))
+            .filter(tenant -> tenant.getVersion() != 0)
+            .filter(tenant -> tenant.getTenant().startsWith(request.getPrefix()))
+            .filter(tenant -> caller.sees(tenant.getTenant()))
             .limit(size + 1L)
-            .map(PolicyHandler::summary)
             .toList();
     var list = TenantList.newBuilder();
     return found.size() > size
@@ -135,19 +134,6 @@ final class PolicyHandler {
             .setNextPageToken(found.get(size - 1).getTenant())
             .build()
         : list.addAllTenants(found).build();
-  }
-
-  private static TenantSummary summary(Tenant tenant) {
-    Policy policy = tenant.committed();
-    return TenantSummary.newBuilder()
-        .setTenant(tenant.id().value())
-        .setTenantNumber(tenant.number().value())
-        .setVersion(tenant.version().value())
-        .setRuleCount(policy.ruleCount())
-        .setAttachmentCount(
-            policy.edges().stream().mapToInt(id -> policy.sliceOn(id).attachmentCount()).sum())
-        .setSwitchCount(policy.switches().size())
-        .build();
   }
 
   TenantHistory history(GetHistoryRequest request) {

@@ -273,7 +273,7 @@ public final class RestoreHandler {
     Fabric fabric = parts.desk().read(Ledger::fabric);
     int shardCount = parts.desk().read(Ledger::ownership).shardCount();
     var comparison =
-        new SliceComparison(Paging.tenantsAfter(parts.desk(), Optional.empty()), shardCount);
+        new SliceComparison(parts.desk(), shardCount);
     var plan = RestorePlan.newBuilder().addWarnings(REVOCATIONS_RETURN);
     parts.desk().read(RestoreHandler::lostRecords).ifPresent(plan::addWarnings);
     parts

@@ -1,5 +1,9 @@
 package dev.hitless.controller.server.service;
 
+import dev.hitless.controller.server.loop.CoreQueries;
+import dev.hitless.controller.server.api.LargeResponseLimit;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.TenantId;
 import dev.hitless.controller.server.stream.AgentConnection;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.DigestKey;
@@ -26,18 +30,12 @@ import java.util.stream.Stream;
 final class SliceComparison {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  private final Map<TenantNumber, Tenant> byNumber = new HashMap<>();
-  private final Map<SwitchId, List<Tenant>> bySwitch = new HashMap<>();
+  private final CoreQueries desk;
   private final ListSlices everyShard;
 
-  SliceComparison(Stream<Tenant> tenants, int shardCount) {
-    tenants.forEach(
-        tenant -> {
-          byNumber.put(tenant.number(), tenant);
-          for (SwitchId id : tenant.committed().switches()) {
-            bySwitch.computeIfAbsent(id, _ -> new ArrayList<>()).add(tenant);
-          }
-        });
+  SliceComparison(CoreQueries desk, int shardCount) {
+    LargeResponseLimit.awaitTurn();
+    this.desk = desk;
     everyShard =
         ListSlices.newBuilder()
             .setShardCount(shardCount)
@@ -54,23 +52,22 @@ final class SliceComparison {
             PATIENCE)
         .join()
         .filter(Report::hasSliceList)
-        .map(report -> compare(link.switchId(), report.getSliceList(), key));
+        .map(report -> desk.peek(core -> compare(link.switchId(), report.getSliceList(), core.ledger())));
   }
 
-  private SwitchRewrite compare(SwitchId id, SliceList listed, DigestKey key) {
+  private static SwitchRewrite compare(SwitchId id, SliceList listed, Ledger ledger) {
     var held = new HashMap<TenantNumber, Long>();
-    bySwitch.getOrDefault(id, List.of()).forEach(tenant -> held.put(tenant.number(), 0L));
+    ledger.tenantsOn(id).forEach(tenant -> held.put(tenant, 0L));
     for (int i = 0; i < Math.min(listed.getTenantsCount(), listed.getDigestsCount()); i++) {
       held.put(new TenantNumber(listed.getTenants(i)), listed.getDigests(i));
     }
     var changed = new TreeSet<String>();
     int unknown = 0;
     for (var slice : held.entrySet()) {
-      Tenant tenant = byNumber.get(slice.getKey());
-      if (tenant == null) {
-        unknown++;
-      } else if (tenant.sliceOn(id).digest(tenant.number(), key) != slice.getValue()) {
-        changed.add(tenant.id().value());
+      if (ledger.digest(id, slice.getKey()) != slice.getValue()) {
+        Optional<TenantId> tenant = ledger.nameOf(slice.getKey());
+        tenant.ifPresent(known -> changed.add(known.value()));
+        unknown += tenant.isEmpty() ? 1 : 0;
       }
     }
     return SwitchRewrite.newBuilder()

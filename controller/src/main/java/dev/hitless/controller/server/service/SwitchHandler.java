@@ -85,14 +85,13 @@ final class SwitchHandler {
                   status.putLinks(
                       link.getPort(), CablingReports.describe(link, echoed.getCabling(), fabric)));
     }
-    Paging.tenantsOn(desk, id)
-        .filter(tenant -> !tenant.committed().sliceOn(id).isEmpty())
-        .filter(tenant -> caller.sees(tenant.id().value()))
+    Paging.slicesOn(desk, id)
+        .filter(slice -> caller.sees(slice.getKey().value()))
         .map(
-            tenant ->
+            slice ->
                 TenantUse.newBuilder()
-                    .setTenant(tenant.id().value())
-                    .setRuleCount(tenant.committed().sliceOn(id).asFlows().ruleCount())
+                    .setTenant(slice.getKey().value())
+                    .setRuleCount(slice.getValue().asFlows().ruleCount())
                     .build())
         .sorted(
             Comparator.comparing(TenantUse::getRuleCount)

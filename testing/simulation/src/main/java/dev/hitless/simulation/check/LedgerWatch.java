@@ -1,5 +1,6 @@
 package dev.hitless.simulation.check;
 
+import dev.hitless.wire.ledger.TrailEntry;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.ControllerId;
@@ -72,6 +73,7 @@ final class LedgerWatch {
         record.hasTenant()
             ? ledger.tenantOrUnborn(new TenantId(record.getTenant().getTenant())).committed()
             : Policy.NONE;
+    long entries = ledger.madeCommits().count();
     Applied applied = ledger.apply(record);
     disk.countRecord();
     checksums.add(disk.checksum());
@@ -79,6 +81,7 @@ final class LedgerWatch {
       case Applied.Advanced(TenantId id, var outcomes) -> {
         outcomes.forEach((requestId, outcome) -> decide(histories.apply(id), requestId, outcome));
         histories.apply(id).endWave();
+        requireInTrail(outcomes, entries);
         requireAsSubmitted(ledger.tenantOrUnborn(id), histories.apply(id));
         requireWayBack(before, ledger.tenantOrUnborn(id));
         countPaths(record, ledger.tenantOrUnborn(id), outcomes.size());
@@ -101,6 +104,16 @@ final class LedgerWatch {
       audit();
     }
     return applied;
+  }
+
+  private void requireInTrail(Map<String, Outcome> outcomes, long entriesBefore) {
+    List<String> entered =
+        ledger.madeCommits().between(entriesBefore, ledger.madeCommits().count()).stream().map(TrailEntry::getRequestId).toList();
+    outcomes.forEach(
+        (requestId, outcome) ->
+            Check.COMMITS_ARE_AUDITED.require(
+                !outcome.hasVersion() || outcome.hasCallId() == entered.contains(requestId),
+                () -> requestId + " would be answered as if the audit trail had it"));
   }
 
   /** Only what a tenant had can be kept for it. Anything else may be another's already. */
@@ -243,7 +256,10 @@ final class LedgerWatch {
   /** Too slow for every record; and what it would find stays wrong until it is looked at. */
   void audit() {
     ledger.fabric().switches().forEach(on -> LedgerSums.check(ledger, on));
-    requireSame(Check.RESTORED_EQUALS_MEMORY, "a restored ledger", new Ledger(disk.copy()));
+    var restored = new Ledger(disk.copy());
+    requireSame(Check.RESTORED_EQUALS_MEMORY, "a restored ledger", restored);
+    Optional<String> wrong = restored.findWrongSum();
+    Check.INCREMENTAL_EQUALS_RECOMPUTED.require(wrong.isEmpty(), () -> "the stored sums are wrong: " + wrong.get());
   }
 
   void requireSame(Check check, String name, Ledger other) {

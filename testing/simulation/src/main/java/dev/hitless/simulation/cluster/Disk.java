@@ -1,5 +1,6 @@
 package dev.hitless.simulation.cluster;
 
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.ledger.store.Store;
 import java.util.Arrays;
@@ -61,7 +62,13 @@ public final class Disk implements Store {
     store.scan(from, until, visitor);
   }
 
+  @Override
+  public long cacheBytes() {
+    return store.cacheBytes();
+  }
+
+  /** Replicas lay the same sums out differently, so those are compared by their values instead. */
   private static long hash(byte[] key, byte @Nullable [] value) {
-    return value == null ? 0 : (Arrays.hashCode(key) * 2L + 1) * (Arrays.hashCode(value) * 2L + 1);
+    return value == null || Ledger.holdsSums(key) ? 0 : (Arrays.hashCode(key) * 2L + 1) * (Arrays.hashCode(value) * 2L + 1);
   }
 }

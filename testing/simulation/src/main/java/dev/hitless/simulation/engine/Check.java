@@ -55,6 +55,9 @@ public enum Check {
   ONE_CHANGE_PER_REQUEST_ID,
   /** A commit is cancelled only if its token is revoked, and none is made after that. */
   REVOKED_TOKEN_COMMITS_NOTHING,
+
+  /** A commit whose answer waits for no audit file has its entry in the ledger. */
+  COMMITS_ARE_AUDITED,
   /**
    * No deadline, confirm window or request id ends early, and the ledger ages no faster than time.
    */

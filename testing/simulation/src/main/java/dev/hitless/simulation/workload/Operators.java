@@ -98,6 +98,7 @@ public final class Operators {
         amendments(tenant).draw(dice.oneOf(choice), cluster.anyTroubledSwitch().id());
     Call.Builder call = commit(tenant, amendment).setWait(dice.oneOf(STAGES));
     call.setTokenKey(tokens.anyKey()).setLarge(dice.percent(20));
+    call.getProvenanceBuilder().getCallerBuilder().setCallId(1);
     if (dice.percent(hastyPercent)) {
       call.setTimeoutMs((int) dice.spread(1, 1_500));
     }
