@@ -1,5 +1,7 @@
 package dev.hitless.ledger.raft;
 
+import dev.hitless.wire.replication.ParcelPlace;
+import java.util.Optional;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.MemberReport;
 import dev.hitless.ledger.gate.StartGate;
@@ -22,6 +24,7 @@ final class LocalMemberState {
   private final Duration heartbeat;
   private final BooleanSupplier stateCanLead;
   private volatile StartGate gate;
+  private volatile Optional<ParcelPlace> firstPlace = Optional.empty();
   private volatile boolean restored;
   private volatile boolean serving;
   private volatile long asideUntilNanos = System.nanoTime();
@@ -160,9 +163,12 @@ final class LocalMemberState {
     return serving && mayStand() && stateCanLead.getAsBoolean();
   }
 
-  /** While the state loads, entries pile up unapplied, and a leader would soon take no more. */
+  /**
+   * While the state loads, entries pile up unapplied, and a leader would soon take no more. So the
+   * others get three election time-outs first. They can't win if this member has the best log.
+   */
   boolean mayStand() {
-    return restored && System.nanoTime() - asideUntilNanos >= 0;
+    return (restored || System.nanoTime() - heardNanos > 24 * heartbeat.toNanos()) && System.nanoTime() - asideUntilNanos >= 0;
   }
 
   /** A parcel of this process is committed, and in this member's own log or snapshot. */
@@ -172,6 +178,17 @@ final class LocalMemberState {
     }
     committedSequence = Math.max(committedSequence, sequence);
     signal();
+  }
+
+  /** A parcel of this process is committed there, though this member may not have it yet. */
+  void onOwnParcelPlaced(ParcelPlace place) {
+    if (firstPlace.isEmpty() && place.getTerm() > 0) {
+      firstPlace = Optional.of(place);
+    }
+  }
+
+  Optional<ParcelPlace> firstPlace() {
+    return firstPlace;
   }
 
   synchronized long committedSequence() {

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import dev.hitless.wire.replication.ParcelPlace;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Terms;
 import dev.hitless.wire.replication.Parcel;
@@ -147,7 +148,7 @@ final class LocalRaft {
   }
 
   /** Completes once the parcel is committed. Fails if this member is not, or stops, leading. */
-  CompletableFuture<Void> append(Parcel parcel) {
+  CompletableFuture<ParcelPlace> append(Parcel parcel) {
     var request =
         RaftClientRequest.newBuilder()
             .setClientId(client)
@@ -159,11 +160,24 @@ final class LocalRaft {
             .build();
     // Asking the server instead of its division would cost two thread switches.
     return succeed(
-        () -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request));
+            () -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
+        .thenApply(reply -> placeOf(reply.getLogIndex()));
+  }
+
+  private ParcelPlace placeOf(long index) {
+    TermIndex entry = division.getRaftLog().getTermIndex(index);
+    return ParcelPlace.newBuilder().setTerm(entry == null ? 0 : entry.getTerm()).setIndex(index).build();
+  }
+
+  /** Whether that entry is on this member's disk, and with it all before. */
+  boolean holds(ParcelPlace place) {
+    RaftLog log = division.getRaftLog();
+    return log.contains(TermIndex.valueOf(place.getTerm(), place.getIndex()))
+        && log.getFlushIndex() >= place.getIndex();
   }
 
   /** Appends are refused meanwhile, so the limit should be short. */
-  CompletableFuture<Void> transferTo(String successor, Duration limit) {
+  CompletableFuture<RaftClientReply> transferTo(String successor, Duration limit) {
     var request =
         new TransferLeadershipRequest(
             client,
@@ -208,7 +222,7 @@ final class LocalRaft {
     var request =
         new SetConfigurationRequest(
             client, server.getId(), RatisSettings.GROUP, callIds.incrementAndGet(), arguments);
-    return succeed(() -> server.setConfigurationAsync(request));
+    return succeed(() -> server.setConfigurationAsync(request)).thenAccept(_ -> {});
   }
 
   RemovedMembers removals() {
@@ -227,15 +241,16 @@ final class LocalRaft {
     CompletableFuture<RaftClientReply> submit() throws IOException;
   }
 
-  private static CompletableFuture<Void> succeed(Request request) {
+  private static CompletableFuture<RaftClientReply> succeed(Request request) {
     try {
       return request
           .submit()
-          .thenAccept(
+          .thenApply(
               reply -> {
                 if (!reply.isSuccess()) {
                   throw new CompletionException(reply.getException());
                 }
+                return reply;
               });
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);

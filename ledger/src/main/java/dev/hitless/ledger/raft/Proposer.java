@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import dev.hitless.wire.replication.ParcelPlace;
 import com.google.protobuf.Empty;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.raft.transport.Transport;
@@ -27,7 +28,7 @@ final class Proposer implements Runnable {
     this.raft = raft;
     this.transport = transport;
     transport.serve(
-        RaftRpcs.PROPOSE, parcel -> raft.append(parcel).thenApply(_ -> Empty.getDefaultInstance()));
+        RaftRpcs.PROPOSE, raft::append);
   }
 
   @Override
@@ -56,7 +57,7 @@ final class Proposer implements Runnable {
   /** Returns whether the parcel is now known to be committed. */
   private boolean sendTo(String leader, Parcel parcel) throws InterruptedException {
     long term = raft.term();
-    CompletableFuture<?> reply =
+    CompletableFuture<ParcelPlace> reply =
         leader.equals(packer.origin())
             ? raft.append(parcel)
             : transport.call(leader, RaftRpcs.PROPOSE, parcel, DEADLINE);
@@ -74,6 +75,7 @@ final class Proposer implements Runnable {
           Thread.sleep(RETRY_PAUSE);
           return false;
         }
+        standing.onOwnParcelPlaced(reply.join());
         return true;
       }
       standing.awaitChange(seen, DEADLINE);

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import dev.hitless.wire.replication.ParcelPlace;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.hitless.ledger.raft.transport.RpcMethod;
@@ -45,8 +46,8 @@ final class RaftRpcs {
           "TakeOver",
           ratis(StartLeaderElectionRequestProto::parseFrom),
           ratis(StartLeaderElectionReplyProto::parseFrom));
-  static final RpcMethod<Parcel, Empty> PROPOSE =
-      new RpcMethod<>("Propose", own(Parcel::parseFrom), own(Empty::parseFrom));
+  static final RpcMethod<Parcel, ParcelPlace> PROPOSE =
+      new RpcMethod<>("Propose", own(Parcel::parseFrom), own(ParcelPlace::parseFrom));
   static final RpcMethod<RollCallRequest, RollCallAnswer> ROLL_CALL =
       new RpcMethod<>("RollCall", own(RollCallRequest::parseFrom), own(RollCallAnswer::parseFrom));
   static final RpcMethod<Empty, Introduction> INTRODUCE =

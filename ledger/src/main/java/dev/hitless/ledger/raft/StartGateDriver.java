@@ -50,6 +50,11 @@ final class StartGateDriver implements Runnable {
     try {
       long complainedNanos = System.nanoTime();
       while (standing.gate().phase() != StartPhase.OPEN) {
+        if (standing.firstPlace().filter(raft::holds).isPresent()) {
+          // Voting takes only the log. The state may be many seconds from applying it.
+          standing.updateGate(StartGate::onCaughtUp);
+          break;
+        }
         callRoll();
         StartGate gate = standing.gate();
         if (System.nanoTime() - complainedNanos > COMPLAINT_INTERVAL.toNanos()) {

@@ -147,11 +147,7 @@ record FabricChange(
     Set<Integer> changed = changedPorts(old, next, mayCut);
     Set<Integer> linked = linked(old);
     SwitchTotals held = tenants.on(id);
-    List<Slice> uncounted =
-        changed.isEmpty() ? List.of() : tenants.untidyOn(id).flatMap(tenant -> tenant.sliceOn(id).generations().stream()).toList();
-    Predicate<Integer> isSentTo =
-        port -> held.sendsTo(port) || uncounted.stream().anyMatch(slice -> slice.sendsTo(port::equals));
-    if (changed.stream().noneMatch(isSentTo)
+    if (changed.stream().noneMatch(held::sendsTo)
         && (linked.isEmpty() || !held.hasAttachmentOn(linked::contains))) {
       return Optional.empty();
     }
@@ -159,7 +155,7 @@ record FabricChange(
         changed.stream()
             .filter(
                 port ->
-                    isSentTo.test(port)
+                    held.sendsTo(port)
                         || (linked.contains(port) && held.hasAttachmentOn(port::equals)))
             .toList();
     return usedBy(id, slice -> uses(slice, changed, linked))

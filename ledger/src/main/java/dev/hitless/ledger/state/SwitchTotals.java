@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import it.unimi.dsi.fastutil.objects.ReferenceArrayList;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import dev.hitless.policy.Edit;
@@ -30,14 +31,14 @@ final class SwitchTotals {
   private final long[] digestByShard;
   private final StoredSums.Sums digestByTenant;
   private final StoredSums.Sums tenantByPlace;
-  private final StoredSums.Sums committedRulesByOutput;
+  private final StoredSums.Sums rulesByOutput;
 
   SwitchTotals(SwitchId id, StoredSums sums, int shardCount, DigestKey key) {
     this.key = key;
     room = new TableUsage(sums.named("tables of " + id));
     digestByTenant = sums.named("digests on " + id);
     tenantByPlace = sums.named("attachments on " + id);
-    committedRulesByOutput = sums.named("outputs of " + id);
+    rulesByOutput = sums.named("outputs of " + id);
     digestByShard = new long[shardCount];
     for (var each : Int2LongMaps.fastIterable(digestByTenant.all())) {
       digestByShard[new TenantNumber(each.getIntKey()).shard(shardCount)] += each.getLongValue();
@@ -50,40 +51,53 @@ final class SwitchTotals {
     LiveSlice was = before.sliceOn(switchId);
     LiveSlice is = after.sliceOn(switchId);
     restamp(after.number(), is);
-    Slice wasCommitted = was.at(before.version());
-    Slice committed = is.at(after.version());
-    room.expect(wasCommitted, nextOf(before, was), -1);
-    room.expect(committed, nextOf(after, is), 1);
-    if (!committed.equals(wasCommitted)) {
-      countOutputs(committed.editFrom(wasCommitted));
+    room.expect(was.at(before.version()), nextOf(before, was), -1);
+    room.expect(is.at(after.version()), nextOf(after, is), 1);
+    room.holdRows(is.rows().size() - was.rows().size());
+    for (Slice gone : entriesOnlyIn(was.rows().reversed(), is.rows().reversed())) {
+      hold(gone, -1);
+      for (Attachment each : gone.attachments()) {
+        if (is.rows().stream().allMatch(row -> row.slice().indexOf(each) < 0)) {
+          tenantByPlace.set(each.place(), 0);
+        }
+      }
     }
-    // A commit changes only the stamp, and what follows is most of the work.
-    if (!was.rows().equals(is.rows())) {
-      room.hold(was, -1);
-      room.hold(is, 1);
-      claim(after.number(), placesOf(was), placesOf(is));
+    for (Slice added : entriesOnlyIn(is.rows(), was.rows())) {
+      hold(added, 1);
+      added.attachments().forEach(each -> tenantByPlace.set(each.place(), after.number().value()));
     }
     room.save();
   }
 
-  private void claim(TenantNumber tenant, IntSet before, IntSet places) {
-    if (!before.equals(places)) {
-      before.removeAll(places);
-      before.forEach((int place) -> tenantByPlace.set(place, 0));
-      places.forEach((int place) -> tenantByPlace.set(place, tenant.value()));
+  /**
+   * Has each entry once. A row is compared first with the one before it, which leaves only an edit
+   * to look for in the rest, so the rows should follow the others.
+   */
+  private static List<Slice> entriesOnlyIn(List<LiveSlice.Row> rows, List<LiveSlice.Row> others) {
+    var known = new ReferenceArrayList<Slice>(others.size() + 1);
+    others.forEach(row -> known.add(row.slice()));
+    var found = new ArrayList<Slice>(1);
+    for (LiveSlice.Row row : rows) {
+      if (!known.contains(row.slice())) {
+        Slice rest = row.slice();
+        for (int index = known.size() - 1; index >= 0 && !rest.isEmpty(); index--) {
+          rest = rest.minus(known.get(index));
+        }
+        found.add(rest);
+        known.add(row.slice());
+      }
     }
+    return found;
   }
 
-  private void countOutputs(Edit edit) {
-    var added = new Int2IntOpenHashMap(4);
-    edit.put().forEachOutput(port -> added.addTo(port, 1));
-    edit.delete().forEachOutput(port -> added.addTo(port, -1));
-    Int2IntMaps.fastForEach(added, each -> committedRulesByOutput.add(each.getIntKey(), each.getIntValue()));
+  private void hold(Slice entries, int sign) {
+    room.hold(entries, sign);
+    entries.forEachOutput(port -> rulesByOutput.add(port, sign));
   }
 
-  /** Whether a rule of a committed policy outputs to that port. */
+  /** Whether a rule of a live or open version outputs to that port. */
   boolean sendsTo(int port) {
-    return committedRulesByOutput.get(port) > 0;
+    return rulesByOutput.get(port) > 0;
   }
 
   /** Whether a live or open version has an attachment on one of those ports. */
@@ -93,14 +107,6 @@ final class SwitchTotals {
 
   private static Slice nextOf(Tenant tenant, LiveSlice all) {
     return all.at(tenant.open().map(wave -> wave.result().version()).orElse(tenant.version()));
-  }
-
-  private static IntSet placesOf(LiveSlice all) {
-    var places = new IntOpenHashSet(0);
-    for (LiveSlice.Row row : all.rows()) {
-      row.slice().attachments().forEach(attachment -> places.add(attachment.place()));
-    }
-    return places;
   }
 
   /** At an edge that a commit only flips, nothing else moves. */

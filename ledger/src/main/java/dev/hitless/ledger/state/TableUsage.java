@@ -63,12 +63,14 @@ public final class TableUsage {
     TableCounts.write(stored, committed, held, least);
   }
 
-  /** Adds all that a tenant has on the switch, or with a sign of -1 takes it away. */
-  void hold(LiveSlice all, int sign) {
-    int[] sizes = Table.in(all);
-    for (int index = 0; index < sizes.length; index++) {
-      held[index] += sign * sizes[index];
-    }
+  /** Adds entries that a tenant has in some row, or with a sign of -1 takes them away. */
+  void hold(Slice entries, int sign) {
+    held[Table.RULES.ordinal()] += sign * entries.ruleCount();
+    held[Table.ATTACHMENTS.ordinal()] += sign * entries.attachmentCount();
+  }
+
+  void holdRows(int more) {
+    held[Table.VERSIONS.ordinal()] += more;
   }
 
   /** Likewise for its committed slice, and the one that its open wave would make of that. */

@@ -129,6 +129,7 @@ final class TenantTransition {
   private boolean getsEmptyRow(Tenant tenant, SwitchId id) {
     Fabric.Switch on = ledger.fabric().require(id);
     return ledger.has(Feature.EMPTY_ROWS)
+        && !tenant.committed().switches().isEmpty()
         && tenant.committed().sendsTo(on)
         && tenants.on(id).room.hasRowsFor(on, 2);
   }

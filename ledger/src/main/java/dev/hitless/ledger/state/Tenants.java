@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.SortedSet;
 import java.util.LinkedHashSet;
 import java.util.function.Supplier;
@@ -38,6 +39,8 @@ import java.util.TreeSet;
  * memory. The others are read when they are asked for.
  */
 final class Tenants {
+  private static final int MIN_READ_IN_PARALLEL = 50;
+
   private static final int HIGHEST_VERSION = 0;
   private static final int HIGHEST_COUNTED_NUMBER = 1;
   private static final int COUNT = 2;
@@ -77,11 +80,18 @@ final class Tenants {
   /** Takes up the index, and the unfinished tenants. */
   void load() {
     sums.load();
-    for (int number : sums.named("unfinished").all().keySet()) {
-      TenantId id = stored.nameOf(new TenantNumber(number)).orElseThrow();
-      StoredTenant header = stored.header(id).orElseThrow();
-      hold(Tenant.unborn(id), stored.whole(id, header, stored.committed(id, header)));
-    }
+    IntSet numbers = sums.named("unfinished").all().keySet();
+    // Under load, wide tenants have hundreds of old versions to rebuild.
+    (numbers.size() < MIN_READ_IN_PARALLEL ? numbers.intStream() : numbers.intParallelStream())
+        .mapToObj(this::read)
+        .toList()
+        .forEach(tenant -> hold(Tenant.unborn(tenant.id()), tenant));
+  }
+
+  private Tenant read(int number) {
+    TenantId id = stored.nameOf(new TenantNumber(number)).orElseThrow();
+    StoredTenant header = stored.header(id).orElseThrow();
+    return stored.whole(id, header, stored.committed(id, header));
   }
 
   /** Makes the index afresh, from every policy. */

@@ -39,6 +39,9 @@ final class RocksLibrary {
             .setCreateIfMissing(true)
             .setWriteBufferSize(48 * SizeUnit.MB)
             .setMaxWriteBufferNumber(16)
+            // Most reads ask for a request id or a tenant that is new.
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtableWholeKeyFiltering(true)
             // Keys are spread evenly, so each compaction rewrites all of the next level.
             .setLevel0FileNumCompactionTrigger(12)
             .setLevel0SlowdownWritesTrigger(NEVER)

@@ -33,6 +33,7 @@ final class Cluster implements AutoCloseable {
   LogTuning tuning = LogTuning.DEFAULT;
   List<String> laterMembers = List.of();
   List<String> moved = List.of();
+  Runnable beforeLoading = () -> {};
   Function<String, Optional<Credentials>> credentials = _ -> Optional.empty();
 
   private final Path root;
@@ -100,7 +101,7 @@ final class Cluster implements AutoCloseable {
     }
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     var tls = credentials.apply(name);
-    var node = new Node(new LogSettings(name, disk(name), anyPort, members, joining, tls, tuning));
+    var node = new Node(new LogSettings(name, disk(name), anyPort, members, joining, tls, tuning), beforeLoading);
     running.put(name, node);
     return node;
   }

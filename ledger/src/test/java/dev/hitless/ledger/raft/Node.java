@@ -24,7 +24,12 @@ final class Node {
   final ReplicatedLog log;
 
   Node(LogSettings settings) throws LogFailure {
+    this(settings, () -> {});
+  }
+
+  Node(LogSettings settings, Runnable beforeLoading) throws LogFailure {
     name = settings.name();
+    decider.execute(beforeLoading);
     log = ReplicatedLog.start(settings, notebook, MemberPorts.NONE, decider, failure::complete);
     // Stands in for the controller's judge of health.
     notebook.diskHangs = () -> log.syncTimes().waitingMs() >= 2_000;

@@ -1,5 +1,7 @@
 package dev.hitless.controller.core.cluster;
 
+import java.io.IOException;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -210,8 +212,10 @@ public final class LedgerReplica {
   public Applied apply(ByteString bytes) {
     LedgerRecord record;
     try {
-      record = LedgerRecord.parseFrom(bytes);
-    } catch (InvalidProtocolBufferException damaged) {
+      CodedInputStream uncopied = bytes.newCodedInput();
+      uncopied.enableAliasing(true);
+      record = LedgerRecord.parseFrom(uncopied);
+    } catch (IOException damaged) {
       throw new IllegalStateException("the log holds a record that can't be read", damaged);
     }
     Applied applied = ledger().apply(record);
