@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -211,6 +212,13 @@ public final class Slice implements Iterable<Entry> {
     return attachmentCount;
   }
 
+  /** The entries that its attachments take in a switch's table of attachments. */
+  public int attachmentFlowCount() {
+    return wide == null
+        ? attachmentCount
+        : attachments().stream().mapToInt(each -> each.addressing().flowCount()).sum();
+  }
+
   public int ruleCount() {
     return size() - attachmentCount;
   }
@@ -281,6 +289,11 @@ public final class Slice implements Iterable<Entry> {
       }
     }
     return -1 - low;
+  }
+
+  public Optional<Attachment> attachmentAt(int port, int vlan) {
+    int index = indexOf(new Attachment(port, vlan, Attachment.NO_MAC));
+    return index < 0 ? Optional.empty() : Optional.of((Attachment) get(index));
   }
 
   public boolean hasAttachment(int port, int vlan) {
