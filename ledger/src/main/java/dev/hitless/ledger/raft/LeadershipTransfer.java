@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import dev.hitless.ledger.raft.transport.Transport;
 import dev.hitless.wire.replication.RollCallAnswer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,10 +22,12 @@ final class LeadershipTransfer {
   private final LocalRaft raft;
   private final MemberStatusPoll rollCall;
   private final LocalMemberState standing;
+  private final Transport transport;
   private final LogTuning tuning;
 
   LeadershipTransfer(
-      LocalRaft raft, MemberStatusPoll rollCall, LocalMemberState standing, LogTuning tuning) {
+      LocalRaft raft, MemberStatusPoll rollCall, LocalMemberState standing, Transport transport, LogTuning tuning) {
+    this.transport = transport;
     this.raft = raft;
     this.rollCall = rollCall;
     this.standing = standing;
@@ -74,8 +77,14 @@ final class LeadershipTransfer {
   private void tryToYield() throws InterruptedException {
     try {
       Optional<String> successor = firstFitVoter().get();
-      if (successor.isPresent() && !standing.isFitToLead()) {
+      if (successor.isEmpty() || standing.isFitToLead()) {
+        return;
+      } else if (raft.division().getInfo().isLeaderReady()) {
         raft.transferTo(successor.get(), tuning.electionTimeout()).get();
+      } else {
+        // Ratis neither appends nor hands over until this member has applied its whole log.
+        var request = raft.requestToStand(raft.name(), successor.get());
+        transport.call(successor.get(), RaftRpcs.TAKE_OVER, request, tuning.electionTimeout()).get();
       }
     } catch (ExecutionException _) {
       // Each attempt holds up appends, so the next waits.

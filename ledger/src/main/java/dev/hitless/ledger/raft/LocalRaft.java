@@ -191,17 +191,21 @@ final class LocalRaft {
 
   /** Starts an election at once, as if that leader had asked. Does nothing if another leads. */
   void standInPlaceOf(String leader) throws IOException {
+    server.startLeaderElection(requestToStand(leader, name()));
+  }
+
+  /** It is heeded only by a successor that has all of this member's log. */
+  StartLeaderElectionRequestProto requestToStand(String leader, String successor) {
     LogPosition last = lastPosition();
     var header =
         RaftRpcRequestProto.newBuilder()
             .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
-            .setReplyId(server.getId().toByteString())
+            .setReplyId(RaftPeerId.valueOf(successor).toByteString())
             .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisSettings.GROUP));
-    server.startLeaderElection(
-        StartLeaderElectionRequestProto.newBuilder()
+    return StartLeaderElectionRequestProto.newBuilder()
             .setServerRequest(header)
             .setLeaderLastEntry(TermIndex.valueOf(last.term(), last.index()).toProto())
-            .build());
+            .build();
   }
 
   /** Fails if the members are no longer those that the change was worked out from. */

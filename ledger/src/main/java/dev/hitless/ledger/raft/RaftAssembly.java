@@ -92,7 +92,7 @@ final class RaftAssembly {
     candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning());
     doorkeeper = new InboundRaftFilter(raft, folder, standing, candidacy, receiver, alarm);
     syncTimer = new SyncTimer(raft);
-    handover = new LeadershipTransfer(raft, rollCall, standing, settings.tuning());
+    handover = new LeadershipTransfer(raft, rollCall, standing, transport, settings.tuning());
     var newcomerCheck = new JoiningMemberCheck(raft, transport, otherPorts);
     membership = new Membership(raft, rollCall, handover, transport, newcomerCheck);
   }
