@@ -26,7 +26,11 @@ final class LeadershipTransfer {
   private final LogTuning tuning;
 
   LeadershipTransfer(
-      LocalRaft raft, MemberStatusPoll rollCall, LocalMemberState standing, Transport transport, LogTuning tuning) {
+      LocalRaft raft,
+      MemberStatusPoll rollCall,
+      LocalMemberState standing,
+      Transport transport,
+      LogTuning tuning) {
     this.transport = transport;
     this.raft = raft;
     this.rollCall = rollCall;
@@ -84,7 +88,9 @@ final class LeadershipTransfer {
       } else {
         // Ratis neither appends nor hands over until this member has applied its whole log.
         var request = raft.requestToStand(raft.name(), successor.get());
-        transport.call(successor.get(), RaftRpcs.TAKE_OVER, request, tuning.electionTimeout()).get();
+        transport
+            .call(successor.get(), RaftRpcs.TAKE_OVER, request, tuning.electionTimeout())
+            .get();
       }
     } catch (ExecutionException _) {
       // Each attempt holds up appends, so the next waits.

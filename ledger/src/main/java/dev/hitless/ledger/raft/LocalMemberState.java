@@ -1,14 +1,14 @@
 package dev.hitless.ledger.raft;
 
-import dev.hitless.wire.replication.ParcelPlace;
-import java.util.Optional;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.MemberReport;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.gate.Terms;
+import dev.hitless.wire.replication.ParcelPlace;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -168,7 +168,8 @@ final class LocalMemberState {
    * others get three election time-outs first. They can't win if this member has the best log.
    */
   boolean mayStand() {
-    return (restored || System.nanoTime() - heardNanos > 24 * heartbeat.toNanos()) && System.nanoTime() - asideUntilNanos >= 0;
+    return (restored || System.nanoTime() - heardNanos > 24 * heartbeat.toNanos())
+        && System.nanoTime() - asideUntilNanos >= 0;
   }
 
   /** A parcel of this process is committed, and in this member's own log or snapshot. */

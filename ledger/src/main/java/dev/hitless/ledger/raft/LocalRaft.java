@@ -1,9 +1,9 @@
 package dev.hitless.ledger.raft;
 
-import dev.hitless.wire.replication.ParcelPlace;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Terms;
 import dev.hitless.wire.replication.Parcel;
+import dev.hitless.wire.replication.ParcelPlace;
 import dev.hitless.wire.replication.TermRun;
 import java.io.IOException;
 import java.time.Duration;
@@ -166,7 +166,10 @@ final class LocalRaft {
 
   private ParcelPlace placeOf(long index) {
     TermIndex entry = division.getRaftLog().getTermIndex(index);
-    return ParcelPlace.newBuilder().setTerm(entry == null ? 0 : entry.getTerm()).setIndex(index).build();
+    return ParcelPlace.newBuilder()
+        .setTerm(entry == null ? 0 : entry.getTerm())
+        .setIndex(index)
+        .build();
   }
 
   /** Whether that entry is on this member's disk, and with it all before. */
@@ -203,9 +206,9 @@ final class LocalRaft {
             .setReplyId(RaftPeerId.valueOf(successor).toByteString())
             .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisSettings.GROUP));
     return StartLeaderElectionRequestProto.newBuilder()
-            .setServerRequest(header)
-            .setLeaderLastEntry(TermIndex.valueOf(last.term(), last.index()).toProto())
-            .build();
+        .setServerRequest(header)
+        .setLeaderLastEntry(TermIndex.valueOf(last.term(), last.index()).toProto())
+        .build();
   }
 
   /** Fails if the members are no longer those that the change was worked out from. */

@@ -1,10 +1,9 @@
 package dev.hitless.ledger.raft;
 
-import dev.hitless.wire.replication.ParcelPlace;
-import com.google.protobuf.Empty;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.raft.transport.Transport;
 import dev.hitless.wire.replication.Parcel;
+import dev.hitless.wire.replication.ParcelPlace;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,8 +26,7 @@ final class Proposer implements Runnable {
     this.standing = standing;
     this.raft = raft;
     this.transport = transport;
-    transport.serve(
-        RaftRpcs.PROPOSE, raft::append);
+    transport.serve(RaftRpcs.PROPOSE, raft::append);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.hitless.ledger.raft;
 
-import dev.hitless.wire.replication.ParcelPlace;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.hitless.ledger.raft.transport.RpcMethod;
@@ -10,6 +9,7 @@ import dev.hitless.wire.replication.AddressCheck;
 import dev.hitless.wire.replication.AddressCheckAnswer;
 import dev.hitless.wire.replication.Introduction;
 import dev.hitless.wire.replication.Parcel;
+import dev.hitless.wire.replication.ParcelPlace;
 import dev.hitless.wire.replication.RoleChange;
 import dev.hitless.wire.replication.RoleChangeResult;
 import dev.hitless.wire.replication.RollCallAnswer;

@@ -6,8 +6,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Has the state examine a copy of the latest snapshot once a day, since a start reads little of it. */
-record StoreExaminer(SnapshotStore shelf, ReplicatedState state, FatalErrorHandler alarm) implements Runnable {
+/**
+ * Has the state examine a copy of the latest snapshot once a day, since a start reads little of it.
+ */
+record StoreExaminer(SnapshotStore shelf, ReplicatedState state, FatalErrorHandler alarm)
+    implements Runnable {
   @Override
   public void run() {
     try {

@@ -1,6 +1,5 @@
 package dev.hitless.ledger.state;
 
-import java.util.List;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
@@ -11,6 +10,7 @@ import dev.hitless.wire.ledger.HistoryUsage;
 import dev.hitless.wire.ledger.PackedChange;
 import dev.hitless.wire.ledger.Retention;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 
@@ -45,7 +45,8 @@ final class HistoryBudget {
   }
 
   /** Steps up to the expired version may go for their age, and any for the room that they take. */
-  void trim(TenantNumber number, Version committed, List<Policy> live, Version expired, Retention kept) {
+  void trim(
+      TenantNumber number, Version committed, List<Policy> live, Version expired, Retention kept) {
     HistoryUsage before = usage(number);
     HistoryUsage.Builder usage = before.toBuilder();
     var from = new Version(usage.getTrimmedThrough() + 1);
@@ -81,7 +82,8 @@ final class HistoryBudget {
             || (usage.getSteps() > kept.getVersions() && !expired.isBefore(oldest)));
   }
 
-  private void saveUnreachable(TenantNumber tenant, List<Policy> policies, HistoryUsage.Builder usage) {
+  private void saveUnreachable(
+      TenantNumber tenant, List<Policy> policies, HistoryUsage.Builder usage) {
     var unneeded = new TreeSet<>(usage.getSavedList());
     usage.clearSaved();
     for (Policy live : policies) {
@@ -95,8 +97,7 @@ final class HistoryBudget {
         }
       }
     }
-    unneeded.forEach(
-        version -> store.delete(Keys.savedPolicy(tenant, new Version(version))));
+    unneeded.forEach(version -> store.delete(Keys.savedPolicy(tenant, new Version(version))));
   }
 
   /** A version that was stored whole. It shares with the later policy the slices that are alike. */

@@ -32,8 +32,8 @@ final class Keys {
   static final byte[] DOUBTS = {'D'};
 
   /**
-   * Keys under this only repeat what the tenants' say. Releases
-   * before 0.3 leave them as they are, so they count only if {@link Marks#isIndexed}.
+   * Keys under this only repeat what the tenants' say. Releases before 0.3 leave them as they are,
+   * so they count only if {@link Marks#isIndexed}.
    */
   static final byte[] INDEX = {'X'};
 

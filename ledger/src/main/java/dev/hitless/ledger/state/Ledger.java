@@ -1,7 +1,5 @@
 package dev.hitless.ledger.state;
 
-import dev.hitless.wire.api.TenantSummary;
-import dev.hitless.policy.Slice;
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Attachment;
@@ -12,6 +10,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
@@ -19,6 +18,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.api.TenantSummary;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.CallNote;
@@ -358,7 +358,8 @@ public final class Ledger {
       Tenant tenant, Policy result, SwitchId switchId, Predicate<Tenant> keepsOldVersions) {
     SwitchTotals holdings = tenants.on(switchId);
     TableCounts kept = holdings.reservations.roomKeptFrom(tenant);
-    tenants.untidyOn(switchId)
+    tenants
+        .untidyOn(switchId)
         .filter(keepsOldVersions)
         .forEach(other -> kept.add(TableUsage.ofOldVersions(switchId, other), 1));
     return holdings.room.admit(fabric().require(switchId), tenant, result, kept).stream()
@@ -543,7 +544,9 @@ public final class Ledger {
     return tenants.find(id).orElseGet(() -> Tenant.unborn(id));
   }
 
-  /** A live view, in the order of their names. Going through it reads every policy from the store. */
+  /**
+   * A live view, in the order of their names. Going through it reads every policy from the store.
+   */
   public Collection<Tenant> tenants() {
     return tenants.all();
   }

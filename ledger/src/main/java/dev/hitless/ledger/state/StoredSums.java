@@ -1,6 +1,5 @@
 package dev.hitless.ledger.state;
 
-import java.util.Arrays;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.hitless.ledger.store.Store;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 
 /**
  * Named maps of numbers that are all in memory, and in the store so that a start needn't work them
- * out. A record may change thousands of maps a little, so it stores one list of the new values.
- * The map that has waited longest is then stored whole, at a pace that follows those lists, and the
+ * out. A record may change thousands of maps a little, so it stores one list of the new values. The
+ * map that has waited longest is then stored whole, at a pace that follows those lists, and the
  * lists that no map needs any more are deleted.
  */
 final class StoredSums {
@@ -188,7 +188,10 @@ final class StoredSums {
 
   /** Returns its size. */
   private int storeWhole(Sums sums) {
-    var bytes = new byte[CodedOutputStream.computeStringSizeNoTag(sums.name) + MAX_ENTRY_BYTES * (1 + sums.values.size())];
+    var bytes =
+        new byte
+            [CodedOutputStream.computeStringSizeNoTag(sums.name)
+                + MAX_ENTRY_BYTES * (1 + sums.values.size())];
     var out = CodedOutputStream.newInstance(bytes);
     unchecked(
         () -> {
@@ -199,7 +202,9 @@ final class StoredSums {
             out.writeUInt64NoTag(each.getLongValue());
           }
         });
-    store.put(Keys.numbered(Keys.WHOLE_SUMS, sums.number), Arrays.copyOf(bytes, out.getTotalBytesWritten()));
+    store.put(
+        Keys.numbered(Keys.WHOLE_SUMS, sums.number),
+        Arrays.copyOf(bytes, out.getTotalBytesWritten()));
     return out.getTotalBytesWritten();
   }
 

@@ -2,7 +2,6 @@ package dev.hitless.ledger.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.hitless.wire.api.TenantSummary;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
@@ -11,6 +10,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.wire.api.TenantSummary;
 import dev.hitless.wire.ledger.StoredTenant;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,11 +19,14 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Reads and writes tenants in the store, where a tenant's slices come just before the rest of it. */
+/**
+ * Reads and writes tenants in the store, where a tenant's slices come just before the rest of it.
+ */
 record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
   /** All but its policies. */
   Optional<StoredTenant> header(TenantId id) {
-    return Optional.ofNullable(store.get(Keys.tenant(id))).map(value -> Keys.parse(StoredTenant.parser(), value));
+    return Optional.ofNullable(store.get(Keys.tenant(id)))
+        .map(value -> Keys.parse(StoredTenant.parser(), value));
   }
 
   Optional<TenantId> nameOf(TenantNumber number) {
@@ -33,7 +36,9 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
 
   Slice committedSlice(TenantId id, SwitchId on) {
     byte[] value = store.get(Keys.slice(id, on));
-    return value == null ? Slice.EMPTY : Slice.fromBytes(ByteBuffer.wrap(value).position(Integer.BYTES));
+    return value == null
+        ? Slice.EMPTY
+        : Slice.fromBytes(ByteBuffer.wrap(value).position(Integer.BYTES));
   }
 
   Policy committed(TenantId id, StoredTenant header) {
@@ -43,7 +48,8 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
         prefix,
         Keys.tenant(id),
         (key, value) -> {
-          addSlice(policy, new String(key, prefix.length, key.length - prefix.length, UTF_8), value);
+          addSlice(
+              policy, new String(key, prefix.length, key.length - prefix.length, UTF_8), value);
           return true;
         });
     return policy.build(versionOf(header));
@@ -56,7 +62,8 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
   private void addSlice(Policy.Builder policy, String switchName, byte[] value) {
     var bytes = ByteBuffer.wrap(value);
     var changedAt = new Version(bytes.getInt());
-    policy.add(fabric.get().require(new SwitchId(switchName)).id(), Slice.fromBytes(bytes), changedAt);
+    policy.add(
+        fabric.get().require(new SwitchId(switchName)).id(), Slice.fromBytes(bytes), changedAt);
   }
 
   /** Its older live versions are rebuilt from the history. */
@@ -68,13 +75,17 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
       policy =
           archive
               .liveBefore(number, policy, new Version(version), fabric.get())
-              .orElseThrow(() -> new IllegalStateException("the history of " + id + " lacks live version " + version));
+              .orElseThrow(
+                  () ->
+                      new IllegalStateException(
+                          "the history of " + id + " lacks live version " + version));
       live.addFirst(policy);
     }
     Tenant tenant = Tenant.restored(id, header, live, fabric.get());
     return tenant.rollback().isEmpty()
         ? tenant
-        : tenant.reserving(archive.storedStep(number, tenant.version()).orElseThrow(), fabric.get());
+        : tenant.reserving(
+            archive.storedStep(number, tenant.version()).orElseThrow(), fabric.get());
   }
 
   /** Reads every policy, and needs no index. */
@@ -112,7 +123,9 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
   }
 
   void saveName(Tenant tenant) {
-    store.put(Keys.numbered(Keys.TENANT_NAMES, tenant.number().value()), tenant.id().value().getBytes(UTF_8));
+    store.put(
+        Keys.numbered(Keys.TENANT_NAMES, tenant.number().value()),
+        tenant.id().value().getBytes(UTF_8));
   }
 
   void saveSummary(Tenant tenant) {

@@ -1,19 +1,13 @@
 package dev.hitless.ledger.state;
 
-import it.unimi.dsi.fastutil.objects.ReferenceArrayList;
-import it.unimi.dsi.fastutil.ints.Int2LongMaps;
-import it.unimi.dsi.fastutil.ints.Int2IntMaps;
-import dev.hitless.policy.Edit;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
-import dev.hitless.policy.Stamp;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.objects.ReferenceArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -112,7 +106,8 @@ final class SwitchTotals {
   /** At an edge that a commit only flips, nothing else moves. */
   void restamp(TenantNumber tenant, LiveSlice slice) {
     long digest = slice.digest(tenant, key);
-    digestByShard[tenant.shard(digestByShard.length)] += digest - digestByTenant.set(tenant.value(), digest);
+    digestByShard[tenant.shard(digestByShard.length)] +=
+        digest - digestByTenant.set(tenant.value(), digest);
   }
 
   /** 0 if it has nothing here. */

@@ -66,7 +66,7 @@ public final class TableUsage {
   /** Adds entries that a tenant has in some row, or with a sign of -1 takes them away. */
   void hold(Slice entries, int sign) {
     held[Table.RULES.ordinal()] += sign * entries.ruleCount();
-    held[Table.ATTACHMENTS.ordinal()] += sign * entries.attachmentCount();
+    held[Table.ATTACHMENTS.ordinal()] += sign * entries.attachmentFlowCount();
   }
 
   void holdRows(int more) {

@@ -22,7 +22,8 @@ final class TenantCache {
    * Work that is based on a policy holds only while the tenant has that very object. So a policy
    * that anybody still refers to is not read again.
    */
-  private final Map<TenantId, Policy> dropped = new MapMaker().concurrencyLevel(1).weakValues().makeMap();
+  private final Map<TenantId, Policy> dropped =
+      new MapMaker().concurrencyLevel(1).weakValues().makeMap();
 
   private long bytes;
 

@@ -1,38 +1,34 @@
 package dev.hitless.ledger.state;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.SortedSet;
-import java.util.LinkedHashSet;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import com.google.common.collect.Collections2;
 import static java.util.Objects.requireNonNull;
-import dev.hitless.wire.ledger.Retention;
+
+import com.google.common.collect.Collections2;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.StoredTenant;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.AbstractCollection;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Every tenant, and what they add up to on each switch. The sums and the unfinished tenants are in
@@ -158,7 +154,12 @@ final class Tenants {
   List<Slice> slicesOn(SwitchId switchId, TenantNumber number) {
     return findUnfinished(number)
         .map(tenant -> tenant.sliceOn(switchId).generations())
-        .orElseGet(() -> List.of(stored.committedSlice(stored.nameOf(number).orElseThrow(), switchId).asFlows()));
+        .orElseGet(
+            () ->
+                List.of(
+                    stored
+                        .committedSlice(stored.nameOf(number).orElseThrow(), switchId)
+                        .asFlows()));
   }
 
   SwitchTotals on(SwitchId switchId) {
@@ -173,7 +174,8 @@ final class Tenants {
   /** A new tenant with the shard's next number, which is above what a restore has skipped to. */
   Tenant create(TenantId id, int shard, TenantNumber skippedTo) {
     int place = skippedTo.value() / shards + (int) sums.named("tenants by shard").get(shard) + 1;
-    return new Tenant(id, new TenantNumber(Math.addExact(Math.multiplyExact(place, shards), shard)));
+    return new Tenant(
+        id, new TenantNumber(Math.addExact(Math.multiplyExact(place, shards), shard)));
   }
 
   /**
@@ -207,7 +209,14 @@ final class Tenants {
   void trimHistory(TenantId id, Version expired, Retention kept) {
     StoredTenant header = unfinishedByName.containsKey(id) ? null : stored.header(id).orElseThrow();
     if (header != null && header.getLiveCount() == 1 && header.getChargedTo().isEmpty()) {
-      archive.history().trim(new TenantNumber(header.getNumber()), StoredTenants.versionOf(header), List.of(), expired, kept);
+      archive
+          .history()
+          .trim(
+              new TenantNumber(header.getNumber()),
+              StoredTenants.versionOf(header),
+              List.of(),
+              expired,
+              kept);
     } else {
       Tenant tenant = find(id).orElseThrow();
       archive.history().trim(tenant.number(), tenant.version(), tenant.live(), expired, kept);

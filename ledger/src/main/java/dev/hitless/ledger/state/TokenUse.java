@@ -1,19 +1,16 @@
 package dev.hitless.ledger.state;
 
-import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.TenantId;
+import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Retention;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** What the tenants that are charged to one operator's token take together, and its bounds. */
@@ -112,9 +109,7 @@ final class TokenUse {
     if (share >= on.capacity() || growing.equals(List.of(TableUsage.Table.VERSIONS))) {
       return Optional.empty();
     }
-    TableCounts others =
-        roomOn(id)
-            .add(partOf(counted, id), -1);
+    TableCounts others = roomOn(id).add(partOf(counted, id), -1);
     Optional<Blocker> found = Optional.empty();
     for (TableUsage.Table table : growing) {
       int index = table.ordinal();

@@ -101,7 +101,10 @@ final class Cluster implements AutoCloseable {
     }
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     var tls = credentials.apply(name);
-    var node = new Node(new LogSettings(name, disk(name), anyPort, members, joining, tls, tuning), beforeLoading);
+    var node =
+        new Node(
+            new LogSettings(name, disk(name), anyPort, members, joining, tls, tuning),
+            beforeLoading);
     running.put(name, node);
     return node;
   }

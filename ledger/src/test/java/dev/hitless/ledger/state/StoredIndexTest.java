@@ -80,13 +80,27 @@ class StoredIndexTest extends OneSwitchLedger {
 
     settle(ACME, rules(5, 6));
     settleOthers(4);
-    assertThat(ledger.tenantOrUnborn(ACME).committed().sliceOn(LEAF)).isEqualTo(rules(5, 6)).isNotEqualTo(inUse.sliceOn(LEAF));
+    assertThat(ledger.tenantOrUnborn(ACME).committed().sliceOn(LEAF))
+        .isEqualTo(rules(5, 6))
+        .isNotEqualTo(inUse.sliceOn(LEAF));
   }
 
   private MemoryStore withIndexOf(MemoryStore other) {
     MemoryStore disk = store.copy();
-    store.scan(Keys.INDEX, Keys.end(Keys.INDEX), (key, _) -> { disk.delete(key); return true; });
-    other.scan(Keys.INDEX, Keys.end(Keys.INDEX), (key, value) -> { disk.put(key, value); return true; });
+    store.scan(
+        Keys.INDEX,
+        Keys.end(Keys.INDEX),
+        (key, _) -> {
+          disk.delete(key);
+          return true;
+        });
+    other.scan(
+        Keys.INDEX,
+        Keys.end(Keys.INDEX),
+        (key, value) -> {
+          disk.put(key, value);
+          return true;
+        });
     return disk;
   }
 
@@ -108,7 +122,11 @@ class StoredIndexTest extends OneSwitchLedger {
     int before = ledger.tenantOrUnborn(id).version().value();
     commit(id, "r" + before, policy);
     collect(id, before);
-    var done = Progress.newBuilder().addConfirmed(LEAF.value()).setInForce(before + 1).setCollected(before + 1);
+    var done =
+        Progress.newBuilder()
+            .addConfirmed(LEAF.value())
+            .setInForce(before + 1)
+            .setCollected(before + 1);
     ledger.apply(record(id, record -> record.setProgress(done)));
     assertThat(ledger.unfinishedTenants()).isEmpty();
   }

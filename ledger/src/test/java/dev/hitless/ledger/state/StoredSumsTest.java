@@ -15,7 +15,9 @@ class StoredSumsTest {
     var random = new Random(1);
     var sums = new StoredSums(store);
     for (int record = 1; record <= 20_000; record++) {
-      for (int changes = random.nextInt(100) == 0 ? 300 : random.nextInt(5); changes > 0; changes--) {
+      for (int changes = random.nextInt(100) == 0 ? 300 : random.nextInt(5);
+          changes > 0;
+          changes--) {
         long value = random.nextInt(4) == 0 ? 0 : random.nextLong();
         sums.named("map " + random.nextInt(30)).set(random.nextInt(200), value);
       }

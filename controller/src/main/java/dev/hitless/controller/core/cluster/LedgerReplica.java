@@ -1,9 +1,7 @@
 package dev.hitless.controller.core.cluster;
 
-import java.io.IOException;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
@@ -16,6 +14,7 @@ import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Retention;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

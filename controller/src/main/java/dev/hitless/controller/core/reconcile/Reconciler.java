@@ -201,10 +201,16 @@ public final class Reconciler {
     TenantNumber number = repair.tenant();
     boolean lacksCommitted =
         repair.missing()
-            && ledger.unfinishedTenant(number).filter(tenant -> tenant.committed().sliceOn(id).isEmpty()).isEmpty();
+            && ledger
+                .unfinishedTenant(number)
+                .filter(tenant -> tenant.committed().sliceOn(id).isEmpty())
+                .isEmpty();
     if (lacksCommitted
-        || ledger.nameOf(number)
-            .filter(name -> sessions.doubts().mayHaveDrifted(id, number) || !rollouts.awaitsWrite(name, id))
+        || ledger
+            .nameOf(number)
+            .filter(
+                name ->
+                    sessions.doubts().mayHaveDrifted(id, number) || !rollouts.awaitsWrite(name, id))
             .isPresent()) {
       sessions.doubts().onWrong(id, number);
     }

@@ -1,7 +1,6 @@
 package dev.hitless.controller.core.restore;
 
 import dev.hitless.ledger.state.Ledger;
-import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
@@ -36,8 +35,7 @@ final class DivergedTenants {
     for (int i = 0; i < count; i++) {
       var number = new TenantNumber(list.getTenants(i));
       missing.remove(number);
-      long expected =
-          ledger.digest(id, number);
+      long expected = ledger.digest(id, number);
       if (number.value() > 0 && expected != list.getDigests(i)) {
         switchesOf(number).add(id);
       }

@@ -1,7 +1,6 @@
 package dev.hitless.controller.core.restore;
 
 import dev.hitless.ledger.state.Ledger;
-import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;

@@ -1,9 +1,9 @@
 package dev.hitless.controller.server.node;
 
-import dev.hitless.controller.core.event.Effect;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.switches.QuarantineMessages;
 import dev.hitless.controller.server.access.AuditLog;
@@ -151,7 +151,9 @@ final class LedgerListener implements ReplicatedState {
   public void examine(Store copy) {
     new Ledger(copy)
         .findWrongSum()
-        .map("this controller's count of the %s is wrong. Restart it, so that it counts again, and report this bug"::formatted)
+        .map(
+            "this controller's count of the %s is wrong. Restart it, so that it counts again, and report this bug"
+                ::formatted)
         .ifPresent(
             message -> {
               decider.execute(() -> decider.core().ledger().distrustSums());

@@ -1,16 +1,14 @@
 package dev.hitless.controller.server.service;
 
-import dev.hitless.wire.api.TenantSummary;
-import java.util.Map;
-import dev.hitless.policy.Slice;
 import dev.hitless.controller.server.api.LargeResponseLimit;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
-import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
-import java.util.ArrayList;
+import dev.hitless.wire.api.TenantSummary;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;

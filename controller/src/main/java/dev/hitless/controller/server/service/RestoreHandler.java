@@ -272,8 +272,7 @@ public final class RestoreHandler {
     Set<SwitchId> unheard = Set.copyOf(parts.desk().peek(Controller::unheardSwitches));
     Fabric fabric = parts.desk().read(Ledger::fabric);
     int shardCount = parts.desk().read(Ledger::ownership).shardCount();
-    var comparison =
-        new SliceComparison(parts.desk(), shardCount);
+    var comparison = new SliceComparison(parts.desk(), shardCount);
     var plan = RestorePlan.newBuilder().addWarnings(REVOCATIONS_RETURN);
     parts.desk().read(RestoreHandler::lostRecords).ifPresent(plan::addWarnings);
     parts

@@ -1,13 +1,12 @@
 package dev.hitless.controller.server.service;
 
-import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.api.LargeResponseLimit;
-import dev.hitless.ledger.state.Ledger;
-import dev.hitless.policy.TenantId;
+import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.stream.AgentConnection;
-import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.wire.agent.Echoed;
@@ -17,14 +16,10 @@ import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.SliceList;
 import dev.hitless.wire.api.SwitchRewrite;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Compares what switches hold with what the ledger says, by digests, and changes nothing. */
 final class SliceComparison {
@@ -52,7 +47,9 @@ final class SliceComparison {
             PATIENCE)
         .join()
         .filter(Report::hasSliceList)
-        .map(report -> desk.peek(core -> compare(link.switchId(), report.getSliceList(), core.ledger())));
+        .map(
+            report ->
+                desk.peek(core -> compare(link.switchId(), report.getSliceList(), core.ledger())));
   }
 
   private static SwitchRewrite compare(SwitchId id, SliceList listed, Ledger ledger) {

@@ -27,9 +27,6 @@ public record Jvm(
   private static final int FEW_AGENTS = 50;
   private static final long MEBIBYTE = 1 << 20;
 
-  /** From this capacity on, a controller has the heap that it ships with. */
-  private static final long FULL_SIZE_RULES = 32 << 20;
-
   /**
    * How much one process serves.
    *
@@ -53,7 +50,7 @@ public record Jvm(
     command.addAll(shipped(role == Role.CONTROLLER ? "controller" : "agent"));
     command.addAll(
         switch (role) {
-          case CONTROLLER -> controllerFlags(load);
+          case CONTROLLER -> List.of();
           case AGENT -> agentFlags(load);
           case SWITCH -> switchFlags(load);
         });
@@ -90,13 +87,6 @@ public record Jvm(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static List<String> controllerFlags(Load load) {
-    long heap = 1024 + 64 * load.capacity() / MEBIBYTE;
-    return load.capacity() >= FULL_SIZE_RULES
-        ? List.of()
-        : List.of("-Xmx" + (heap + 2048) + "m", "-XX:SoftMaxHeapSize=" + heap + "m");
   }
 
   // The optimising compiler pays only in a process that has many agents' work to do.

@@ -1,6 +1,5 @@
 package dev.hitless.simulation.check;
 
-import dev.hitless.wire.ledger.TrailEntry;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.ControllerId;
@@ -23,6 +22,7 @@ import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.TenantRecord;
+import dev.hitless.wire.ledger.TrailEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -108,7 +108,9 @@ final class LedgerWatch {
 
   private void requireInTrail(Map<String, Outcome> outcomes, long entriesBefore) {
     List<String> entered =
-        ledger.madeCommits().between(entriesBefore, ledger.madeCommits().count()).stream().map(TrailEntry::getRequestId).toList();
+        ledger.madeCommits().between(entriesBefore, ledger.madeCommits().count()).stream()
+            .map(TrailEntry::getRequestId)
+            .toList();
     outcomes.forEach(
         (requestId, outcome) ->
             Check.COMMITS_ARE_AUDITED.require(
@@ -259,7 +261,8 @@ final class LedgerWatch {
     var restored = new Ledger(disk.copy());
     requireSame(Check.RESTORED_EQUALS_MEMORY, "a restored ledger", restored);
     Optional<String> wrong = restored.findWrongSum();
-    Check.INCREMENTAL_EQUALS_RECOMPUTED.require(wrong.isEmpty(), () -> "the stored sums are wrong: " + wrong.get());
+    Check.INCREMENTAL_EQUALS_RECOMPUTED.require(
+        wrong.isEmpty(), () -> "the stored sums are wrong: " + wrong.get());
   }
 
   void requireSame(Check check, String name, Ledger other) {

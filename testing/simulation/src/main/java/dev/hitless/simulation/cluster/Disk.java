@@ -69,6 +69,8 @@ public final class Disk implements Store {
 
   /** Replicas lay the same sums out differently, so those are compared by their values instead. */
   private static long hash(byte[] key, byte @Nullable [] value) {
-    return value == null || Ledger.holdsSums(key) ? 0 : (Arrays.hashCode(key) * 2L + 1) * (Arrays.hashCode(value) * 2L + 1);
+    return value == null || Ledger.holdsSums(key)
+        ? 0
+        : (Arrays.hashCode(key) * 2L + 1) * (Arrays.hashCode(value) * 2L + 1);
   }
 }
