@@ -1,0 +1,47 @@
+# A start reads sums, and no policy
+<!-- topic: The ledger -->
+
+**The problem.** A controller read all 40 million rules at every start, and counted them again. That took 11 s, and they stayed on the heap, where they took 1.2 GiB. A commit needs only its own tenant's policy, and what all tenants add up to on each switch.
+
+**The choice.** The sums are in the store: for each switch its tables' use, the owner of each attachment, the rules by output port, and each tenant's digest; and each token's use. A start reads those, and the tenants that are unfinished.
+Any other tenant is read when it is asked for, and 160 MiB of them stay in a cache. Lists of tenants come from stored summaries.
+
+## How to store sums that every record changes
+
+A wide commit changes the sums of 500 switches three times.
+
+| option | verdict |
+|---|---|
+| A put for each changed switch | 1,500 more puts for a wide commit, or an estimated 4 ms |
+| Write all sums when a checkpoint is cut | They take 30 MiB, and at the peak a checkpoint is cut every few seconds. Another thread cuts it, at a record that nobody knows beforehand |
+| Keep attachments and tenants by switch only in RocksDB | Three million more keys, and a read for each attachment in each commit |
+| **One list of new values for each record, and maps stored whole in turn** | Chosen: `StoredSums`. Two bytes are stored whole for each byte of a list, so the lists take half as much as the maps |
+
+Only the last was built.
+
+**No format level is needed.** The index only repeats what the tenants' keys say, so each replica may make its own. A byte after the newest mark says that it is current. Older releases rewrite that mark with every record, without the byte, and ignore the index.
+So a store that an older release has touched, or sent as a snapshot, is counted afresh once, in the time that every start used to take.
+
+**Each tenant's digest on each switch stays in memory,** though that is most of the 30 MiB. A takeover under load lists every shard that differs, and would otherwise read each of its tenants on the deciding thread.
+
+**A policy that somebody still holds is not read again.** A draft is valid while the tenant has the very same policy object. If the cache dropped the tenant during a long job, the job could be done again for ever. The cache keeps weak references for that.
+
+**A start no longer mends a wrong sum.** Only a bug can make one. So once a day a thread counts everything in a copy of the snapshot. A difference raises an alarm, and has the next start count afresh. It doesn't stop the controller, since all would have the same bug.
+
+## What it gains and costs
+
+The records of a full-size workload (`steady`, seed 4101) were replayed into one ledger with RocksDB and no network. Each figure is one run, on 8 cores of a busy machine.
+
+| | before | with this change alone |
+|---|---|---|
+| Opening the ledger in a new JVM | 10.9 s | 0.96 s |
+| Heap after that | 1,254 MiB | 108 MiB |
+| A tenant that is not in the cache, p50; p99 | | 0.16; 0.5 ms |
+| The same for a wide one | | 4.7; 8.0 ms |
+| CPU to apply the loading of one tenant | 246 µs | 333 µs |
+| A `small` commit, with its tenant mostly not in the cache; a `wide` one | 183 µs; 11.5 ms | 257 µs; 11.7 ms |
+
+The second run had a profiler on.
+
+**Tests.** `StoredIndexTest` starts from a store whose policies can't be read. `StoredSumsTest` restarts at random. The store of the simulation and of the cores' tests has room for 4 kB of tenants, so they are dropped and read all the time.
+The simulation compares replicas' stores by a checksum, which now leaves out the two kinds of keys that hold sums: replicas lay those out differently. It compares their values instead, and every 16 records checks all stored sums against a full recount. `sums-deleted-too-early` is planted.
