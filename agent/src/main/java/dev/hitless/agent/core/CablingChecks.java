@@ -21,9 +21,11 @@ import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
@@ -48,6 +50,11 @@ final class CablingChecks {
   private final LinkDrainer drainer;
   private final SortedMap<Integer, CablingCheck> byPort = new TreeMap<>();
   private final Map<Integer, Bound> instances = new HashMap<>();
+
+  /** Of all ports, since any may become a link's. */
+  private final Set<Integer> withoutCarrier = new HashSet<>();
+
+  private final Set<Integer> withBfdDown = new HashSet<>();
 
   /** Null if the switch passes no frames between its ports and its agent. It still answers. */
   private @Nullable DigestKey nonces;
@@ -192,6 +199,7 @@ final class CablingChecks {
 
   /** No cable is moved without losing its carrier. */
   void onCarrier(int port, boolean hasCarrier) {
+    hasNews |= hasCarrier ? withoutCarrier.remove(port) : withoutCarrier.add(port);
     CablingCheck link = byPort.get(port);
     if (link != null && trust != Trust.LINKS_START_OPEN) {
       if (hasCarrier) {
@@ -202,6 +210,10 @@ final class CablingChecks {
       }
       hasNews = true;
     }
+  }
+
+  void onBfd(int port, boolean isDown) {
+    hasNews |= isDown ? withBfdDown.add(port) : withBfdDown.remove(port);
   }
 
   void onCheck() {
@@ -302,6 +314,11 @@ final class CablingChecks {
       }
       if (link.isUnproven()) {
         cabling.addUnproven(link.port);
+      }
+      if (withoutCarrier.contains(link.port)) {
+        cabling.addNoCarrier(link.port);
+      } else if (withBfdDown.contains(link.port)) {
+        cabling.addBfdDown(link.port);
       }
       if (link.provenInstance() != 0) {
         cabling.putProven(link.port, link.provenInstance());

@@ -26,13 +26,12 @@ final class EndpointReader {
 
   /** One for each of its addresses. */
   private static List<Endpoint> endpoints(YamlValue value, SubnetReader subnets) {
-    if (value.name().equals(ClauseReader.EVERY_ENDPOINT)
-        || !value.name().matches("[A-Za-z0-9][A-Za-z0-9_.-]*")) {
+    if (!SelectionReader.isName(value.name())) {
       throw value
           .line()
           .error("an endpoint can't be called \"%s\". Use a name like web-1", value.name());
     }
-    value.withKeys("switch", "port", "vlan", "address", "addresses", "mac");
+    value.withKeys("switch", "port", "vlan", "address", "addresses", "mac", "groups");
     SwitchId on = value.require("switch", "leaf-1").as(SwitchId::new);
     int port = value.require("port", "3").number(1, Port.HIGHEST);
     int vlan =

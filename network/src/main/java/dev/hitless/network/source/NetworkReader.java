@@ -3,8 +3,12 @@ package dev.hitless.network.source;
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.Network.NamedSwitch;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,10 +23,11 @@ public final class NetworkReader {
    */
   public static Network read(String file, String text) {
     YamlValue root =
-        YamlValue.parse(file, text).withKeys("tenant", "subnets", "endpoints", "rules", "paths");
+        YamlValue.parse(file, text)
+            .withKeys("tenant", "subnets", "groups", "endpoints", "rules", "paths");
     TenantId tenant = root.require("tenant", "acme").as(TenantId::new);
     List<Endpoint> endpoints = EndpointReader.read(root);
-    var reader = new ClauseReader(endpoints.stream().map(Endpoint::name).toList());
+    var reader = new ClauseReader(root);
     List<Clause> clauses =
         root.find("rules").map(YamlValue::items).orElse(List.of()).stream()
             .flatMap(rule -> reader.read(rule).stream())
@@ -37,9 +42,26 @@ public final class NetworkReader {
         clauses,
         switches(paths.flatMap(NetworkReader::through)),
         switches(paths.flatMap(value -> value.find("avoid"))),
-        reader.warnings(),
+        reader.warnings(endpoints),
         root.line(),
+        reader.firstOfLevel6().or(() -> nestedOnOnePort(endpoints)),
         true);
+  }
+
+  private static Optional<SourceLocation> nestedOnOnePort(List<Endpoint> endpoints) {
+    var lastOnPort = new HashMap<Port, Prefix>();
+    for (Endpoint each :
+        endpoints.stream()
+            .sorted(
+                Comparator.comparingLong(one -> Integer.toUnsignedLong(one.address().address())))
+            .toList()) {
+      Prefix before =
+          lastOnPort.put(new Port(each.switchId(), each.attachment().port()), each.address());
+      if (before != null && before.overlaps(each.address())) {
+        return Optional.of(each.line());
+      }
+    }
+    return Optional.empty();
   }
 
   /** Reads no further than the tenant's name, so it takes the files of any release. */

@@ -10,6 +10,7 @@ import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.event.StreamId;
+import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Port;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The streams from the agents. It puts the epoch on every order, and lets none out on a stream
@@ -51,7 +53,9 @@ public final class AgentSessions {
   private final SurveyScheduler surveys;
   private final SuspectSlices doubts;
   private final CablingReports links;
+  private final LinkStates linkStates;
   private final LinkDrains drains;
+  private final LinkDrains restoreDrains;
   private final SwitchDowntimes silences = new SwitchDowntimes();
   private final Map<SwitchId, AgentSession> lines = new LinkedHashMap<>();
   private final Map<StreamId, AgentSession> byStream = new HashMap<>();
@@ -78,9 +82,13 @@ public final class AgentSessions {
     witnesses = new LedgerWitnesses(replica);
     doubts = new SuspectSlices(replica, this::reaches);
     links = new CablingReports(replica);
+    linkStates = new LinkStates(replica, out);
     drains =
         new LinkDrains(
             replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(_ -> reaches(id)));
+    restoreDrains =
+        new LinkDrains(
+            replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(line -> line.open));
     surveys = new SurveyScheduler(replica, this::send, onFindings);
   }
 
@@ -203,8 +211,18 @@ public final class AgentSessions {
     return drains;
   }
 
+  /** These go on while the cluster is held. */
+  public LinkDrains restoreDrains() {
+    return restoreDrains;
+  }
+
   public List<String> linkAlarms() {
-    return links.alarms(this::reaches);
+    return Stream.concat(links.alarms(this::reaches).stream(), linkStates.alarms().stream())
+        .toList();
+  }
+
+  public LinkStates linkStates() {
+    return linkStates;
   }
 
   public SwitchDowntimes silences() {
@@ -253,7 +271,7 @@ public final class AgentSessions {
     } else if (report.hasCabling()) {
       onCabling(line, report.getCabling());
     } else if (report.hasDrained()) {
-      drains.onDrained(line.switchId, report.getDrained());
+      (quarantines.isHeld() ? restoreDrains : drains).onDrained(line.switchId, report.getDrained());
     } else {
       Consumer<Optional<Report>> then = line.awaited.remove(report.getId());
       if (report.hasFenced()) {
@@ -291,6 +309,7 @@ public final class AgentSessions {
 
   private void onCabling(AgentSession line, Cabling cabling) {
     changes += links.onReport(line.switchId, cabling) ? 1 : 0;
+    linkStates.onReport(line.switchId, cabling);
     if (!stateOf(line.switchId).has(CONFIRMS_NOTHING)) {
       forgetUnbelieved(line);
     }
@@ -404,6 +423,7 @@ public final class AgentSessions {
       lines.remove(line.switchId);
       setOpen(line, false);
       links.onLost(line.switchId);
+      linkStates.onLost(line.switchId);
       forgetUnbelieved(line);
       line.awaited.values().forEach(then -> then.accept(Optional.empty()));
     }
@@ -506,6 +526,7 @@ public final class AgentSessions {
   }
 
   public void flush() {
+    linkStates.flush();
     silences.advance(out.nowMs(), replica.isInTouch() && !doubtsLedger() && !quarantines.isHeld());
     upgrades.expire(out.nowMs() - replica.lagMs());
     if ((awaitsAgents() || doubtsLedger()) && replica.isInTouch()) {
@@ -531,6 +552,8 @@ public final class AgentSessions {
     if (!quarantines.isHeld()) {
       surveys.flush(out.nowMs());
       drains.flush();
+    } else {
+      restoreDrains.flush();
     }
   }
 
