@@ -58,7 +58,7 @@ final class Proposer implements Runnable {
     CompletableFuture<ParcelPlace> reply =
         leader.equals(packer.origin())
             ? raft.append(parcel)
-            : transport.call(leader, RaftRpcs.PROPOSE, parcel, DEADLINE);
+            : transport.callInOrder(leader, RaftRpcs.PROPOSE, parcel, DEADLINE);
     reply.whenComplete((_, _) -> standing.signal());
     while (true) {
       long seen = standing.changes();

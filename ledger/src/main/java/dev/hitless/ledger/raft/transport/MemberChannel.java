@@ -1,5 +1,7 @@
 package dev.hitless.ledger.raft.transport;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -20,12 +22,17 @@ final class MemberChannel {
   /** gRPC alone would wait a second and more before it dials a restarted member again. */
   private static final Duration REDIAL_AFTER_REFUSAL = Duration.ofMillis(50);
 
+  /** With a member of a release that has none, and may have been upgraded since. */
+  private static final Duration TRY_STREAMS_AGAIN = Duration.ofSeconds(10);
+
   private final String address;
   private final ManagedChannel channel;
   private final Predicate<Peer> isBelieved;
   private volatile long dialledNanos = System.nanoTime();
   private volatile long repliedNanos = dialledNanos;
   private volatile boolean everReplied;
+  private volatile long streamsFromNanos = dialledNanos;
+  private final Map<RpcMethod<?, ?>, OutgoingStream<?, ?>> streams = new ConcurrentHashMap<>();
 
   MemberChannel(String address, ManagedChannel channel, Predicate<Peer> isBelieved) {
     this.isBelieved = isBelieved;
@@ -51,15 +58,11 @@ final class MemberChannel {
         new StreamObserver<>() {
           @Override
           public void onNext(R value) {
-            if (!Peer.of(sent.getAttributes()).map(isBelieved::test).orElse(true)) {
-              // A new connection may bring a renewed certificate.
-              channel.enterIdle();
+            if (!acceptsReply(Peer.of(sent.getAttributes()))) {
               reply.completeExceptionally(
                   new IOException("the certificate at " + address + " is revoked, or another's"));
               return;
             }
-            repliedNanos = System.nanoTime();
-            everReplied = true;
             reply.complete(value);
           }
 
@@ -73,6 +76,50 @@ final class MemberChannel {
           public void onCompleted() {}
         });
     return reply;
+  }
+
+  <Q, R> CompletableFuture<R> callInOrder(RpcMethod<Q, R> call, Q request, Duration deadline) {
+    if (System.nanoTime() - streamsFromNanos < 0) {
+      return call(call, request, deadline);
+    }
+    return streamFor(call)
+        .send(request, deadline)
+        .exceptionallyCompose(
+            failure -> {
+              Status.Code code = Status.fromThrowable(failure).getCode();
+              if (code == Status.Code.UNIMPLEMENTED) {
+                streamsFromNanos = System.nanoTime() + TRY_STREAMS_AGAIN.toNanos();
+                return call(call, request, deadline);
+              }
+              redialIfDue(code);
+              return CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  @SuppressWarnings("unchecked") // Each is kept under its own method.
+  private <Q, R> OutgoingStream<Q, R> streamFor(RpcMethod<Q, R> call) {
+    return (OutgoingStream<Q, R>)
+        streams.compute(
+            call,
+            (_, last) ->
+                last != null && last.isOpen()
+                    ? last
+                    : new OutgoingStream<>(channel.newCall(call.streamed, CallOptions.DEFAULT), this::acceptsReply));
+  }
+
+  void endOverdueStreams() {
+    streams.values().forEach(OutgoingStream::endIfOverdue);
+  }
+
+  private boolean acceptsReply(Optional<Peer> from) {
+    if (!from.map(isBelieved::test).orElse(true)) {
+      // A new connection may bring a renewed certificate.
+      channel.enterIdle();
+      return false;
+    }
+    repliedNanos = System.nanoTime();
+    everReplied = true;
+    return true;
   }
 
   private void redialIfDue(Status.Code failure) {

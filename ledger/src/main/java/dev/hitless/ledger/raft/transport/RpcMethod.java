@@ -37,11 +37,19 @@ public final class RpcMethod<Q, R> {
 
   final MethodDescriptor<Q, R> method;
 
+  /** Any number of them on one stream, answered in order. Releases before 0.3 lack it. */
+  final MethodDescriptor<Q, R> streamed;
+
   public RpcMethod(String name, Codec<Q> request, Codec<R> reply) {
     method =
         MethodDescriptor.newBuilder(request, reply)
             .setType(MethodDescriptor.MethodType.UNARY)
             .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name))
+            .build();
+    streamed =
+        method.toBuilder()
+            .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+            .setFullMethodName(method.getFullMethodName() + "Stream")
             .build();
   }
 }

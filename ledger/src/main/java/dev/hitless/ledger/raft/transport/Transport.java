@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft.transport;
 
+import java.util.List;
 import dev.hitless.protocol.HostAndPort;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -52,6 +53,7 @@ public final class Transport implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 1_000;
   private static final int MAX_CONNECTIONS_PER_MEMBER = 64;
   private static final int NETWORK_THREADS = 3;
+  private static final int DEADLINE_CHECK_MS = 100;
   private static final Status NO_MEMBER =
       Status.PERMISSION_DENIED.withDescription("the certificate is not known to be a member's");
 
@@ -103,21 +105,37 @@ public final class Transport implements AutoCloseable {
     handlers =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name(name + "-log-handler-", 0).factory());
+    var _ = network.scheduleWithFixedDelay(() -> allLinks().forEach(MemberChannel::endOverdueStreams), DEADLINE_CHECK_MS, DEADLINE_CHECK_MS, TimeUnit.MILLISECONDS);
   }
 
   /** Must come before {@link #listen}. */
   public <Q, R> void serve(RpcMethod<Q, R> call, Handler<Q, R> handler) {
     ServerCallHandler<Q, R> unary =
         ServerCalls.asyncUnaryCall((request, observer) -> answer(handler, request, observer));
-    service.addMethod(
-        call.method,
-        (incoming, headers) -> {
-          if (Peer.of(incoming.getAttributes()).map(who -> mayCall.test(call, who)).orElse(true)) {
-            return unary.startCall(incoming, headers);
-          }
-          incoming.close(NO_MEMBER, new Metadata());
-          return new ServerCall.Listener<>() {};
-        });
+    service.addMethod(call.method, admitted(call, unary));
+    service.addMethod(call.streamed, admitted(call, (incoming, _) -> streamOf(call, incoming, handler)));
+  }
+
+  private <Q, R> ServerCallHandler<Q, R> admitted(RpcMethod<Q, R> call, ServerCallHandler<Q, R> handler) {
+    return (incoming, headers) -> {
+      if (isAllowed(call, Peer.of(incoming.getAttributes()))) {
+        return handler.startCall(incoming, headers);
+      }
+      incoming.close(NO_MEMBER, new Metadata());
+      return new ServerCall.Listener<>() {};
+    };
+  }
+
+  /** The caller may be removed or revoked while its stream lasts. */
+  private <Q, R> IncomingStream<Q, R> streamOf(RpcMethod<Q, R> call, ServerCall<Q, R> incoming, Handler<Q, R> handler) {
+    Optional<Peer> caller = Peer.of(incoming.getAttributes());
+    return new IncomingStream<>(
+        incoming,
+        request -> isAllowed(call, caller) ? replyTo(request, handler) : CompletableFuture.failedFuture(NO_MEMBER.asException()));
+  }
+
+  private boolean isAllowed(RpcMethod<?, ?> call, Optional<Peer> caller) {
+    return caller.map(who -> mayCall.test(call, who)).orElse(true);
   }
 
   /** Under TLS, no other call is served. Must come before {@link #listen}. */
@@ -125,14 +143,16 @@ public final class Transport implements AutoCloseable {
     mayCall = allowed;
   }
 
-  private static <Q, R> void answer(Handler<Q, R> handler, Q request, StreamObserver<R> observer) {
-    CompletableFuture<R> reply;
+  private static <Q, R> CompletableFuture<R> replyTo(Q request, Handler<Q, R> handler) {
     try {
-      reply = handler.handle(request);
+      return handler.handle(request);
     } catch (IOException | RuntimeException e) {
-      reply = CompletableFuture.failedFuture(e);
+      return CompletableFuture.failedFuture(e);
     }
-    reply.whenComplete(
+  }
+
+  private static <Q, R> void answer(Handler<Q, R> handler, Q request, StreamObserver<R> observer) {
+    replyTo(request, handler).whenComplete(
         (value, failure) -> {
           if (failure == null) {
             observer.onNext(value);
@@ -181,6 +201,20 @@ public final class Transport implements AutoCloseable {
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /** Cheaper, for what is asked all the time. It waits behind earlier ones, and fails with them. */
+  public <Q, R> CompletableFuture<R> callInOrder(
+      String member, RpcMethod<Q, R> call, Q request, Duration deadline) {
+    try {
+      return linkTo(member).callInOrder(call, request, deadline);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private synchronized List<MemberChannel> allLinks() {
+    return List.copyOf(links.values());
   }
 
   /**
