@@ -267,7 +267,9 @@ final class FollowerAppender extends LogAppenderBase {
   private <Q, R> R ask(RpcMethod<Q, R> call, Q request, Duration deadline)
       throws InterruptedException, ExecutionException {
     sentNanos = System.nanoTime();
-    R reply = awaitWithHeartbeats(transport.callInOrder(getFollowerId().toString(), call, request, deadline));
+    R reply =
+        awaitWithHeartbeats(
+            transport.callInOrder(getFollowerId().toString(), call, request, deadline));
     onAnswered();
     return reply;
   }

@@ -22,6 +22,7 @@ final class Notebook implements ReplicatedState {
   private @Nullable Store store;
   private int restores;
   volatile boolean caughtUp;
+  byte @Nullable [] examined;
   volatile ClusterId cluster = ClusterId.NONE;
   volatile boolean atWork = true;
   volatile BooleanSupplier diskHangs = () -> false;
@@ -69,6 +70,12 @@ final class Notebook implements ReplicatedState {
     String start = new String(Arrays.copyOf(record, 40), UTF_8);
     checksum.update(record);
     return labels.add(start.substring(0, start.indexOf('\n')));
+  }
+
+  @Override
+  public void examine(Store copy) {
+    examined = copy.get(key(0));
+    copy.delete(key(0));
   }
 
   @Override

@@ -68,6 +68,22 @@ class SnapshotTest {
   }
 
   @Test
+  void theStateExaminesACopyThatItMaySpoil() throws Exception {
+    try (var cluster = new Cluster(root, "a")) {
+      cluster.startAll().node("a").commit("kept");
+      cluster.stop("a");
+      Node node = cluster.start("a").awaitCaughtUp();
+
+      node.log.parts.examiner.examine();
+
+      assertThat(node.notebook.examined).isNotNull().asString().contains("kept");
+      assertThat(cluster.disk("a").resolve("live-1")).doesNotExist();
+      cluster.crash("a");
+      assertThat(cluster.start("a").read()).containsExactly("kept");
+    }
+  }
+
+  @Test
   void aBackupStartsANewClusterWithOtherMembers() throws Exception {
     Path backup = root.resolve("backup");
     try (var old = new Cluster(root, "a", "b", "c").startAll()) {

@@ -1,7 +1,5 @@
 package dev.hitless.ledger.raft.transport;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -9,8 +7,10 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -104,7 +104,8 @@ final class MemberChannel {
             (_, last) ->
                 last != null && last.isOpen()
                     ? last
-                    : new OutgoingStream<>(channel.newCall(call.streamed, CallOptions.DEFAULT), this::acceptsReply));
+                    : new OutgoingStream<>(
+                        channel.newCall(call.streamed, CallOptions.DEFAULT), this::acceptsReply));
   }
 
   void endOverdueStreams() {

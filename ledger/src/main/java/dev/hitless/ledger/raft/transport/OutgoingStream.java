@@ -1,8 +1,8 @@
 package dev.hitless.ledger.raft.transport;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Suppliers;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +73,9 @@ final class OutgoingStream<Q, R> extends ClientCall.Listener<R> {
     }
   }
 
-  /** Once another thread has begun to fail them, the oldest may not be the one that was answered. */
+  /**
+   * Once another thread has begun to fail them, the oldest may not be the one that was answered.
+   */
   private synchronized @Nullable Awaited<R> takeOldest() {
     return isOpen() ? awaited.poll() : null;
   }

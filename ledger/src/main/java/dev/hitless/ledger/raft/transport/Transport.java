@@ -1,6 +1,5 @@
 package dev.hitless.ledger.raft.transport;
 
-import java.util.List;
 import dev.hitless.protocol.HostAndPort;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -30,6 +29,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -105,7 +105,12 @@ public final class Transport implements AutoCloseable {
     handlers =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name(name + "-log-handler-", 0).factory());
-    var _ = network.scheduleWithFixedDelay(() -> allLinks().forEach(MemberChannel::endOverdueStreams), DEADLINE_CHECK_MS, DEADLINE_CHECK_MS, TimeUnit.MILLISECONDS);
+    var _ =
+        network.scheduleWithFixedDelay(
+            () -> allLinks().forEach(MemberChannel::endOverdueStreams),
+            DEADLINE_CHECK_MS,
+            DEADLINE_CHECK_MS,
+            TimeUnit.MILLISECONDS);
   }
 
   /** Must come before {@link #listen}. */
@@ -113,10 +118,12 @@ public final class Transport implements AutoCloseable {
     ServerCallHandler<Q, R> unary =
         ServerCalls.asyncUnaryCall((request, observer) -> answer(handler, request, observer));
     service.addMethod(call.method, admitted(call, unary));
-    service.addMethod(call.streamed, admitted(call, (incoming, _) -> streamOf(call, incoming, handler)));
+    service.addMethod(
+        call.streamed, admitted(call, (incoming, _) -> streamOf(call, incoming, handler)));
   }
 
-  private <Q, R> ServerCallHandler<Q, R> admitted(RpcMethod<Q, R> call, ServerCallHandler<Q, R> handler) {
+  private <Q, R> ServerCallHandler<Q, R> admitted(
+      RpcMethod<Q, R> call, ServerCallHandler<Q, R> handler) {
     return (incoming, headers) -> {
       if (isAllowed(call, Peer.of(incoming.getAttributes()))) {
         return handler.startCall(incoming, headers);
@@ -127,11 +134,15 @@ public final class Transport implements AutoCloseable {
   }
 
   /** The caller may be removed or revoked while its stream lasts. */
-  private <Q, R> IncomingStream<Q, R> streamOf(RpcMethod<Q, R> call, ServerCall<Q, R> incoming, Handler<Q, R> handler) {
+  private <Q, R> IncomingStream<Q, R> streamOf(
+      RpcMethod<Q, R> call, ServerCall<Q, R> incoming, Handler<Q, R> handler) {
     Optional<Peer> caller = Peer.of(incoming.getAttributes());
     return new IncomingStream<>(
         incoming,
-        request -> isAllowed(call, caller) ? replyTo(request, handler) : CompletableFuture.failedFuture(NO_MEMBER.asException()));
+        request ->
+            isAllowed(call, caller)
+                ? replyTo(request, handler)
+                : CompletableFuture.failedFuture(NO_MEMBER.asException()));
   }
 
   private boolean isAllowed(RpcMethod<?, ?> call, Optional<Peer> caller) {
@@ -152,15 +163,17 @@ public final class Transport implements AutoCloseable {
   }
 
   private static <Q, R> void answer(Handler<Q, R> handler, Q request, StreamObserver<R> observer) {
-    replyTo(request, handler).whenComplete(
-        (value, failure) -> {
-          if (failure == null) {
-            observer.onNext(value);
-            observer.onCompleted();
-          } else {
-            observer.onError(Status.ABORTED.withDescription(failure.getMessage()).asException());
-          }
-        });
+    replyTo(request, handler)
+        .whenComplete(
+            (value, failure) -> {
+              if (failure == null) {
+                observer.onNext(value);
+                observer.onCompleted();
+              } else {
+                observer.onError(
+                    Status.ABORTED.withDescription(failure.getMessage()).asException());
+              }
+            });
   }
 
   /** Returns the port. */
