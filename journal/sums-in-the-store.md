@@ -20,7 +20,7 @@ A wide commit changes the sums of 500 switches three times.
 Only the last was built.
 
 **No format level is needed.** The index only repeats what the tenants' keys say, so each replica may make its own. A byte after the newest mark says that it is current. Older releases rewrite that mark with every record, without the byte, and ignore the index.
-So a store that an older release has touched, or sent as a snapshot, is counted afresh once, in the time that every start used to take.
+So a store that an older release has touched, or sent as a snapshot, is counted afresh once. At full size that took 16 s of CPU under a profiler, where every start used to take 10. The member [votes meanwhile](voting-while-loading.md).
 
 **Each tenant's digest on each switch stays in memory,** though that is most of the 30 MiB. A takeover under load lists every shard that differs, and would otherwise read each of its tenants on the deciding thread.
 

@@ -6,6 +6,8 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.objects.ReferenceArrayList;
 import java.util.ArrayList;
@@ -86,7 +88,10 @@ final class SwitchTotals {
 
   private void hold(Slice entries, int sign) {
     room.hold(entries, sign);
-    entries.forEachOutput(port -> rulesByOutput.add(port, sign));
+    var byPort = new Int2IntOpenHashMap(4);
+    entries.forEachOutput(port -> byPort.addTo(port, sign));
+    Int2IntMaps.fastForEach(
+        byPort, each -> rulesByOutput.add(each.getIntKey(), each.getIntValue()));
   }
 
   /** Whether a rule of a live or open version outputs to that port. */
