@@ -131,8 +131,7 @@ final class FairRefusals {
     rules.keySet().forEach(switchId -> table(switchId).mostOtherEntries++);
     for (Entry entry : change.put()) {
       if (entry instanceof Attachment at) {
-        table(entry.switchId()).mostOtherEntries +=
-            at.sources().isEmpty() ? 1 : 3 * at.sources().size() + 2;
+        table(entry.switchId()).mostOtherEntries += at.mostFlows();
       }
     }
   }

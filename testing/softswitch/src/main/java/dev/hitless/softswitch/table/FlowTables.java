@@ -26,6 +26,7 @@ public final class FlowTables {
 
   private final @Nullable FlowTable[] tables = new FlowTable[COUNT];
   private final int[] limits = new int[COUNT];
+  private final Connections connections = new Connections();
   private final long[] lookups = new long[COUNT];
   private final long[] matches = new long[COUNT];
   private FragmentMode fragmentMode = FragmentMode.NORMAL;
@@ -54,6 +55,10 @@ public final class FlowTables {
 
   public int limit(int table) {
     return limits[table];
+  }
+
+  public Connections connections() {
+    return connections;
   }
 
   public FragmentMode fragmentMode() {
