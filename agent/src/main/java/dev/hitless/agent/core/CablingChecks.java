@@ -83,6 +83,10 @@ final class CablingChecks {
     nonces = new DigestKey(secret, secret);
   }
 
+  Set<Integer> ports() {
+    return byPort.keySet();
+  }
+
   boolean passesFrames() {
     return nonces != null;
   }

@@ -225,6 +225,7 @@ final class AdminState {
         case RESUME -> obstacle = resume();
         case ACCEPT_LEDGER -> accept(record.getAcceptLedger(), timeMs, random, level);
         case REPLACE_HARDWARE -> obstacle = replace(record.getReplaceHardware());
+        case ROUTE_TO -> routeTo(Tenant.idsOf(record.getRouteTo().getSwitchesList()));
         case KIND_NOT_SET -> {}
       }
     } catch (InvalidPolicyException invalid) {
@@ -235,6 +236,18 @@ final class AdminState {
     }
     save();
     return new Applied.Administered(obstacle.map(Blocker::refusal));
+  }
+
+  private void routeTo(Set<SwitchId> targets) {
+    setFabric(
+        fabric.labelled(fabric.labelled(fabric.labels()).labels().targeting(targets, fabric)));
+  }
+
+  private void setFabric(Fabric next) {
+    if (next.labels() != fabric.labels()) {
+      StoredFabric.save(store, next.labels());
+    }
+    fabric = next;
   }
 
   private void save() {
@@ -400,7 +413,7 @@ final class AdminState {
         change.rewired().forEach((id, ports) -> unready.addPorts(id, ports, level));
         distrust(change.entered());
       }
-      fabric = change.after();
+      setFabric(change.after());
       bindings.follow(fabric);
       wrongSwitches.follow(fabric);
       fabricRevision++;

@@ -130,7 +130,7 @@ final class TenantTransition {
     Fabric.Switch on = ledger.fabric().require(id);
     return ledger.has(Feature.EMPTY_ROWS)
         && !tenant.committed().switches().isEmpty()
-        && tenant.committed().sendsTo(on)
+        && tenant.committed().sendsTo(on, ledger.fabric())
         && tenants.on(id).room.hasRowsFor(on, 2);
   }
 

@@ -126,6 +126,8 @@ final class ActionCodec {
         out.writeZero(UNUSED_BUNDLE_BYTES);
         ports.forEach(out::writeShort);
       }
+      case FlowAction.Load load -> LoadCodec.write(out, load);
+      case FlowAction.ChooseLive choice -> LoadCodec.write(out, choice);
       case FlowAction.Meter(int id) -> out.writeInt(METER << 16).writeInt(id);
       case FlowAction.Track track -> HostActionCodec.write(out, track);
       case FlowAction.SetInPortFromSource _ -> HostActionCodec.writeInPortFromSource(out);
@@ -179,7 +181,11 @@ final class ActionCodec {
   private static FlowAction readExtension(ByteBuf in) {
     OpenFlowError.BAD_ACTION.unless(in.readInt() == NICIRA && in.isReadable());
     int kind = in.readUnsignedShort();
-    if (kind == NICIRA_RESUBMIT) {
+    if (kind == LoadCodec.LOAD) {
+      return LoadCodec.readLoad(in);
+    } else if (kind == LoadCodec.BUNDLE_LOAD) {
+      return LoadCodec.readChoice(in);
+    } else if (kind == NICIRA_RESUBMIT) {
       OpenFlowError.BAD_ACTION.unless(in.readUnsignedShort() == SAME_IN_PORT);
       return new FlowAction.Resubmit(in.readUnsignedByte());
     }

@@ -103,7 +103,7 @@ class ObservingTest {
 
   @Test
   void whatIsLeftOfAnOlderVersionIsStray() {
-    var tables = new FinalTables("leaf");
+    var tables = new FinalTables("leaf", List.of());
     List<FlowAction> onward = List.of(new FlowAction.GotoTable(Flows.RULES));
     Stream.of(
             rule(1),
