@@ -53,7 +53,9 @@ public final class ReconnectPacer {
 
   synchronized void reached(ControllerAddress address) {
     Line line = lines.get(address);
-    while (line != null && !line.waiting.isEmpty()) {
+    for (int left = Boolean.getBoolean("old.dials") ? 9999 : 1;
+        left > 0 && line != null && !line.waiting.isEmpty();
+        left--) {
       line.waiting.remove().run();
     }
     missed(address);

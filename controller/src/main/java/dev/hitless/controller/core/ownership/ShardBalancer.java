@@ -47,8 +47,8 @@ public final class ShardBalancer {
   /** A leader that should make way leaves the moves to its successor, unless none comes. */
   private static final long SUCCESSOR_TIMEOUT_MS = 2_000;
 
-  /** Balance is restored in steps, so that a cold controller never has many tenants waiting. */
-  private static final int SHARDS_PER_STEP = 5;
+  /** A cold controller loads its code on these few, and gets the rest of its share in one step. */
+  private static final int FIRST_SHARDS = 5;
 
   private static final long STEP_PERIOD_MS = 500;
 
@@ -225,7 +225,7 @@ public final class ShardBalancer {
     if (out.nowMs() >= nextStepMs) {
       placement.spread(
           willing.stream().filter(id -> verdict.of(id).warm()).toList(),
-          replica.ledger().tenants().isEmpty() ? Integer.MAX_VALUE : SHARDS_PER_STEP);
+          replica.ledger().tenants().isEmpty() ? Integer.MAX_VALUE : FIRST_SHARDS);
     }
   }
 

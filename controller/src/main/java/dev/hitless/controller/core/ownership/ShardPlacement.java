@@ -30,13 +30,16 @@ final class ShardPlacement {
     return this;
   }
 
-  /** Evens the shards out among these controllers, until one has gained that many. */
-  ShardPlacement spread(List<ControllerId> among, int maxGain) {
+  /** Evens the shards out among these controllers, until one that had none has that many. */
+  ShardPlacement spread(List<ControllerId> among, int firstShare) {
+    List<ControllerId> cold = among.stream().filter(id -> load(id) == 0).toList();
     var gains = new HashMap<ControllerId, Integer>();
     while (among.size() > 1) {
       ControllerId most = Collections.max(among, byLoad());
       ControllerId fewest = Collections.min(among, byLoad());
-      if (load(most) - load(fewest) <= 1 || gains.merge(fewest, 1, Integer::sum) > maxGain) {
+      if (load(most) - load(fewest) <= 1
+          || ((cold.contains(fewest) || Boolean.getBoolean("old.steps"))
+              && gains.merge(fewest, 1, Integer::sum) > firstShare)) {
         break;
       }
       owners.set(shardFor(fewest, most, among), fewest);

@@ -2,6 +2,7 @@ package dev.hitless.controller.core.switches;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
@@ -12,12 +13,16 @@ import dev.hitless.wire.agent.Cable;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Survey;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells each switch of a new epoch or fabric, and asks it for its digests. It asks again now and
@@ -52,6 +57,11 @@ public final class SurveyScheduler {
 
   /** When each open line was last surveyed, the earliest first. */
   private final LinkedHashMap<AgentSession, Long> surveyedMs = new LinkedHashMap<>();
+
+  private @Nullable Ownership followed;
+
+  /** A survey from before this epoch no longer counts. */
+  private Epoch neededEpoch = Epoch.NONE;
 
   private long nextRoutineMs;
   private long nextRetryMs;
@@ -129,7 +139,32 @@ public final class SurveyScheduler {
     follow(line);
   }
 
+  private void followOwnership() {
+    Ownership map = replica.ledger().ownership();
+    if (followed == null || !followed.epoch().equals(map.epoch())) {
+      neededEpoch =
+          followed != null && !Boolean.getBoolean("old.surveys") && isLeftToOthers(followed, map)
+              ? neededEpoch
+              : map.epoch();
+      followed = map;
+    }
+  }
+
+  /** Whoever has gained shards or has just joined tells the switches, and the rest needn't. */
+  private boolean isLeftToOthers(Ownership before, Ownership map) {
+    var announcers = new HashSet<>(map.members().keySet());
+    announcers.removeIf(id -> Objects.equals(map.members().get(id), before.members().get(id)));
+    IntStream.range(0, map.shardCount())
+        .filter(shard -> map.since(shard).equals(map.epoch()))
+        .forEach(shard -> announcers.add(map.owners().get(shard)));
+    return map.epoch().value() == before.epoch().value() + 1
+        && map.level() == before.level()
+        && !announcers.isEmpty()
+        && !announcers.contains(replica.self());
+  }
+
   void flush(long nowMs) {
+    followOwnership();
     if (!declined.isEmpty() && nowMs >= nextRetryMs) {
       nextRetryMs = nowMs + DECLINED_RETRY_MS;
       declined.forEach(this::repeat);
@@ -154,7 +189,10 @@ public final class SurveyScheduler {
     Ledger ledger = replica.ledger();
     Epoch epoch = ledger.ownership().epoch();
     long revision = ledger.surveyRevision();
-    if (!line.open || (line.surveyedEpoch.equals(epoch) && line.surveyedRevision == revision)) {
+    followOwnership();
+    boolean isRecent =
+        !line.surveyedEpoch.isBefore(neededEpoch) && !epoch.isBefore(line.surveyedEpoch);
+    if (!line.open || (isRecent && line.surveyedRevision == revision)) {
       return;
     }
     line.surveyedEpoch = epoch;
