@@ -1,6 +1,7 @@
 package dev.hitless.ledger.raft;
 
 import dev.hitless.wire.replication.RollCallAnswer;
+import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -8,9 +9,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Replaces a leader whose process has died without waiting out the election time-out. Silence alone
- * may be slowness, but a host that refuses the connection is telling the truth. The election itself
- * is an ordinary one, so a wrong guess costs a term and nothing more.
+ * Replaces a leader as soon as its host refuses the connection, or it has answered nothing for one
+ * election time-out. Ratis would take up to three. A majority must miss it. The election itself is
+ * an ordinary one, so a wrong guess costs a term and nothing more.
  */
 final class DeadLeaderElection implements Runnable {
   private static final Comparator<RollCallAnswer> BEST_LOG =
@@ -24,12 +25,16 @@ final class DeadLeaderElection implements Runnable {
   private final LocalMemberState standing;
   private final Duration interval;
 
+  /** What is left of the election time-out when the leader is first missed. */
+  private final Duration patience;
+
   DeadLeaderElection(
       LocalRaft raft, MemberStatusPoll rollCall, LocalMemberState standing, LogTuning tuning) {
     this.raft = raft;
     this.rollCall = rollCall;
     this.standing = standing;
     interval = tuning.heartbeat().dividedBy(2);
+    patience = tuning.electionTimeout().minus(tuning.heartbeat().multipliedBy(2));
   }
 
   @Override
@@ -47,14 +52,29 @@ final class DeadLeaderElection implements Runnable {
     }
   }
 
+  /** A deadline that is noticed late shows only that this process has stood still. */
+  private boolean isGone(String leader) {
+    long askedNanos = System.nanoTime();
+    Status.Code outcome = rollCall.probe(leader, patience).join();
+    return outcome == Status.Code.UNAVAILABLE
+        || (outcome == Status.Code.DEADLINE_EXCEEDED
+            && System.nanoTime() - askedNanos < patience.plus(interval).toNanos()
+            && !standing.hearsLeader()
+            && !standing.toleratesLeadersSilence());
+  }
+
   /** Every voter sees the same answers, so just one stands, and it is one that can win. */
   private void succeedIfGone(String leader) {
-    if (!rollCall.isRefusedBy(leader).join()) {
+    if (!isGone(leader)) {
       return;
     }
     List<String> voters = MemberList.names(raft.voters());
     List<RollCallAnswer> bereft =
-        rollCall.askAll(voters).join().values().stream()
+        rollCall
+            .askAll(voters.stream().filter(each -> !each.equals(leader)).toList())
+            .join()
+            .values()
+            .stream()
             .filter(RollCallAnswer::getMissesLeader)
             .toList();
     if (2 * bereft.size() > voters.size()

@@ -146,13 +146,13 @@ final class MemberStatusPoll {
     return false;
   }
 
-  /** Whether a call fails at once, as when nothing listens, and not by taking too long. */
-  CompletableFuture<Boolean> isRefusedBy(String member) {
-    return call(member, callers.addTo(request))
+  /** How a call ends: UNAVAILABLE if it fails at once, as when nothing listens. */
+  CompletableFuture<Status.Code> probe(String member, Duration deadline) {
+    return transport
+        .call(member, RaftRpcs.ROLL_CALL, callers.addTo(request), deadline)
         .handle(
             (_, failure) ->
-                failure != null
-                    && Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE);
+                failure == null ? Status.Code.OK : Status.fromThrowable(failure).getCode());
   }
 
   private CompletableFuture<RollCallAnswer> call(String member, RollCallRequest asked) {

@@ -10,8 +10,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Paces the agents of one process that have lost a controller. While it is away only one of them
- * dials at a time, and as soon as one hears from it all do. So its return is noticed within a
- * period, and hundreds of agents cost no more than one meanwhile. Thread-safe.
+ * dials at a time, so hundreds cost no more than one. Once it is back, each that hears from it lets
+ * the next dial, and so does each period: all at once, their handshakes would hold up the other
+ * controllers' orders. Thread-safe.
  */
 public final class ReconnectPacer {
   private static final long SHORTEST_PERIOD_MS = 50;
@@ -53,9 +54,7 @@ public final class ReconnectPacer {
 
   synchronized void reached(ControllerAddress address) {
     Line line = lines.get(address);
-    for (int left = Boolean.getBoolean("old.dials") ? 9999 : 1;
-        left > 0 && line != null && !line.waiting.isEmpty();
-        left--) {
+    if (line != null && !line.waiting.isEmpty()) {
       line.waiting.remove().run();
     }
     missed(address);

@@ -46,13 +46,17 @@ class ReconnectPacerTest {
   }
 
   @Test
-  void allDialAtOnceWhenOneGetsThrough() {
+  void eachThatGetsThroughLetsOneMoreDialAndSoDoesEachPeriod() {
     ReconnectPacer redialer = withDialsThatHang(240);
     run(50);
 
     redialer.reached(AWAY);
 
-    assertThat(dialsMs).hasSize(240).containsOnly(50L);
+    run(50);
+    assertThat(dialsMs).containsExactly(50L, 50L, 100L);
+
+    IntStream.range(3, 240).forEach(_ -> redialer.reached(AWAY));
+    assertThat(dialsMs).hasSize(240);
   }
 
   @Test

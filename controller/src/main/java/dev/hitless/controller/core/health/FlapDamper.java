@@ -21,7 +21,7 @@ final class FlapDamper {
   /** After an outage the first to be fit would get every shard, if it didn't wait for the rest. */
   private static final long SETTLED_MS = 500;
 
-  private static final long WARM_MS = 1_000;
+  private static final long WARM_MS = 500;
 
   /** The latest spell of one symptom, and how often it has come back. */
   private static final class Spell {

@@ -9,12 +9,17 @@ final class HeartbeatBuilder {
   private static final int MAX_POSITIONS = 1_000;
   private static final long CPU_PERIOD_MS = 1_000;
 
+  /** Until then a thread that uses CPU is busy, and its work would only follow its shards. */
+  private static final long LONGEST_BATCH_MS = 10_000;
+
   /** A position that another controller has applied, and since when that has been known here. */
   private record Position(long applied, long knownMs) {}
 
   private final Deque<Position> ahead = new ArrayDeque<>();
   private CoreProgress last = CoreProgress.NONE;
   private long batchEndedMs;
+  private long workedMs;
+  private long lastCpuMs;
   private long readBegunMs;
   private long cpuPeriodBegunMs;
   private long cpuBeforeMs;
@@ -30,6 +35,9 @@ final class HeartbeatBuilder {
     boolean sameRead = progress.pendingRead() != 0 && progress.pendingRead() == last.pendingRead();
     readBegunMs = sameRead ? readBegunMs : nowMs;
     last = progress;
+    boolean works = readings.cpuMs() > lastCpuMs && nowMs - batchEndedMs < LONGEST_BATCH_MS;
+    workedMs = works ? nowMs : workedMs;
+    lastCpuMs = readings.cpuMs();
     if (nowMs - cpuPeriodBegunMs >= CPU_PERIOD_MS) {
       cpuPercent = 100 * (readings.cpuMs() - cpuBeforeMs) / (nowMs - cpuPeriodBegunMs);
       cpuPeriodBegunMs = nowMs;
@@ -41,7 +49,7 @@ final class HeartbeatBuilder {
         .setClockWrong(progress.clockWrong())
         .setSwitches(progress.switches())
         .setApplied(progress.applied())
-        .setStalledMs(saturated(nowMs - batchEndedMs))
+        .setStalledMs(saturated(nowMs - Math.max(batchEndedMs, workedMs)))
         .setOldestEventMs(saturated(Math.min(readings.oldestEventMs(), sincePauseMs)))
         .setCpuPercent(saturated(cpuPercent))
         .setReplicaLagMs(saturated(Math.max(nowMs - readBegunMs, behindMs(furthest, nowMs))))

@@ -46,7 +46,11 @@ final class SymptomDetector {
     /** A backlog grows without bound at whoever has most to do, so its size alone says little. */
     boolean isBacklogOfOneAlone(long delayMs, long limitMs) {
       return isExceededBy(delayMs, limitMs)
-          && (OUTLIER_FACTOR * medianMs <= limitMs || delayMs > FAR_OVER_FACTOR * limitMs);
+          && (medianKeepsUp(limitMs) || delayMs > FAR_OVER_FACTOR * limitMs);
+    }
+
+    boolean medianKeepsUp(long limitMs) {
+      return OUTLIER_FACTOR * medianMs <= limitMs;
     }
   }
 
@@ -100,7 +104,9 @@ final class SymptomDetector {
       found.add(Symptom.SLOW_DISK);
     }
     if (replica.isBacklogOfOneAlone(behindMs(said), MAX_BEHIND_MS)) {
-      found.add(Symptom.OVERLOADED);
+      if (replica.medianKeepsUp(MAX_BEHIND_MS)) {
+        found.add(Symptom.OVERLOADED);
+      }
       if (said.getCpuPercent() < MIN_WORKING_CPU_PERCENT) {
         boolean eventsWait = OUTLIER_FACTOR * (long) said.getOldestEventMs() > behindMs(said);
         found.add(eventsWait ? Symptom.STARVED : Symptom.REPLICA_BEHIND);

@@ -4,7 +4,6 @@ import dev.hitless.ledger.state.ControllerId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -33,13 +32,10 @@ final class ShardPlacement {
   /** Evens the shards out among these controllers, until one that had none has that many. */
   ShardPlacement spread(List<ControllerId> among, int firstShare) {
     List<ControllerId> cold = among.stream().filter(id -> load(id) == 0).toList();
-    var gains = new HashMap<ControllerId, Integer>();
     while (among.size() > 1) {
       ControllerId most = Collections.max(among, byLoad());
       ControllerId fewest = Collections.min(among, byLoad());
-      if (load(most) - load(fewest) <= 1
-          || ((cold.contains(fewest) || Boolean.getBoolean("old.steps"))
-              && gains.merge(fewest, 1, Integer::sum) > firstShare)) {
+      if (load(most) - load(fewest) <= 1 || (cold.contains(fewest) && load(fewest) >= firstShare)) {
         break;
       }
       owners.set(shardFor(fewest, most, among), fewest);

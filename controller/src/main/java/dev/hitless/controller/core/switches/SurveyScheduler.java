@@ -142,10 +142,7 @@ public final class SurveyScheduler {
   private void followOwnership() {
     Ownership map = replica.ledger().ownership();
     if (followed == null || !followed.epoch().equals(map.epoch())) {
-      neededEpoch =
-          followed != null && !Boolean.getBoolean("old.surveys") && isLeftToOthers(followed, map)
-              ? neededEpoch
-              : map.epoch();
+      neededEpoch = followed != null && isLeftToOthers(followed, map) ? neededEpoch : map.epoch();
       followed = map;
     }
   }

@@ -34,9 +34,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A gRPC port for holders of one kind of certificate. Calls run on the network's threads, and
- * handshakes on two threads apart, so a crowd that reconnects can't delay those who are connected.
- * An agent's relayed stream has threads apart too: parsing what an agent chooses to send would
- * otherwise delay the controllers' heartbeats.
+ * handshakes on a few threads apart, so a crowd that reconnects can't delay those who are
+ * connected. An agent's relayed stream has threads apart too: parsing what an agent chooses to send
+ * would otherwise delay the controllers' heartbeats.
  */
 final class MutualTlsServer implements AutoCloseable {
   /**
@@ -51,7 +51,7 @@ final class MutualTlsServer implements AutoCloseable {
   private static final Context.Key<Caller> CALLER = Context.key("caller");
   private static final Context.Key<Metadata> HEADERS = Context.key("headers");
   private static final int WINDOW_BYTES = 4 << 20;
-  private static final int HANDSHAKE_THREADS = 2;
+  private static final int MIN_HANDSHAKE_THREADS = 2;
 
   private final EventLoopGroup loops;
   private final ExecutorService handshakes;
@@ -68,7 +68,8 @@ final class MutualTlsServer implements AutoCloseable {
     loops = EventLoopGroups.newEventLoopGroup(threads, kind + "-port", true);
     handshakes =
         Executors.newFixedThreadPool(
-            HANDSHAKE_THREADS, Thread.ofPlatform().name(kind + "-tls-", 1).daemon().factory());
+            Math.max(MIN_HANDSHAKE_THREADS, threads / 2),
+            Thread.ofPlatform().name(kind + "-tls-", 1).daemon().factory());
     relayed =
         Executors.newFixedThreadPool(
             threads, Thread.ofPlatform().name("relayed-", 1).daemon().factory());

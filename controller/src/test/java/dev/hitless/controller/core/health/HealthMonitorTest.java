@@ -136,6 +136,28 @@ class HealthMonitorTest {
   }
 
   @Test
+  void aThreadThatWorksOnOneBatchIsStuckOnlyIfItNeverEnds() {
+    a.stuck = true;
+    a.cpuPercent = 100;
+    run(9_000);
+    assertThat(everFound).isEmpty();
+
+    run(3_000);
+    assertMakesWay(a, Symptom.STUCK);
+  }
+
+  @Test
+  void twoThatAreOverloadedDoNotPassAllTheirWorkToTheThird() {
+    all.forEach(each -> each.cpuPercent = 100);
+    run(2_000);
+    a.oldestEventMs = 15_000;
+    b.oldestEventMs = 12_000;
+    run(60_000);
+
+    assertThat(everFound).isEmpty();
+  }
+
+  @Test
   void whatSlowsThemAllCountsAgainstNone() {
     for (int i = 0; i < all.size(); i++) {
       all.get(i).syncMs = 100;

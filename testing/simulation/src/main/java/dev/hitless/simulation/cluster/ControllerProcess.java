@@ -48,6 +48,8 @@ public final class ControllerProcess {
   private final Queue<Event> inbox = new ArrayDeque<>();
   private CoreProgress progress = CoreProgress.NONE;
   private long inboxSinceMs;
+  private long busyFromMicros;
+  private long busyMicros;
   private final long clockAtZeroMs;
   private final long stopwatchAtZeroMs;
   private long lastId;
@@ -85,6 +87,13 @@ public final class ControllerProcess {
   /** Its deciding thread does nothing, while its other threads run. */
   public Trouble stuck() {
     return stuck;
+  }
+
+  /** Like {@link #stuck}, but it uses CPU meanwhile. Once for each process. */
+  public void workOnOneBatch(long micros) {
+    stuck.lastFor(micros);
+    busyFromMicros = engine.nowMicros();
+    busyMicros = micros;
   }
 
   PeerRoutes routes() {
@@ -177,7 +186,8 @@ public final class ControllerProcess {
   private HealthReadings readings() {
     SlowSyncs disk = node.slowSyncs();
     long oldestMs = inbox.isEmpty() ? 0 : nowMs() - inboxSinceMs;
-    return new HealthReadings(progress, oldestMs, 0, disk.recentMs(), disk.waitingMs());
+    long cpuMs = Math.min(engine.nowMicros() - busyFromMicros, busyMicros) / MILLISECOND;
+    return new HealthReadings(progress, oldestMs, cpuMs, disk.recentMs(), disk.waitingMs());
   }
 
   private long nowMs() {

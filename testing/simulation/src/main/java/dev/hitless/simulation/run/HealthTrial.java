@@ -25,7 +25,8 @@ final class HealthTrial {
     REPLICA_APPLIES_NOTHING,
     STUCK_WHENEVER_IT_OWNS,
     PAUSE,
-    EVEN_STARVATION
+    EVEN_STARVATION,
+    BUSY_DECIDER
   }
 
   private static final long SICK_MICROS = 8 * SECOND;
@@ -38,7 +39,7 @@ final class HealthTrial {
   /** For the delays of the storm to be forgotten. */
   private static final long CALM_MICROS = 11 * SECOND;
 
-  private static final int MAX_SHARDS_AT_ONCE = 5;
+  private static final int MAX_FIRST_SHARDS = 5;
 
   private final Finale finale;
   private final Cluster cluster;
@@ -77,6 +78,7 @@ final class HealthTrial {
       case PAUSE -> workAround(node, () -> node.host().paused().lastFor(SICK_MICROS));
       case STUCK_WHENEVER_IT_OWNS -> relapse(node, process);
       case EVEN_STARVATION -> starve();
+      case BUSY_DECIDER -> keepBusy(process);
     }
     finale.settling().await("after " + kind);
   }
@@ -96,9 +98,15 @@ final class HealthTrial {
     awaitBalance(
         () -> {
           int gained = shardsOf(sick, map()) - shardsOf(sick, last[0]);
+          boolean wasCold = shardsOf(sick, last[0]) == 0;
           last[0] = map();
           Check.SHARDS_RETURN_GRADUALLY.require(
-              gained <= MAX_SHARDS_AT_ONCE || finale.referee().ledger().tenants().isEmpty(),
+              map().epoch().value() <= healed.epoch().value() + 2,
+              () -> sick + " took more than two epochs to get its shards back");
+          Check.SHARDS_RETURN_GRADUALLY.require(
+              !wasCold
+                  || gained <= MAX_FIRST_SHARDS
+                  || finale.referee().ledger().tenants().isEmpty(),
               () -> sick + " was given " + gained + " shards at once");
           Check.NOTHING_MOVES_WITHOUT_CAUSE.require(
               cluster.log().leader() == leader,
@@ -154,6 +162,14 @@ final class HealthTrial {
     Starvation.ofAllControllers(cluster, 2 * SICK_MICROS);
     commitFor(3 * SICK_MICROS);
     requireNothingMoved(leader, before, () -> "while all were starved alike");
+  }
+
+  private void keepBusy(ControllerProcess process) {
+    ControllerNode leader = cluster.log().leader();
+    Ownership before = map();
+    process.workOnOneBatch(SICK_MICROS / 2);
+    commitFor(SICK_MICROS);
+    requireNothingMoved(leader, before, () -> "while a deciding thread was busy");
   }
 
   private void requireNothingMoved(ControllerNode leader, Ownership before, Supplier<String> when) {
