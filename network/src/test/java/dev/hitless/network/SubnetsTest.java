@@ -90,6 +90,28 @@ class SubnetsTest {
         .hasMessageContaining(fix);
   }
 
+  @Test
+  void aGatewayMayHaveItsOwnAddressBesideTheDefaultRoute() {
+    String gateway =
+        "endpoints:\n  gw: {switch: leaf-2, port: 1, mac: 52:54:00:00:00:03, addresses: [10.0.0.1, 0.0.0.0/0]}";
+
+    Policy policy =
+        Clos.compile(
+            FILE.replace("endpoints:", gateway) + "- allow: {from: any, to: any}\n", Clos.WHOLE);
+
+    assertThat(policy.sliceOn(new SwitchId("leaf-2")).attachments().getFirst().addressing().local())
+        .containsExactly(Prefix.parse("10.0.0.1"));
+  }
+
+  @Test
+  void aPrefixFindsTheEndpointsInsideItThatAreElsewhere() {
+    Policy policy = Clos.compile(FILE.replace("192.0.2.1", "10.0.2.3"), Clos.WHOLE);
+
+    assertThat(
+            policy.sliceOn(new SwitchId("leaf-0")).attachments().getFirst().addressing().remote())
+        .containsExactly(Prefix.parse("10.0.2.3"));
+  }
+
   @Property(tries = 3000, seed = "1")
   void damagedFileCompilesOrGetsAClearError(@ForAll Random random) {
     var damaged = new StringBuilder(FILE);

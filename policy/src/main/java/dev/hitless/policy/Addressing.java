@@ -12,8 +12,11 @@ import java.util.stream.Stream;
 /**
  * The IP addresses behind an attachment. If it has any, only those sources get in, and the edge
  * answers their ARP requests.
+ *
+ * @param proxyArp addresses within those that are somewhere else
  */
-public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
+public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<Prefix> proxyArp) {
+  public static final int MAX_PROXY_ARP = 256;
   public static final int MAX_ADDRESSES = 1_024;
   public static final Addressing NONE = new Addressing(List.of(), Optional.empty());
 
@@ -24,20 +27,28 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
   private static final int DHCP = 4;
   private static final int DNS = 5;
   private static final int MTU = 6;
+  private static final int PROXY_ARP = 7;
   private static final int KIND_SHIFT = 40;
 
   public Addressing {
     InvalidPolicyException.requireRange(
         "the number of addresses", addresses.size(), 0, MAX_ADDRESSES);
     addresses = addresses.stream().distinct().toList();
-    if (subnet.isPresent() && addresses.isEmpty()) {
-      throw new InvalidPolicyException("a subnet goes with addresses. Give the host's");
+    InvalidPolicyException.requireRange(
+        "the number of proxyArp addresses", proxyArp.size(), 0, MAX_PROXY_ARP);
+    proxyArp = List.copyOf(proxyArp);
+    if ((subnet.isPresent() || !proxyArp.isEmpty()) && addresses.isEmpty()) {
+      throw new InvalidPolicyException("subnet and proxyArp go with addresses. Give the host's");
     }
     if (subnet.flatMap(Subnet::dhcp).isPresent() && firstHost(addresses, subnet.get()).isEmpty()) {
       throw new InvalidPolicyException(
           "dhcp has nothing to lease. Add a single host's address in %s to the addresses"
               .formatted(subnet.get().prefix()));
     }
+  }
+
+  public Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
+    this(addresses, subnet, List.of());
   }
 
   public static Addressing of(Prefix... addresses) {
@@ -75,13 +86,20 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
     return addresses.stream().filter(prefix -> prefix.length() > 0).toList();
   }
 
-  /** The gateway, if it is answered for although it is among the {@link #local} addresses. */
-  public OptionalInt localGateway() {
-    return subnet.stream()
-        .flatMapToInt(known -> known.gateway().stream())
-        .filter(gateway -> !addresses.contains(new Prefix(gateway, Integer.SIZE)))
-        .filter(gateway -> local().stream().anyMatch(prefix -> prefix.contains(gateway)))
-        .findAny();
+  /** ARP for these is answered even if they are {@link #local}. */
+  public List<Prefix> remote() {
+    Stream<Prefix> gateway =
+        subnet.stream()
+            .flatMap(
+                known ->
+                    known.gateway().stream().mapToObj(address -> new Prefix(address, Integer.SIZE)))
+            .filter(it -> !addresses.contains(it) && local().stream().anyMatch(it::overlaps));
+    return Stream.concat(proxyArp.stream(), gateway).distinct().toList();
+  }
+
+  /** Whether 0.0.0.0, from which a host asks if its address is free, is among them. */
+  public boolean includesProbes() {
+    return !isNone() && admits(0);
   }
 
   /** The entries that its attachment takes in a switch's table of attachments. */
@@ -90,7 +108,8 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
         ? 1
         : 2 * addresses.size()
             + local().size()
-            + (localGateway().isPresent() ? 1 : 0)
+            + remote().size()
+            + (includesProbes() ? 1 : 0)
             + (lease().isPresent() ? 1 : 0);
   }
 
@@ -110,6 +129,7 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
               dhcp.dns().forEach(server -> words.add(word(DNS, server)));
               dhcp.mtu().ifPresent(mtu -> words.add(word(MTU, mtu)));
             });
+    proxyArp.forEach(prefix -> words.add(word(PROXY_ARP, prefix)));
     return words.build().toArray();
   }
 
@@ -129,7 +149,8 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
         prefixes(words, ADDRESS).toList(),
         prefixes(words, SUBNET)
             .findFirst()
-            .map(prefix -> new Subnet(prefix, values(words, GATEWAY).findFirst(), dhcp)));
+            .map(prefix -> new Subnet(prefix, values(words, GATEWAY).findFirst(), dhcp)),
+        prefixes(words, PROXY_ARP).toList());
   }
 
   private static long word(int kind, Prefix prefix) {

@@ -44,10 +44,19 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
   @Option(names = "--version", paramLabel = "N", description = "The latest if left out.")
   private @Nullable Integer version;
 
+  @Option(names = "--reply", description = "It answers a connection that the other side opened.")
+  private boolean reply;
+
+  @Option(names = "--related", description = "It is an ICMP error about a connection.")
+  private boolean related;
+
   @Override
   public Integer call() {
     TenantPolicy stored = session().policy(options.tenant(), version, false);
-    Sending sending = options.resolve(session(), stored);
+    Sending sending =
+        options
+            .resolve(session(), stored)
+            .as(related ? Packet.State.RELATED : reply ? Packet.State.REPLY : Packet.State.NONE);
     Fabric fabric = session().fabric();
     Policy policy = PolicyReader.whole(ClusterSession.itemsOf(stored));
     PacketPath journey =

@@ -9,6 +9,8 @@ import dev.hitless.policy.Prefix;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Finds the rule of a network file that decides about a packet. */
 public final class DecidingLine {
@@ -50,6 +52,13 @@ public final class DecidingLine {
                         && each.from().has(from, packet.ipSrc())
                         && each.to().has(to, packet.ipDst()))
             .toList();
+    Optional<Clause> ofConnection = allowingItsConnection(network, from, to, packet);
+    if (ofConnection.isPresent()) {
+      return new Finding(
+          true,
+          "Line %d of its network file allows its connection."
+              .formatted(ofConnection.get().line().number()));
+    }
     boolean isNoReply = packet.syn() || covering.stream().anyMatch(Clause::deniesPort);
     return covering.stream()
         .filter(each -> !(isNoReply && each.allowsReplies()))
@@ -68,6 +77,34 @@ public final class DecidingLine {
                 denied(
                     "No rule of its network file allows this from %s to %s.",
                     from.name(), to.name()));
+  }
+
+  private static Optional<Clause> allowingItsConnection(
+      Network network, Endpoint from, Endpoint to, Packet packet) {
+    var kind = new Service(packet.ipProto(), packet.srcPort(), packet.dstPort());
+    Predicate<Clause> goesBack =
+        each -> each.to().has(from, packet.ipSrc()) && each.from().has(to, packet.ipDst());
+    Stream<Clause> requests = network.clauses().stream().filter(each -> !each.allowsReplies());
+    return switch (packet.state()) {
+      case NONE -> Optional.empty();
+      case REPLY ->
+          requests
+              .filter(goesBack)
+              .filter(
+                  each ->
+                      each.reversed(true).filter(back -> back.service().covers(kind)).isPresent())
+              .findFirst()
+              .filter(Clause::tracked);
+      case RELATED ->
+          requests
+              .filter(Clause::tracked)
+              .filter(
+                  goesBack.or(
+                      each ->
+                          each.from().has(from, packet.ipSrc())
+                              && each.to().has(to, packet.ipDst())))
+              .findFirst();
+    };
   }
 
   private static Finding denied(String format, Object... arguments) {

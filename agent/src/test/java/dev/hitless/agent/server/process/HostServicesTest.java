@@ -17,8 +17,10 @@ import dev.hitless.openflow.frame.DhcpMessage;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Slice;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.api.PortStatus;
@@ -26,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +86,21 @@ class HostServicesTest {
     assertArpIsAnswered(two, 20, 2, 254);
     assertArpIsAnswered(two, 20, 200, 1);
     assertArpIsAnswered(one, 0, 1, 2);
+  }
+
+  @Test
+  void aGatewaysProbeIsIgnoredAndAnAddressThatIsElsewhereIsAnswered() throws IOException {
+    var addressing =
+        new Addressing(
+            List.of(Prefix.ANY, Prefix.parse("10.0.0.0/24")),
+            Optional.empty(),
+            List.of(Prefix.parse("10.0.0.3")));
+    commit(2, SLICE.with(Slice.of(new Attachment(2, 20, MAC, addressing))));
+
+    two.send(Arp.request(20, MAC, 0, address(999)));
+    two.send(Arp.request(20, MAC, address(2), address(4)));
+
+    assertArpIsAnswered(two, 20, 2, 3);
   }
 
   @Test
