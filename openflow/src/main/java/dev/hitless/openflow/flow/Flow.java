@@ -21,6 +21,22 @@ public record Flow(
     return new Flow(table, priority, cookie, match, others);
   }
 
+  /** Under the quick compiler, a record's own two methods took a sixth of reading a table. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Flow flow
+        && table == flow.table
+        && priority == flow.priority
+        && cookie == flow.cookie
+        && match.equals(flow.match)
+        && actions.equals(flow.actions);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * match.hashCode() + priority) + table;
+  }
+
   @Override
   public String toString() {
     return "table=%d,priority=%d%s%s actions=%s"

@@ -346,12 +346,15 @@ public final class ControllerServer implements AutoCloseable {
     parts.desk().abandonAll();
     workers.close();
     timers.close();
-    api.close();
     newcomerPorts.release();
-    parts.agents().close();
-    parts.peers().close();
-    audit.stopFollowing();
-    parts.log().close();
+    // Each takes up to a second, most of it waiting.
+    try (var sideBySide = Executors.newVirtualThreadPerTaskExecutor()) {
+      sideBySide.execute(api::close);
+      sideBySide.execute(parts.agents()::close);
+      parts.peers().close();
+      audit.stopFollowing();
+      parts.log().close();
+    }
     decider.close();
     audit.close();
     scrapes.close();
