@@ -30,8 +30,6 @@ import java.util.Objects;
 /** A rule that is {@link Match#isOneFlow one flow} as an entry of the rule table, and back. */
 public final class RuleFlows {
   private static final Field STAGE = Field.REG2;
-  private static final Field SRC_GROUPS = Field.REG3;
-  private static final Field DST_GROUPS = Field.REG4;
 
   /** Where a flow entry has each field that a wide condition can name. */
   private static final Map<MatchField, Field> WIDE_FIELDS =
@@ -43,10 +41,6 @@ public final class RuleFlows {
               Field.DST_PORT,
               MatchField.STAGE,
               STAGE,
-              MatchField.SRC_GROUP,
-              SRC_GROUPS,
-              MatchField.DST_GROUP,
-              DST_GROUPS,
               MatchField.ICMP_TYPE,
               Field.ICMP_TYPE,
               MatchField.ICMP_CODE,
@@ -93,11 +87,11 @@ public final class RuleFlows {
           Field.CT_STATE,
           match.value(Field.CT_STATE) | wide.first() * bit,
           match.mask(Field.CT_STATE) | bit);
+    } else if (wide.field().form() == MatchField.Form.BIT) {
+      return GroupRegisters.narrow(match, wide);
     }
     Field field = Objects.requireNonNull(WIDE_FIELDS.get(wide.field()));
-    return wide.field().form() == MatchField.Form.BIT
-        ? match.with(field, -1, 1L << wide.first())
-        : match.with(field, wide.first(), wide.mask() & field.fullMask());
+    return match.with(field, wide.first(), wide.mask() & field.fullMask());
   }
 
   private static FlowMatch narrow(FlowMatch match, Field field, int value) {
@@ -124,12 +118,8 @@ public final class RuleFlows {
 
   private static List<FlowAction> actionsOf(Action.NextStage next) {
     var actions = new ArrayList<FlowAction>(4);
-    if (next.setSrcGroups() != Action.NextStage.KEEP) {
-      actions.add(new SetField(SRC_GROUPS, next.setSrcGroups()));
-    }
-    if (next.setDstGroups() != Action.NextStage.KEEP) {
-      actions.add(new SetField(DST_GROUPS, next.setDstGroups()));
-    }
+    GroupRegisters.SOURCE.addWrites(next.setSrcGroups(), actions);
+    GroupRegisters.DESTINATION.addWrites(next.setDstGroups(), actions);
     actions.add(new SetField(STAGE, next.stage()));
     actions.add(new FlowAction.Resubmit(PipelineLayout.RULES));
     return actions;
@@ -175,8 +165,8 @@ public final class RuleFlows {
       var next =
           new Action.NextStage(
               (int) ActionValues.field(flow, STAGE, 0),
-              (int) ActionValues.field(flow, SRC_GROUPS, Action.NextStage.KEEP),
-              (int) ActionValues.field(flow, DST_GROUPS, Action.NextStage.KEEP));
+              GroupRegisters.SOURCE.writtenBy(flow),
+              GroupRegisters.DESTINATION.writtenBy(flow));
       return new Rule(flow.priority(), packets, next);
     }
     if (flow.actions().isEmpty()) {
@@ -198,6 +188,10 @@ public final class RuleFlows {
 
   private static List<Condition> wideConditions(FlowMatch match) {
     var conditions = new ArrayList<Condition>(0);
+    if (!match.masks().rare().isZero()) {
+      GroupRegisters.SOURCE.addConditionIn(match, conditions);
+      GroupRegisters.DESTINATION.addConditionIn(match, conditions);
+    }
     STATE_BITS.forEach(
         (named, bit) -> {
           if ((match.mask(Field.CT_STATE) & bit) != 0) {
@@ -207,9 +201,8 @@ public final class RuleFlows {
     WIDE_FIELDS.forEach(
         (named, field) -> {
           long free = field.fullMask() & ~match.mask(field);
-          if (match.has(field) && named.form() == MatchField.Form.BIT) {
-            conditions.add(Condition.of(named, Long.numberOfTrailingZeros(match.mask(field))));
-          } else if (match.has(field) && (free != 0 || !named.isPacked())) {
+
+          if (match.has(field) && (free != 0 || !named.isPacked())) {
             conditions.add(new Condition(named, match.value(field), match.value(field) | free));
           }
         });
