@@ -1,6 +1,5 @@
 package dev.hitless.cli;
 
-import dev.hitless.cli.session.Preloader;
 import static java.util.Map.entry;
 
 import dev.hitless.agent.server.process.AgentCommand;
@@ -99,7 +98,6 @@ public final class Hitless {
   }
 
   public static void main(String[] args) {
-    Preloader.start();
     // Picocli's own writer can't tell that the standard output has failed.
     var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
     System.exit(commandLine(args).setOut(out).execute(args));

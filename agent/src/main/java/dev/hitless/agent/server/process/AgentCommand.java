@@ -173,7 +173,9 @@ public final class AgentCommand implements Callable<Integer> {
       }
       requireKnown("--controller-of", controllersOf.keySet());
       requireKnown("--ovs-run-dir", ovsRunDirs.keySet());
-      return switches.entrySet().parallelStream().map(e -> assign(e.getKey(), e.getValue())).toList();
+      return switches.entrySet().parallelStream()
+          .map(e -> assign(e.getKey(), e.getValue()))
+          .toList();
     } catch (IllegalArgumentException | InvalidPolicyException | TrustException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage());
     }

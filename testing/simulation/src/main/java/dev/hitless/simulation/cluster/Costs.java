@@ -26,6 +26,13 @@ public final class Costs {
 
   private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
 
+  private long surveyCount;
+
+  /** Since the start, with the routine ones. */
+  public long surveyCount() {
+    return surveyCount;
+  }
+
   /** Since the last call. */
   public Map<Kind, Long> take() {
     var taken = new EnumMap<>(counts);
@@ -41,7 +48,9 @@ public final class Costs {
   }
 
   void onSent(Order order) {
-    if (!order.hasSurvey()) {
+    if (order.hasSurvey()) {
+      surveyCount++;
+    } else {
       add(Kind.ORDERS, 1);
       add(Kind.ORDER_BYTES, order.getSerializedSize());
     }

@@ -112,6 +112,24 @@ class CommitBudgetTest {
         """);
   }
 
+  /** Two as it leaves, one or two as it joins, and one for each step of its shards' return. */
+  @Test
+  void aControllersRestartSurveysEachSwitchAtMostSixTimes() {
+    createTenant(2);
+    ControllerNode node = otherThanOwner();
+    long before = cluster.costs().surveyCount();
+
+    node.crash();
+    engine.runFor(2 * SECOND);
+    node.start();
+    engine.runFor(15 * SECOND);
+
+    Ownership map = referee.ledger().ownership();
+    assertThat(map.owners()).filteredOn(node.id()::equals).hasSize(map.shardCount() / 3);
+    assertThat(cluster.costs().surveyCount() - before)
+        .isBetween(5L * (LEAVES + 1), 6L * (LEAVES + 1));
+  }
+
   private void assertCosts(List<Item> change, String budget) {
     cluster.costs().take();
     Conversation commit = operators.submitOnce(otherThanOwner(), tenant, Amendment.putting(change));
