@@ -36,7 +36,7 @@ Table 7 already dispatches on the output port in the metadata. No capacity bound
 | Addresses of an attachment | Built, [with no pseudo-port](arp-and-dhcp.md): table 1 has the sources and the responders. Neighbour discovery belongs there too |
 | Untagged ports | Built, as VLAN 4095, which table 6 takes off |
 | Connection tracking | [Built](connection-tracking.md). Table 1 sends to the tracker, which returns by table 7 to the stamp. Tables 6 and 7 commit |
-| Security groups | Conjunctive matches in table 5, at the source's edge. No class travels with the packet, so it needs no tag bit |
+| Security groups | Several lookups in table 5, at the source's edge, with `reg2` to `reg10`. The plan had conjunctive matches, which [did not fit](stages.md). No class travels with the packet, so it needs no tag bit |
 | Provider rules | Table 2, above the stamps. Only packets from an edge port pass there, and only once, so one bundle is one version of them. The ledger must count them as table space |
 | IPv6 | The same tables. Table 0 needs a second latch, since today's drops only IPv4 |
 

@@ -1,6 +1,7 @@
 package dev.hitless.network.apply;
 
 import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
@@ -12,11 +13,17 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** The rules of a policy that drop, above all that a file compiles to. They outlast its files. */
 record Blocks(Policy policy, List<Block> all) {
+  private static final int STEPS_PER_SUCCESSOR = 100;
+
   record Block(SwitchId on, Rule rule) {
     @Override
     public String toString() {
@@ -44,23 +51,43 @@ record Blocks(Policy policy, List<Block> all) {
   }
 
   /** The same whole policy, with these blocks, which also follow the endpoints that move. */
-  Change addTo(Change compiled, List<Endpoint> before, List<Endpoint> after) {
+  Change addTo(Change compiled, List<Endpoint> before, List<Endpoint> after, Effort effort) {
+    Map<SwitchId, List<Move>> moves = movesBySwitch(before, after, effort);
     var whole = new Change.Builder();
     compiled.edits().forEach((id, edit) -> edit.put().forEach(entry -> whole.put(id, entry)));
     for (Block block : all) {
       whole.put(block.on(), block.rule());
-      for (Endpoint old : before) {
-        if (old.switchId().equals(block.on())) {
-          after.stream()
-              .filter(now -> hasMoved(old, now))
-              .forEach(
-                  now ->
-                      follow(block, old, now, after)
-                          .forEach(rule -> whole.put(now.switchId(), rule)));
-        }
+      for (Move move : moves.getOrDefault(block.on(), List.of())) {
+        effort.spend(2 * Effort.PER_ENTRY + after.size());
+        follow(block, move.old(), move.now(), after)
+            .forEach(rule -> whole.put(move.now().switchId(), rule));
       }
     }
     return whole.build(true);
+  }
+
+  private record Move(Endpoint old, Endpoint now) {}
+
+  private static Map<SwitchId, List<Move>> movesBySwitch(
+      List<Endpoint> before, List<Endpoint> after, Effort effort) {
+    Map<String, List<Endpoint>> byName =
+        after.stream().collect(Collectors.groupingBy(Endpoint::name));
+    Map<Prefix, List<Endpoint>> byAddress =
+        after.stream().collect(Collectors.groupingBy(Endpoint::address));
+    var moves = new HashMap<SwitchId, List<Move>>();
+    for (Endpoint old : before) {
+      var successors = new LinkedHashSet<>(byName.getOrDefault(old.name(), List.of()));
+      successors.addAll(byAddress.getOrDefault(old.address(), List.of()));
+      effort.spend((long) STEPS_PER_SUCCESSOR * successors.size());
+      successors.stream()
+          .filter(now -> hasMoved(old, now))
+          .forEach(
+              now ->
+                  moves
+                      .computeIfAbsent(old.switchId(), _ -> new ArrayList<>())
+                      .add(new Move(old, now)));
+    }
+    return moves;
   }
 
   /** As much of a block as stopped that endpoint's packets, out and in, for its new place. */
@@ -129,8 +156,7 @@ record Blocks(Policy policy, List<Block> all) {
   }
 
   private static boolean hasMoved(Endpoint old, Endpoint now) {
-    return (old.name().equals(now.name()) || old.address().equals(now.address()))
-        && !(old.switchId().equals(now.switchId())
-            && old.attachment().port() == now.attachment().port());
+    return !(old.switchId().equals(now.switchId())
+        && old.attachment().port() == now.attachment().port());
   }
 }

@@ -1,6 +1,7 @@
 package dev.hitless.network.apply;
 
 import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.NetworkException;
@@ -55,7 +56,7 @@ public record FileCommit(Change policy, Version base, String source, List<String
         "%s keeps what blocks it has beside its file, %d in all, such as %s"
             .formatted(network.tenant(), blocks.all().size(), blocks.all().getFirst()));
     return new FileCommit(
-        blocks.addTo(plain.policy(), before, network.endpoints()),
+        blocks.addTo(plain.policy(), before, network.endpoints(), new Effort(network.start())),
         plain.base(),
         plain.source(),
         warnings);
