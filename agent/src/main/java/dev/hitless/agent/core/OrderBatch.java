@@ -152,7 +152,8 @@ final class OrderBatch {
     }
     return switch (order.getKindCase()) {
       case ECHO -> echo(order.getEcho());
-      case SURVEY -> ReportBuilder.surveyed(order.getSurvey(), tables);
+      case SURVEY -> ReportBuilder.surveyed(order.getSurvey(), tables, upkeep.routes().table());
+      case SET_ROUTES -> upkeep.routes().answer(order.getSetRoutes());
       case LIST_SLICES -> ReportBuilder.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite(), order.getMark());
       case RELEASE, ADMIT, TURN_AWAY, NEIGHBOUR, DRAIN, KIND_NOT_SET ->
@@ -170,6 +171,7 @@ final class OrderBatch {
             upkeep.settings().isEmpty());
     answer.getEchoedBuilder().setEpochSeal(epochSeal);
     if (echo.getWithLinks()) {
+      answer.getEchoedBuilder().putAllRoutedTargets(upkeep.routes().targetsByPort());
       answer.getEchoedBuilder().getOpenLinksBuilder().addAllPorts(upkeep.linkPorts());
       upkeep.proofs().all().ifPresent(answer.getEchoedBuilder()::setCabling);
     }
@@ -185,6 +187,11 @@ final class OrderBatch {
     if (desired.isEmpty()) {
       return ReportBuilder.declined(
           Declined.Cause.MISMATCH, "doesn't hold the slice that was expected");
+    }
+    if (isPrepare(write) && upkeep.routes().lacksRouteFor(held.live(), desired.get())) {
+      return ReportBuilder.declined(
+          Declined.Cause.UNROUTED,
+          "has no route yet to a switch that the change sends towards. See: hitless link list --down");
     }
     OptionalInt zone =
         desired.get().rows().stream().anyMatch(row -> row.slice().tracksConnections())
@@ -233,6 +240,13 @@ final class OrderBatch {
     }
     whenApplied.add(() -> upkeep.ports().onWritten(held, next, write.getBackground()));
     return ReportBuilder.written();
+  }
+
+  /** What is committed is written whatever becomes of its packets. */
+  private static boolean isPrepare(Write write) {
+    return write.getRowsCount() > 0
+        && write.hasCommitted()
+        && write.getRowsList().getLast().getVersion() > write.getCommitted().getVersion();
   }
 
   private Optional<Report.Builder> admit(TenantNumber tenant, InstalledSlice next, int capacity) {

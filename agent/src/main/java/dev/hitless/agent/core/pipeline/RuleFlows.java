@@ -26,6 +26,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 
 /** A rule that is {@link Match#isOneFlow one flow} as an entry of the rule table, and back. */
 public final class RuleFlows {
@@ -75,6 +76,8 @@ public final class RuleFlows {
         switch (rule.action()) {
           case Action.NextStage next -> actionsOf(next);
           case Action.Drop _ -> List.of();
+          case Action.ToLabel to -> actionsOf(to);
+          case Action.Towards to -> throw new IllegalArgumentException("no switch holds " + to);
           case Output output -> actionsOf(output);
         };
     return new Flow(
@@ -125,6 +128,19 @@ public final class RuleFlows {
     return actions;
   }
 
+  /** Each switch that the frame reaches takes one off its time to live. */
+  private static List<FlowAction> actionsOf(Action.ToLabel to) {
+    var actions = new ArrayList<>(UnderlayTag.writing(to.label()));
+    if (to.setDscp() != Output.KEEP_DSCP) {
+      actions.add(new SetField(Field.IP_DSCP, to.setDscp()));
+    }
+    actions.add(
+        new WriteMetadata(
+            PipelineLayout.portMetadata(UnderlayTag.LOOK_UP), PipelineLayout.PORT_MASK));
+    actions.add(new GotoTable(PipelineLayout.EGRESS));
+    return actions;
+  }
+
   private static List<FlowAction> actionsOf(Output output) {
     var actions = new ArrayList<FlowAction>(5);
     if (output.setDscp() != Output.KEEP_DSCP) {
@@ -171,6 +187,11 @@ public final class RuleFlows {
     }
     if (flow.actions().isEmpty()) {
       return new Rule(flow.priority(), packets, Action.DROP);
+    }
+    OptionalInt label = UnderlayTag.labelWrittenBy(flow);
+    if (label.isPresent()) {
+      int dscp = (int) ActionValues.field(flow, Field.IP_DSCP, Output.KEEP_DSCP);
+      return new Rule(flow.priority(), packets, new Action.ToLabel(label.getAsInt(), dscp));
     }
     var output =
         new Output(

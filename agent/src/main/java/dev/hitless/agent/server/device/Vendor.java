@@ -5,6 +5,7 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.policy.DatapathId;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -41,6 +42,9 @@ interface Vendor extends AutoCloseable {
 
   /** Keeps the switch from choosing another datapath id by itself. Returns at once. */
   default void pin(DatapathId datapath) {}
+
+  /** Returns at once. */
+  default void runBfd(Set<Integer> ports) {}
 
   @Override
   void close();
