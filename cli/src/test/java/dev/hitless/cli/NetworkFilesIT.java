@@ -185,9 +185,10 @@ class NetworkFilesIT {
   @Test
   void groupsDecideAboutRealFramesAndTraceNamesTheLine() throws IOException {
     String file = ExampleLab.example("tiers.yaml");
-    assertThat(lab.run("plan -f " + lab.write("tiers.yaml", file)).succeeded())
+    Path plan = scratch.resolve("tiers.plan");
+    assertThat(lab.run("plan --save " + plan + " -f " + lab.write("tiers.yaml", file)).succeeded())
         .contains("Flow entries: ");
-    apply(file).succeeded();
+    lab.run("apply --timeout 2m -f " + plan).succeeded();
     String ssh = " tiers --from internet --to db-1 --port 22 --src 198.51.100.";
 
     assertThat(lab.json("probe" + ssh + 9)).isEqualTo(lab.json("trace" + ssh + 9));

@@ -57,6 +57,15 @@ final class BinaryReader {
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
       int number = WireFormat.getTagFieldNumber(tag);
       FieldDescriptor field = type.findFieldByNumber(number);
+      if (field != null
+          && field.isPackable()
+          && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+        // A list of numbers in one piece. Each takes at least a byte.
+        int length = in.readRawVarint32();
+        in.skipRawBytes(length);
+        items += length;
+        continue;
+      }
       if (field == null || field.getLiteType().getWireType() != WireFormat.getTagWireType(tag)) {
         throw ProblemException.invalid(
             "field %d of %s is not known to this release".formatted(number, type.getName()));
