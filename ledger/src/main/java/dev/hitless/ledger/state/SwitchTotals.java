@@ -4,12 +4,12 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
-import dev.hitless.policy.Stamp;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.objects.ReferenceArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
 
 /** What one switch should hold, summed over its tenants and kept up to date record by record. */
 final class SwitchTotals {
-  final TableUsage room = new TableUsage();
+  final TableUsage room;
   final RollbackReservations reservations = new RollbackReservations();
   final DigestKey key;
 
@@ -25,55 +25,73 @@ final class SwitchTotals {
   long revision;
 
   private final long[] digestByShard;
-  private final Int2IntOpenHashMap tenantByPlace = new Int2IntOpenHashMap();
-  // A rule counts once for each row that has it.
-  private final Int2IntOpenHashMap rulesByOutput = new Int2IntOpenHashMap();
-  private final IntOpenHashSet tenants = new IntOpenHashSet();
+  private final StoredSums.Sums digestByTenant;
+  private final StoredSums.Sums tenantByPlace;
+  private final StoredSums.Sums rulesByOutput;
 
-  SwitchTotals(int shardCount, DigestKey key) {
+  SwitchTotals(SwitchId id, StoredSums sums, int shardCount, DigestKey key) {
     this.key = key;
+    room = new TableUsage(sums.named("tables of " + id));
+    digestByTenant = sums.named("digests on " + id);
+    tenantByPlace = sums.named("attachments on " + id);
+    rulesByOutput = sums.named("outputs of " + id);
     digestByShard = new long[shardCount];
+    for (var each : Int2LongMaps.fastIterable(digestByTenant.all())) {
+      digestByShard[new TenantNumber(each.getIntKey()).shard(shardCount)] += each.getLongValue();
+    }
   }
 
   /** Takes away a tenant's share as it was, and adds it as it is. */
   void recount(SwitchId switchId, Tenant before, Tenant after) {
     revision++;
-    TenantNumber number = after.number();
     LiveSlice was = before.sliceOn(switchId);
     LiveSlice is = after.sliceOn(switchId);
-    digestByShard[number.shard(digestByShard.length)] +=
-        is.digest(number, key) - was.digest(number, key);
+    restamp(after.number(), is);
     room.expect(was.at(before.version()), nextOf(before, was), -1);
     room.expect(is.at(after.version()), nextOf(after, is), 1);
-    // A commit changes only the stamp, and what follows is most of the work.
-    if (was.rows().equals(is.rows())) {
-      return;
-    }
-    room.hold(was, -1);
-    room.hold(is, 1);
-    countOutputs(was, is);
-    if (was.isAbsent()) {
-      tenants.add(number.value());
-    } else if (is.isAbsent()) {
-      tenants.remove(number.value());
-    }
-    IntSet claimed = placesOf(was);
-    IntSet claims = placesOf(is);
-    if (!claimed.equals(claims)) {
-      claimed.forEach((int place) -> tenantByPlace.remove(place));
-      claims.forEach((int place) -> tenantByPlace.put(place, number.value()));
-    }
-  }
-
-  private void countOutputs(LiveSlice was, LiveSlice is) {
-    var gone = new ArrayList<Slice>(was.rows().size());
-    was.rows().forEach(row -> gone.add(row.slice()));
-    for (LiveSlice.Row row : is.rows()) {
-      if (!gone.remove(row.slice())) {
-        row.slice().forEachOutput(port -> rulesByOutput.addTo(port, 1));
+    room.holdRows(is.rows().size() - was.rows().size());
+    for (Slice gone : entriesOnlyIn(was.rows().reversed(), is.rows().reversed())) {
+      hold(gone, -1);
+      for (Attachment each : gone.attachments()) {
+        if (is.rows().stream().allMatch(row -> row.slice().indexOf(each) < 0)) {
+          tenantByPlace.set(each.place(), 0);
+        }
       }
     }
-    gone.forEach(slice -> slice.forEachOutput(port -> rulesByOutput.addTo(port, -1)));
+    for (Slice added : entriesOnlyIn(is.rows(), was.rows())) {
+      hold(added, 1);
+      added.attachments().forEach(each -> tenantByPlace.set(each.place(), after.number().value()));
+    }
+    room.save();
+  }
+
+  /**
+   * Has each entry once. A row is compared first with the one before it, which leaves only an edit
+   * to look for in the rest, so the rows should follow the others.
+   */
+  private static List<Slice> entriesOnlyIn(List<LiveSlice.Row> rows, List<LiveSlice.Row> others) {
+    var known = new ReferenceArrayList<Slice>(others.size() + 1);
+    others.forEach(row -> known.add(row.slice()));
+    var found = new ArrayList<Slice>(1);
+    for (LiveSlice.Row row : rows) {
+      if (!known.contains(row.slice())) {
+        Slice rest = row.slice();
+        for (int index = known.size() - 1; index >= 0 && !rest.isEmpty(); index--) {
+          rest = rest.minus(known.get(index));
+        }
+        found.add(rest);
+        known.add(row.slice());
+      }
+    }
+    return found;
+  }
+
+  private void hold(Slice entries, int sign) {
+    room.hold(entries, sign);
+    var byPort = new Int2IntOpenHashMap(4);
+    entries.forEachOutput(port -> byPort.addTo(port, sign));
+    Int2IntMaps.fastForEach(
+        byPort, each -> rulesByOutput.add(each.getIntKey(), each.getIntValue()));
   }
 
   /** Whether a rule of a live or open version outputs to that port. */
@@ -83,26 +101,23 @@ final class SwitchTotals {
 
   /** Whether a live or open version has an attachment on one of those ports. */
   boolean hasAttachmentOn(IntPredicate port) {
-    return tenantByPlace.keySet().intStream().map(Attachment::portOf).anyMatch(port);
+    return tenantByPlace.all().keySet().intStream().map(Attachment::portOf).anyMatch(port);
   }
 
   private static Slice nextOf(Tenant tenant, LiveSlice all) {
     return all.at(tenant.open().map(wave -> wave.result().version()).orElse(tenant.version()));
   }
 
-  private static IntSet placesOf(LiveSlice all) {
-    var places = new IntOpenHashSet(0);
-    for (LiveSlice.Row row : all.rows()) {
-      row.slice().attachments().forEach(attachment -> places.add(attachment.place()));
-    }
-    return places;
+  /** At an edge that a commit only flips, nothing else moves. */
+  void restamp(TenantNumber tenant, LiveSlice slice) {
+    long digest = slice.digest(tenant, key);
+    digestByShard[tenant.shard(digestByShard.length)] +=
+        digest - digestByTenant.set(tenant.value(), digest);
   }
 
-  /** An edge that a commit only flips: nothing moves but its digest. */
-  void restamp(TenantNumber tenant, LiveSlice flipped, Stamp before) {
-    var unflipped = new LiveSlice(flipped.rows(), flipped.openEnded(), before);
-    digestByShard[tenant.shard(digestByShard.length)] +=
-        flipped.digest(tenant, key) - unflipped.digest(tenant, key);
+  /** 0 if it has nothing here. */
+  long digest(TenantNumber tenant) {
+    return digestByTenant.get(tenant.value());
   }
 
   long digest(int shard) {
@@ -110,12 +125,12 @@ final class SwitchTotals {
   }
 
   List<TenantNumber> tenants() {
-    return tenants.intStream().sorted().mapToObj(TenantNumber::new).toList();
+    return digestByTenant.all().keySet().intStream().sorted().mapToObj(TenantNumber::new).toList();
   }
 
   /** The tenant that has this port and VLAN in a live or open version. */
   Optional<TenantNumber> claimant(Attachment attachment) {
-    int number = tenantByPlace.get(attachment.place());
+    int number = (int) tenantByPlace.get(attachment.place());
     return number == 0 ? Optional.empty() : Optional.of(new TenantNumber(number));
   }
 }
