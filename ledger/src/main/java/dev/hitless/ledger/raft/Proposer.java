@@ -1,9 +1,9 @@
 package dev.hitless.ledger.raft;
 
-import com.google.protobuf.Empty;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.raft.transport.Transport;
 import dev.hitless.wire.replication.Parcel;
+import dev.hitless.wire.replication.ParcelPlace;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,8 +26,7 @@ final class Proposer implements Runnable {
     this.standing = standing;
     this.raft = raft;
     this.transport = transport;
-    transport.serve(
-        RaftRpcs.PROPOSE, parcel -> raft.append(parcel).thenApply(_ -> Empty.getDefaultInstance()));
+    transport.serve(RaftRpcs.PROPOSE, raft::append);
   }
 
   @Override
@@ -56,10 +55,10 @@ final class Proposer implements Runnable {
   /** Returns whether the parcel is now known to be committed. */
   private boolean sendTo(String leader, Parcel parcel) throws InterruptedException {
     long term = raft.term();
-    CompletableFuture<?> reply =
+    CompletableFuture<ParcelPlace> reply =
         leader.equals(packer.origin())
             ? raft.append(parcel)
-            : transport.call(leader, RaftRpcs.PROPOSE, parcel, DEADLINE);
+            : transport.callInOrder(leader, RaftRpcs.PROPOSE, parcel, DEADLINE);
     reply.whenComplete((_, _) -> standing.signal());
     while (true) {
       long seen = standing.changes();
@@ -74,6 +73,7 @@ final class Proposer implements Runnable {
           Thread.sleep(RETRY_PAUSE);
           return false;
         }
+        standing.onOwnParcelPlaced(reply.join());
         return true;
       }
       standing.awaitChange(seen, DEADLINE);

@@ -1,7 +1,7 @@
 package dev.hitless.controller.core.cluster;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
@@ -14,6 +14,7 @@ import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Retention;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -210,8 +211,10 @@ public final class LedgerReplica {
   public Applied apply(ByteString bytes) {
     LedgerRecord record;
     try {
-      record = LedgerRecord.parseFrom(bytes);
-    } catch (InvalidProtocolBufferException damaged) {
+      CodedInputStream uncopied = bytes.newCodedInput();
+      uncopied.enableAliasing(true);
+      record = LedgerRecord.parseFrom(uncopied);
+    } catch (IOException damaged) {
       throw new IllegalStateException("the log holds a record that can't be read", damaged);
     }
     Applied applied = ledger().apply(record);

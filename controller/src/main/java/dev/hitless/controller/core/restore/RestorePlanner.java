@@ -1,7 +1,6 @@
 package dev.hitless.controller.core.restore;
 
 import dev.hitless.ledger.state.Ledger;
-import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
@@ -117,12 +116,8 @@ public final class RestorePlanner {
   }
 
   private static Seen seenBy(Ledger ledger) {
-    int version = ledger.skippedToVersion().value();
-    int number = ledger.skippedToNumber().value();
-    for (Tenant tenant : ledger.tenants()) {
-      version = Math.max(version, tenant.version().value());
-      number = Math.max(number, counted(tenant.number().value()));
-    }
+    int version = ledger.skippedToVersion().max(ledger.highestVersion()).value();
+    int number = Math.max(ledger.skippedToNumber().value(), ledger.highestCountedNumber().value());
     return new Seen(ledger.ownership().epoch().value(), version, number, ledger.surveyRevision());
   }
 

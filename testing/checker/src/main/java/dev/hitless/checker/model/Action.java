@@ -45,7 +45,16 @@ public record Action(int output, int vlan, int setDscp, Stage next, String towar
   }
 
   public boolean goesOn() {
-    return !next.equals(Stage.UNNAMED);
+    return !next.equals(Stage.UNNAMED) && output == NONE;
+  }
+
+  /** The same delivery, which also has the switch look a copy up. */
+  public Action copying() {
+    return new Action(output, vlan, setDscp, Stage.OF_COPIES);
+  }
+
+  boolean copies() {
+    return next.equals(Stage.OF_COPIES) && output != NONE;
   }
 
   public boolean delivers() {
@@ -61,6 +70,7 @@ public record Action(int output, int vlan, int setDscp, Stage next, String towar
     }
     return (setDscp == NONE ? "" : "setDscp " + setDscp + " ")
         + (carries() ? "towards " + towards : "output " + output)
-        + (delivers() ? " vlan " + vlan : "");
+        + (delivers() ? " vlan " + vlan : "")
+        + (copies() ? " and copy" : "");
   }
 }
