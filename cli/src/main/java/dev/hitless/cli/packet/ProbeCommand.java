@@ -45,7 +45,7 @@ import picocli.CommandLine.Mixin;
 public final class ProbeCommand extends OperatorCommand implements Callable<Integer> {
 
   private static final long TRACED_TABLES =
-      1L << PipelineLayout.STAMPS | 1L << PipelineLayout.RULES;
+      1L << PipelineLayout.STAMPS | 1L << PipelineLayout.VERSIONS | 1L << PipelineLayout.RULES;
 
   @Mixin private PacketOptions options;
 

@@ -27,9 +27,12 @@ record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnd
     network.endpoints().forEach(endpoint -> check(endpoint, fabric, avoided, attached));
     network.throughOneOf().forEach(named -> require(fabric, named.id(), named.line()));
     var routes = new Routes(fabric, network.tenant(), avoided, routed);
-    // The underlay crosses what drains if it must.
+    // The underlay crosses what drains if it must. The copies of a move take explicit paths.
+    boolean moves =
+        network.endpoints().stream().map(Endpoint::address).distinct().count()
+            < network.endpoints().size();
     Routes usable =
-        network.usesUnderlay()
+        network.usesUnderlay() && !moves
             ? new Routes(fabric.undrained(), network.tenant(), avoided, routed)
             : routes;
     return new PlacedNetwork(usable, waypoint(network, routes), network.usesUnderlay());

@@ -4,9 +4,9 @@ import dev.hitless.controller.core.links.LinkSnapshot;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.stream.ConnectedAgents;
+import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,10 +44,7 @@ record DrainHandler(CoreQueries core, ConnectedAgents agents) {
       addRoutes(
           on.links().values().stream().map(Fabric.LinkEnd::peer).toList(), targets, now, status);
       addTenants(
-          List.of(id),
-          policy -> policy.sliceOn(id).attachmentCount() > 0,
-          policy -> passesOn(policy.sliceOn(id)),
-          status);
+          List.of(id), slice -> slice.attachmentCount() > 0, (_, slice) -> passesOn(slice), status);
       return status.setDraining(on.draining()).build();
     }
     Fabric.LinkEnd link = on.links().get(request.getPort());
@@ -58,10 +56,11 @@ record DrainHandler(CoreQueries core, ConnectedAgents agents) {
     addTenants(
         ends.stream().map(Port::switchId).toList(),
         _ -> false,
-        policy ->
+        (at, slice) ->
             ends.stream()
                 .anyMatch(
-                    end -> policy.sliceOn(end.switchId()).sendsTo(port -> port == end.number())),
+                    end ->
+                        end.switchId().equals(at) && slice.sendsTo(port -> port == end.number())),
         status);
     return status.setDraining(link.draining()).build();
   }
@@ -116,26 +115,37 @@ record DrainHandler(CoreQueries core, ConnectedAgents agents) {
         });
   }
 
+  /** It reads only those switches' slices, and whole tenants only if they are in memory anyway. */
   private void addTenants(
       List<SwitchId> on,
-      Predicate<Policy> isAttached,
-      Predicate<Policy> crosses,
+      Predicate<Slice> isAttached,
+      BiPredicate<SwitchId, Slice> crosses,
       DrainStatus.Builder status) {
-    var seen = new HashSet<TenantId>();
-    on.stream()
-        .flatMap(id -> Paging.tenantsOn(core, id))
-        .filter(tenant -> seen.add(tenant.id()))
-        .forEach(
-            tenant -> {
-              if (isAttached.test(tenant.committed())) {
-                status.addAttachedTenants(tenant.id().value());
-              } else if (crosses.test(tenant.committed())) {
-                status.addCrossingTenants(tenant.id().value());
-              } else if (Stream.concat(
-                      tenant.live().stream(), tenant.open().map(Wave::result).stream())
-                  .anyMatch(crosses)) {
-                status.addLeavingTenants(tenant.id().value());
-              }
-            });
+    var listed = new HashSet<TenantId>();
+    for (SwitchId id : on) {
+      Paging.slicesOn(core, id)
+          .forEach(
+              each -> {
+                if (isAttached.test(each.getValue()) && listed.add(each.getKey())) {
+                  status.addAttachedTenants(each.getKey().value());
+                } else if (crosses.test(id, each.getValue()) && listed.add(each.getKey())) {
+                  status.addCrossingTenants(each.getKey().value());
+                }
+              });
+    }
+    for (Tenant tenant :
+        core.peek(controller -> List.copyOf(controller.ledger().unfinishedTenants()))) {
+      if (Stream.concat(tenant.live().stream(), tenant.open().map(Wave::result).stream())
+              .anyMatch(
+                  version ->
+                      on.stream()
+                          .anyMatch(
+                              id ->
+                                  isAttached.test(version.sliceOn(id))
+                                      || crosses.test(id, version.sliceOn(id))))
+          && listed.add(tenant.id())) {
+        status.addLeavingTenants(tenant.id().value());
+      }
+    }
   }
 }
