@@ -24,3 +24,9 @@ The agent reads the tables' misses and the counters of its own dropping entries 
 and dumping that stops Open vSwitch's user-space forwarding for 20 ms. `--metrics` is off by default, since it opens a port with no token. A new agent starts beside the old one, so it tries the port until it is free.
 
 The first run of the test waited for ever for one drop of the cause `not_admitted`, and there were 14. With BFD on at one end only, the other end's tables get its packets, and drop them.
+
+## Seed 603
+
+It reported a link as opened before it had answered, and the check was wrong. The link was opened at level 5, and such links stay open at the raise. The agent took the raise, the switch rebooted, and only then did the
+agent's answer leave. So `ProofWatch` counted the open links while the tables were blank, and objected when the agent put back what it remembered. With the answer a millisecond earlier it allowed the same.
+It now also counts the links that were open at a reboot which the agent outlived.

@@ -238,7 +238,7 @@ class NetworkFilesIT {
 
   @Test
   void traceKnowsOfALinkThatIsCut() throws IOException {
-    apply(shop("cut", 46)).succeeded();
+    apply(shop("cut", 46).concat("paths: {explicit: true}\n")).succeeded();
     String trace = "trace cut --from web-1 --to db --port 5432";
     String port = lab.json(trace).get("hops").get(0).get("action").asText().replaceAll("\\D", "");
 

@@ -28,6 +28,9 @@ final class ProofWatch {
   private final Set<Port> carrying = new HashSet<>();
   private final Set<Port> excused = new HashSet<>();
 
+  /** Open when their switch rebooted under a live agent, whose answer to the raise may be later. */
+  private final Set<Port> rememberedOpen = new HashSet<>();
+
   /** For how long an agent has been free to close each end that has no carrier. */
   private final Map<Port, Long> unpluggedMicros = new HashMap<>();
 
@@ -55,7 +58,9 @@ final class ProofWatch {
   void surveyed(SwitchId on, int level) {
     if (Feature.LINKS_START_CLOSED.isOnAt(level) && trusting.remove(on)) {
       endsOf(on).forEach(unpluggedMicros::remove);
-      endsOf(on).stream().filter(carrying::contains).forEach(answered::add);
+      endsOf(on).stream()
+          .filter(end -> carrying.contains(end) || rememberedOpen.contains(end))
+          .forEach(answered::add);
     }
   }
 
@@ -79,10 +84,11 @@ final class ProofWatch {
   void tablesLost(SwitchId on, boolean remembered) {
     List<Port> ends = endsOf(on);
     excused.addAll(ends);
-    ends.forEach(carrying::remove);
+    ends.stream().filter(carrying::remove).forEach(rememberedOpen::add);
     ends.forEach(end -> unpluggedMicros.replace(end, 0L));
     if (!remembered) {
       ends.forEach(answered::remove);
+      ends.forEach(rememberedOpen::remove);
       tamperedWith.remove(on);
     }
   }
