@@ -103,6 +103,35 @@ class CollectionOnDemandTest {
   }
 
   @Test
+  void aNewOwnerDoesNotBeginTheTwelveSecondsAgain() {
+    touch(ACME, Stage.IN_FORCE);
+    bench.run(6_000);
+    touch(ACME, Stage.IN_FORCE);
+    bench.run(3_000);
+
+    bench.kill(ownerOf(ACME));
+
+    bench.run(2_950);
+    assertThat(live(ACME)).isEqualTo(3);
+    bench.run(1_500);
+    assertThat(live(ACME)).isEqualTo(2);
+    bench.run(4_500);
+    assertThat(live(ACME)).isEqualTo(2);
+    bench.run(1_500);
+    assertThat(live(ACME)).isEqualTo(1);
+  }
+
+  @Test
+  void aCallerDoesNotWaitForAnEarlierDrainToEnd() {
+    bench.agents.values().forEach(agent -> agent.linkDelaysMs.replaceAll((_, _) -> 100L));
+    long aloneMs = timed(() -> touch(ACME, Stage.COLLECTED));
+    IntStream.range(0, 8).forEach(_ -> touch(ACME, Stage.IN_FORCE));
+    bench.run(50);
+
+    assertThat(timed(() -> touch(ACME, Stage.COLLECTED))).isLessThan(aloneMs * 7 / 4);
+  }
+
+  @Test
   void theTenantsOfAnOwnerShareTheirQuestions() {
     List<TenantId> tenants = tenantsOf(ownerOf(ACME), 10);
     tenants.forEach(id -> commit(id, over(SPINES, 20 + tenants.indexOf(id)), Stage.COLLECTED));

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.cluster;
 
+import dev.hitless.policy.Version;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -73,7 +74,7 @@ public final class LedgerReplica {
   private final Retention retention;
   private final Outbox out;
   private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
-  private final ClusterClock clocks;
+  private final ClusterClock clocks; private final FlipTimes flips = new FlipTimes();
   private @Nullable Ledger ledger;
   private ClusterHealth verdict = ClusterHealth.NONE;
   private long lateUntilMs;
@@ -102,7 +103,9 @@ public final class LedgerReplica {
     return clocks;
   }
 
-  public ControllerId self() {
+  public FlipTimes flips() { return flips; }
+
+ public ControllerId self() {
     return self;
   }
 
@@ -187,7 +190,7 @@ public final class LedgerReplica {
   public void restore(Store store) {
     // Let go first: two ledgers of full size don't fit in the heap.
     ledger = null;
-    ledger = new Ledger(store);
+    ledger = new Ledger(store); flips.reset(out.nowMs());
   }
 
   public Proposal propose(LedgerRecord.Builder record, Consumer<Applied> then) {
@@ -214,7 +217,7 @@ public final class LedgerReplica {
     } catch (InvalidProtocolBufferException damaged) {
       throw new IllegalStateException("the log holds a record that can't be read", damaged);
     }
-    Applied applied = ledger().apply(record);
+    Applied applied = applyAndTimeFlips(record);
     if (record.getIncarnation() == incarnation && record.getAuthor().equals(self.value())) {
       // Every controller times each tick, and only two are needed.
       if (applied instanceof Applied.Stale && !record.hasTick()) {
@@ -227,6 +230,20 @@ public final class LedgerReplica {
         proposal.then.accept(applied);
       }
     }
+    return applied;
+  }
+
+  private Applied applyAndTimeFlips(LedgerRecord record) {
+    if (record.hasRestore()) {
+      flips.reset(out.nowMs());
+    }
+    if (record.getTenant().getProgress().getInForce() == 0) {
+      return ledger().apply(record);
+    }
+    var id = new TenantId(record.getTenant().getTenant());
+    Version before = ledger().tenantOrUnborn(id).inForce();
+    Applied applied = ledger().apply(record);
+    flips.add(id, before, ledger().tenantOrUnborn(id).inForce(), out.nowMs());
     return applied;
   }
 

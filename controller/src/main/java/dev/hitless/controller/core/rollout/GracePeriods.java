@@ -34,6 +34,7 @@ final class GracePeriods {
   private static final class Period {
     final Policy version;
     final long beganMs;
+    boolean served;
     boolean drained;
 
     /** Once it is drained. */
@@ -42,6 +43,29 @@ final class GracePeriods {
     Period(Policy version, long beganMs) {
       this.version = version;
       this.beganMs = beganMs;
+    }
+  }
+
+  private static final class Draining {
+    final List<Period> served;
+
+    /** Null while a worker is finding the footprint. */
+    @Nullable PacketDrain drain;
+
+    boolean counted;
+
+    Draining(List<Period> served) {
+      this.served = served;
+    }
+
+    boolean isHeldUp() {
+      return drain != null && drain.isLate();
+    }
+
+    void cancel() {
+      if (drain != null) {
+        drain.cancel();
+      }
     }
   }
 
@@ -55,11 +79,7 @@ final class GracePeriods {
   private final Runnable onNews;
   private final SortedMap<Version, Period> periods = new TreeMap<>();
 
-  /** Those that the drain serves, or that a worker is finding the footprint of. */
-  private List<Period> draining = List.of();
-
-  private @Nullable PacketDrain drain;
-  private boolean counted;
+  private final List<Draining> draining = new ArrayList<>();
 
   GracePeriods(
       LedgerReplica replica,
@@ -81,34 +101,45 @@ final class GracePeriods {
   }
 
   /** No edge stamps it any more, and none ever will: only the committed version is sent out. */
-  void begin(Policy version) {
-    periods.computeIfAbsent(version.version(), _ -> new Period(version, out.nowMs()));
+  void begin(Policy version, Tenant tenant) {
+    periods.computeIfAbsent(version.version(), old -> new Period(version, leftByMs(old, tenant)));
+  }
+
+  /** If the ledger knows it first, an earlier owner has seen it. That period gets some slack. */
+  private long leftByMs(Version old, Tenant tenant) {
+    return old.isBefore(tenant.inForce())
+        ? Math.min(out.nowMs(), replica.flips().leftByMs(id, old) + tuning.graceMs())
+        : out.nowMs();
   }
 
   void keepOnly(List<Policy> live) {
     periods.keySet().removeIf(old -> live.stream().noneMatch(each -> each.version().equals(old)));
+    draining.removeIf(this::conclude);
+  }
+
+  /** Returns whether it has ended. */
+  private boolean conclude(Draining under) {
+    PacketDrain drain = under.drain;
     if (drain != null && drain.isOver()) {
-      for (Period period : draining) {
+      for (Period period : under.served) {
         period.drained = true;
         // Packets that were held up get as much slack as the others.
         period.endsMs = Math.max(period.beganMs, drain.lateMs()) + tuning.graceMs();
       }
-      endDrain();
-    } else if (draining.stream().noneMatch(each -> periods.containsKey(each.version.version()))) {
-      endDrain();
-    } else if (isHeldUp() && !counted) {
-      counted = true;
-      out.count(CoreCounters.Name.GRACE_PERIODS_STRETCHED, draining.size());
+      return true;
+    } else if (under.served.stream().noneMatch(each -> periods.containsKey(each.version.version()))) {
+      under.cancel();
+      return true;
+    } else if (under.isHeldUp() && !under.counted) {
+      under.counted = true;
+      out.count(CoreCounters.Name.GRACE_PERIODS_STRETCHED, under.served.size());
     }
+    return false;
   }
 
-  void endDrain() {
-    if (drain != null) {
-      drain.cancel();
-    }
-    drain = null;
-    draining = List.of();
-    counted = false;
+  void abandon() {
+    draining.forEach(Draining::cancel);
+    draining.clear();
   }
 
   int size() {
@@ -118,7 +149,7 @@ final class GracePeriods {
   /** Of the versions that no drain has served, or is serving. */
   int unservedCount() {
     return (int)
-        periods.values().stream().filter(each -> !each.drained && !draining.contains(each)).count();
+        periods.values().stream().filter(each -> !each.served).count();
   }
 
   boolean hasUndrainedBefore(Version version) {
@@ -130,20 +161,20 @@ final class GracePeriods {
     return draining.isEmpty() && unservedCount() == size();
   }
 
-  boolean isHeldUp() {
-    return drain != null && drain.isLate();
-  }
+  boolean isHeldUp() { return draining.stream().anyMatch(Draining::isHeldUp); }
 
-  /** One at a time. The versions that it doesn't serve are left for the next. */
-  void drain() {
-    if (!draining.isEmpty()) {
-      return;
-    }
-    List<Period> served = periods.values().stream().filter(period -> !period.drained).toList();
+  /**
+   * The versions that it doesn't serve are left for the next. That begins at once if something waits
+   * for one of them, and then shares the questions of the first.
+   */
+  void drain(Version wantedBefore) {
+    boolean wanted = periods.headMap(wantedBefore).values().stream().anyMatch(each -> !each.served);
+    if (draining.size() > (wanted ? 1 : 0)) { return; }
+    List<Period> served = periods.values().stream().filter(period -> !period.served).toList();
     if (served.isEmpty()) {
       return;
     }
-    draining = served;
+    served.forEach(period -> period.served = true); var under = new Draining(served); draining.add(under);
     List<Policy> versions = served.stream().map(period -> period.version).toList();
     Fabric fabric = replica.ledger().fabric();
     long sinceMs = served.stream().mapToLong(period -> period.beganMs).max().orElseThrow();
@@ -152,10 +183,9 @@ final class GracePeriods {
         new JobScheduler.Job<>(
             WORKERS_TURN,
             id,
-            () -> draining == served,
+            () -> draining.contains(under),
             () -> Footprint.of(versions, fabric),
-            footprint ->
-                drain =
+            footprint -> under.drain =
                     sessions
                         .drains()
                         .begin(
@@ -184,9 +214,18 @@ final class GracePeriods {
         && !version.sliceOn(on.id()).sendsTo(on.links()::containsKey);
   }
 
+  private long longestMs() {
+    return Math.max(tuning.graceMs(), PacketDrain.WITHOUT_EVIDENCE_MS);
+  }
+
+  /** When the first of them ends without evidence. */
+  long firstEndMs() {
+    return periods.values().stream().mapToLong(each -> each.beganMs).min().orElse(out.nowMs()) + longestMs();
+  }
+
   /** The versions that may go. The timer wakes the rollout for the next. */
   List<Version> over() {
-    long longestMs = Math.max(tuning.graceMs(), PacketDrain.WITHOUT_EVIDENCE_MS);
+    long longestMs = longestMs();
     return periods.values().stream()
         .filter(
             period ->

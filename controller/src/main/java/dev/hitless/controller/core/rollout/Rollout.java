@@ -409,7 +409,7 @@ final class Rollout {
   void beginResting(long delayMs) {
     collector.observe(tenant);
     timer.reset();
-    timer.reached(out.nowMs() + PacketDrain.WITHOUT_EVIDENCE_MS + delayMs);
+    timer.reached(Math.max(out.nowMs() + 1 + delayMs, collector.firstDueMs()));
   }
 
   boolean isFinished() {

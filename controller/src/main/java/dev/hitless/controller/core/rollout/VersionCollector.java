@@ -100,7 +100,7 @@ final class VersionCollector {
         || unstamped.unservedCount() >= MAX_UNDRAINED
         || tenant.live().size() > LiveSlice.MAX_ROWS - MAX_UNDRAINED
         || replica.ledger().evicted().stream().anyMatch(id -> isHeldBy(tenant, id))) {
-      unstamped.drain();
+      unstamped.drain(wantedBefore);
     }
   }
 
@@ -117,8 +117,10 @@ final class VersionCollector {
   }
 
   void abandon() {
-    unstamped.endDrain();
-  }
+    unstamped.abandon(); }
+
+/** When an old version first goes, if nothing waits for it. */
+long firstDueMs() { return unstamped.firstEndMs(); }
 
   /**
    * Rule 5: notes the versions that every edge has moved past, can't have been sent, or is evicted
@@ -143,7 +145,7 @@ final class VersionCollector {
       Version version = policy.version();
       if (version.isBefore(passed)
           && pinned.stream().noneMatch(edge -> pins(edge, tenant, version))) {
-        unstamped.begin(policy);
+        unstamped.begin(policy, tenant);
       }
     }
   }

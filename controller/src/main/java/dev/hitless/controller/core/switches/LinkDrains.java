@@ -32,7 +32,12 @@ public final class LinkDrains {
   private static final long BEAT_MS = 20;
 
   /** That is 25,000 a second. A drain that needs more is slower, and holds up nobody else. */
-  private static final int MAX_QUESTIONS_PER_BEAT = 500;
+  private static final int QUESTIONS_PER_BEAT = 500;
+
+  /** Those that were not asked in quiet times can be made up: enough for one very wide drain. */
+  private static final int MAX_SAVED_QUESTIONS = 10_000;
+
+  private static final int MAX_QUESTIONS_PER_BEAT = 2 * QUESTIONS_PER_BEAT;
 
   /** A foreign write or a wrong cable may have sent a packet further than the rules would. */
   private static final int MIN_HOPS = 4;
@@ -51,7 +56,7 @@ public final class LinkDrains {
 
   private final Map<Batch, Drain.Builder> batches = new LinkedHashMap<>();
   private long nextBeatMs;
-  private int questionsLeft;
+  private int questionsLeft; private long savedQuestions;
 
   LinkDrains(
       LedgerReplica replica,
@@ -120,8 +125,11 @@ public final class LinkDrains {
     if (drains.isEmpty() || nowMs < nextBeatMs) {
       return;
     }
+    long beats = 1 + (nowMs - nextBeatMs) / BEAT_MS;
+    savedQuestions = Math.min(MAX_SAVED_QUESTIONS, savedQuestions + beats * QUESTIONS_PER_BEAT);
     nextBeatMs = nowMs + BEAT_MS;
-    questionsLeft = MAX_QUESTIONS_PER_BEAT;
+    questionsLeft = (int) Math.min(savedQuestions, MAX_QUESTIONS_PER_BEAT);
+    savedQuestions -= questionsLeft;
     drains.removeIf(PacketDrain::isOver);
     drains.forEach(drain -> drain.advance(nowMs));
     drains.sort(Comparator.comparingInt(drain -> drain.awaited.size()));
@@ -129,7 +137,8 @@ public final class LinkDrains {
       if (nowMs > drain.sinceMs()) {
         askFor(drain);
       }
-    }
+      if (questionsLeft == 0) { drain.postpone(nowMs); } }
+      savedQuestions += questionsLeft;
     batches.forEach(
         (batch, order) -> {
           order.setAskedMs(nowMs).setTogether(batch.together());

@@ -26,7 +26,7 @@ public final class PacketDrain {
   private final Runnable onNews;
   private int hopsLeft;
   private long sinceMs;
-  private boolean late;
+  private long postponedMs = Long.MIN_VALUE / 2; private boolean late;
   private long lateMs = Long.MIN_VALUE / 2;
 
   PacketDrain(
@@ -48,7 +48,7 @@ public final class PacketDrain {
   void advance(long nowMs) {
     awaited.removeIf(mark -> mark.hasPassed(sinceMs));
     lateMs = late ? nowMs : lateMs;
-    late = !awaited.isEmpty() && nowMs - sinceMs >= LATE_MS;
+    late = !awaited.isEmpty() && nowMs - Math.max(sinceMs, postponedMs) >= LATE_MS;
     if (awaited.isEmpty()) {
       sinceMs = nowMs;
       if (--hopsLeft > 0) {
@@ -57,6 +57,11 @@ public final class PacketDrain {
         onNews.run();
       }
     }
+  }
+
+  /** Some of its questions must wait for a later beat, which says nothing of its packets. */
+  void postpone(long nowMs) {
+    postponedMs = late ? postponedMs : nowMs;
   }
 
   /** Whether the packets have all arrived, or nobody cares any more. */
