@@ -24,6 +24,10 @@ public final class Agent {
   /** Repair and re-reads get every this-many-th turn even if commits never let up. */
   private static final int TURNS_PER_BACKGROUND_TURN = 16;
 
+  private static final int MANY_ORDER_BYTES = 64 << 10;
+  private static final int MANY_FLOWS_READ = 4_000;
+  private static final int MANY_RULES = 64_000;
+
   private final SwitchId id;
   private final FlowCache cache = new FlowCache();
   private final Outbox outbox = new Outbox(cache, () -> this.streams.tellOfDemotion());
@@ -95,6 +99,21 @@ public final class Agent {
 
   public int ruleCount() {
     return tables.usage().rules();
+  }
+
+  /** Whether that event brings more than a few milliseconds of work. */
+  public static boolean isLarge(Event event) {
+    return switch (event) {
+      case Event.Received received ->
+          received.orders().stream().mapToLong(Order::getSerializedSize).sum() > MANY_ORDER_BYTES;
+      case Event.FlowsRead read -> read.dump().size() > MANY_FLOWS_READ;
+      default -> false;
+    };
+  }
+
+  /** Whether any event may begin a very large write or repair, or the next of a long backlog. */
+  public boolean mayTakeLong() {
+    return tables.usage().rules() > MANY_RULES || streams.waitingBytes() > MANY_ORDER_BYTES;
   }
 
   public List<Effect> on(Event event) {

@@ -35,6 +35,10 @@ final class OrderQueue {
     return orders.size() <= MAX_ORDERS && bytes <= MAX_BYTES;
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   boolean isEmpty() {
     return orders.isEmpty();
   }

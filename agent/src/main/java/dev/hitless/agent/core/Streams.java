@@ -73,6 +73,14 @@ final class Streams {
     return byController.values().stream().filter(inbox -> inbox.stream() == stream).findFirst();
   }
 
+  long waitingBytes() {
+    long bytes = 0;
+    for (OrderQueue inbox : byController.values()) {
+      bytes += inbox.bytes();
+    }
+    return bytes;
+  }
+
   List<OrderQueue> where(Predicate<OrderQueue> test) {
     var found = new ArrayList<OrderQueue>();
     for (OrderQueue inbox : byController.values()) {

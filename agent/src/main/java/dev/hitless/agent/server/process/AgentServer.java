@@ -36,7 +36,7 @@ final class AgentServer implements AutoCloseable {
   static final Duration LINGER = Duration.ofSeconds(1);
 
   private static final int AGENTS_PER_THREAD = 12;
-  private static final int MAX_THREADS = 4;
+  private static final int MAX_THREADS = 6;
 
   /** A new epoch reaches all agents at once, and a file system syncs many files in one go. */
   private static final int MAX_DISK_THREADS = 16;
@@ -44,7 +44,7 @@ final class AgentServer implements AutoCloseable {
   private record Seat(AgentSettings assignment, TakeoverQueue turnstile) {}
 
   private final EventLoopGroup loops;
-  private final EventLoopGroup linkLoops;
+  private final ExecutorService workers;
   private final ExecutorService disk;
   private final SharedResources facilities;
   private final Map<SwitchId, Seat> seats = new LinkedHashMap<>();
@@ -54,15 +54,15 @@ final class AgentServer implements AutoCloseable {
   AgentServer(List<AgentSettings> assignments, WriteLog witness, Duration rereadPeriod) {
     int threads = Math.min(MAX_THREADS, Math.ceilDiv(assignments.size(), AGENTS_PER_THREAD));
     loops = Endpoint.newLoops(threads, "agent");
-    linkLoops = Endpoint.newLoops(Math.ceilDiv(threads, 2), "links");
+    workers = Executors.newFixedThreadPool(threads, new DefaultThreadFactory("worker", true));
     disk =
         Executors.newFixedThreadPool(
             Math.min(MAX_DISK_THREADS, assignments.size()), new DefaultThreadFactory("disk", true));
-    var redialer = new ReconnectPacer(linkLoops, assignments.size());
+    var redialer = new ReconnectPacer(loops, assignments.size());
     facilities =
         new SharedResources(
             disk,
-            linkLoops,
+            workers,
             redialer,
             new HostResolver(InetAddress::getAllByName),
             new ConnectWait(),
@@ -153,7 +153,7 @@ final class AgentServer implements AutoCloseable {
   public void close() {
     switches().forEach(this::stop);
     disk.close();
-    linkLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    workers.shutdown();
   }
 }

@@ -4,7 +4,6 @@ import dev.hitless.agent.server.disk.WriteLog;
 import dev.hitless.agent.server.stream.ConnectWait;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
-import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -15,12 +14,13 @@ import java.util.function.Supplier;
  *
  * @param disk runs the calls that wait for the disk. Each agent has one under way at most for its
  *     fence, and one for revocations
+ * @param workers take the long steps of a {@link CoreRunner}
  * @param warmUp starts the {@link AgentWarmUp}, once. A switch that has no agent doesn't wait for
  *     it
  */
 record SharedResources(
     Executor disk,
-    EventLoopGroup linkLoops,
+    Executor workers,
     ReconnectPacer redialer,
     HostResolver names,
     ConnectWait connectWait,

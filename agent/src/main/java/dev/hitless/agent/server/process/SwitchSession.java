@@ -24,6 +24,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -44,8 +45,8 @@ final class SwitchSession {
   private static final long MIN_PAUSE_NANOS =
       TimeUnit.MILLISECONDS.toNanos(3 * Event.Checked.PERIOD_MS);
 
-  /** Counts the events that a loop has handled, for whichever of its agents. */
-  private static final ThreadLocal<AtomicLong> HANDLED = ThreadLocal.withInitial(AtomicLong::new);
+  /** Counts the steps that workers have finished, for whichever agents. */
+  private static final AtomicLong WORKERS_STEPS = new AtomicLong();
 
   /** How a session ends, unless it is closed from outside. */
   sealed interface End {
@@ -64,6 +65,7 @@ final class SwitchSession {
   private final SharedResources facilities;
   private final EventLoop loop;
   private final Agent agent;
+  private final CoreRunner core;
   private final Device device;
   private final ControllerConnections links;
   private final ScheduledFuture<?> rereads;
@@ -75,12 +77,13 @@ final class SwitchSession {
   private final CompletableFuture<End> ended = new CompletableFuture<>();
   private final Semaphore waitingFrames = new Semaphore(MAX_WAITING_FRAMES);
   private final Semaphore waitingHostFrames = new Semaphore(MAX_WAITING_FRAMES);
+  private CompletableFuture<Void> lastCheck = CompletableFuture.completedFuture(null);
   private long lastRequestNanos;
   private long lastCheckNanos = System.nanoTime();
   private long replyCount;
   private boolean mayLookAtPorts = true;
   private boolean foundPortsShut;
-  private boolean closed;
+  private volatile boolean closed;
 
   SwitchSession(
       AgentSettings assignment,
@@ -93,12 +96,22 @@ final class SwitchSession {
     this.loop = loop;
     this.agent = agent;
     this.device = device;
+    Executor workers =
+        step ->
+            facilities
+                .workers()
+                .execute(
+                    () -> {
+                      step.run();
+                      WORKERS_STEPS.incrementAndGet();
+                    });
+    core = new CoreRunner(loop, workers, agent::mayTakeLong, this::carryOutAll);
     var dialer =
         new ConnectionContext(
             assignment.id(),
             assignment.tls(),
             assignment.trust(),
-            facilities.linkLoops().next(),
+            loop,
             facilities.redialer(),
             facilities.names(),
             assignment.revoked(),
@@ -107,8 +120,8 @@ final class SwitchSession {
         new ControllerConnections(
             dialer,
             assignment.controllers(),
-            event -> CompletableFuture.runAsync(() -> handle(event), loop),
-            HANDLED.get()::get);
+            event -> CompletableFuture.completedFuture(event).thenComposeAsync(this::handle, loop),
+            () -> core.isOnWorker() ? WORKERS_STEPS.get() : System.nanoTime());
     long step = facilities.rereadPeriod().toNanos() / TablePartition.COUNT;
     long phase = ThreadLocalRandom.current().nextLong(step);
     rereads =
@@ -145,7 +158,7 @@ final class SwitchSession {
   }
 
   CompletableFuture<List<Sample>> sample() {
-    return meters.sample(agent, device);
+    return core.betweenSteps().thenCompose(_ -> meters.sample(agent, device));
   }
 
   long replyCount() {
@@ -171,7 +184,7 @@ final class SwitchSession {
       handle(new Event.PassesFrames(RANDOM.nextLong()));
       device.onFrame(this::onFrame);
     }
-    decide(() -> agent.start(device.datapath(), RANDOM.nextLong()));
+    decide(false, () -> agent.start(device.datapath(), RANDOM.nextLong()));
     return CompletableFuture.anyOf(serving, waiting).thenAccept(_ -> {});
   }
 
@@ -180,22 +193,21 @@ final class SwitchSession {
     boolean isDhcp = Headers.ipv4At(frame.bytes()) != Headers.ABSENT;
     Semaphore room = isDhcp ? waitingHostFrames : waitingFrames;
     if (room.tryAcquire()) {
-      loop.execute(
-          () -> {
-            room.release();
-            handle(new Event.FrameArrived(frame));
-          });
+      loop.execute(() -> handle(new Event.FrameArrived(frame)).thenRun(room::release));
     }
   }
 
   /** The question about the fragment mode also keeps an idle switch talking. */
   private void check() {
+    if (!lastCheck.isDone()) {
+      return;
+    }
     boolean woke = System.nanoTime() - lastCheckNanos > MIN_PAUSE_NANOS;
     lastCheckNanos = System.nanoTime();
     if (woke) {
       handle(new Event.Woke());
     }
-    handle(new Event.Checked(device.takeHeard()));
+    lastCheck = handle(new Event.Checked(device.takeHeard()));
     device.checkFragmentMode();
     lookAtPorts();
   }
@@ -218,20 +230,39 @@ final class SwitchSession {
     }
   }
 
-  private void handle(Event event) {
-    HANDLED.get().incrementAndGet();
-    decide(() -> agent.on(event));
+  private CompletableFuture<Void> handle(Event event) {
+    return decide(Agent.isLarge(event), () -> agent.on(event));
   }
 
-  private void decide(Supplier<List<Effect>> decision) {
+  private CompletableFuture<Void> decide(boolean isLong, Supplier<List<Effect>> decision) {
+    if (closed) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return core.run(
+        isLong,
+        () -> {
+          try {
+            return closed ? List.of() : decision.get();
+          } catch (RuntimeException | Error broken) {
+            halt(broken);
+            throw broken;
+          }
+        });
+  }
+
+  private void carryOutAll(List<Effect> effects) {
     try {
       if (!closed) {
-        decision.get().forEach(this::carryOut);
+        effects.forEach(this::carryOut);
       }
     } catch (RuntimeException | Error broken) {
-      log.error("The agent of {} met what can't happen, and stops", assignment.id(), broken);
-      Runtime.getRuntime().halt(BROKEN_INVARIANT_EXIT_CODE);
+      halt(broken);
     }
+  }
+
+  private void halt(Throwable broken) {
+    log.error("The agent of {} met what can't happen, and stops", assignment.id(), broken);
+    Runtime.getRuntime().halt(BROKEN_INVARIANT_EXIT_CODE);
   }
 
   private void carryOut(Effect effect) {
@@ -340,7 +371,7 @@ final class SwitchSession {
   private void end(End end) {
     if (!closed) {
       close(end instanceof End.Replaced ? AgentServer.LINGER : Duration.ZERO);
-      ended.complete(end);
+      core.betweenSteps().thenRun(() -> ended.complete(end));
     }
   }
 

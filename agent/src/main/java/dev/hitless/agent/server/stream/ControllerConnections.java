@@ -29,10 +29,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * One agent's streams to all controllers. They have a thread apart from the core's, so that signs
- * of life go on while that works on a very large slice. Any thread may call the public methods.
- */
+/** One agent's streams to all controllers. Any thread may call the public methods. */
 public final class ControllerConnections implements AutoCloseable {
   private record Listed(ControllerAddress via, List<ControllerAddress> named) {}
 

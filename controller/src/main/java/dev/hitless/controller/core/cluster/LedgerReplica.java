@@ -1,6 +1,5 @@
 package dev.hitless.controller.core.cluster;
 
-import dev.hitless.policy.Version;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -13,6 +12,7 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Retention;
 import java.util.ArrayList;
@@ -74,7 +74,8 @@ public final class LedgerReplica {
   private final Retention retention;
   private final Outbox out;
   private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
-  private final ClusterClock clocks; private final FlipTimes flips = new FlipTimes();
+  private final ClusterClock clocks;
+  private final FlipTimes flips = new FlipTimes();
   private @Nullable Ledger ledger;
   private ClusterHealth verdict = ClusterHealth.NONE;
   private long lateUntilMs;
@@ -103,9 +104,11 @@ public final class LedgerReplica {
     return clocks;
   }
 
-  public FlipTimes flips() { return flips; }
+  public FlipTimes flips() {
+    return flips;
+  }
 
- public ControllerId self() {
+  public ControllerId self() {
     return self;
   }
 
@@ -190,7 +193,8 @@ public final class LedgerReplica {
   public void restore(Store store) {
     // Let go first: two ledgers of full size don't fit in the heap.
     ledger = null;
-    ledger = new Ledger(store); flips.reset(out.nowMs());
+    ledger = new Ledger(store);
+    flips.reset(out.nowMs());
   }
 
   public Proposal propose(LedgerRecord.Builder record, Consumer<Applied> then) {

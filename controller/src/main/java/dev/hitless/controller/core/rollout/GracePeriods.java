@@ -127,7 +127,8 @@ final class GracePeriods {
         period.endsMs = Math.max(period.beganMs, drain.lateMs()) + tuning.graceMs();
       }
       return true;
-    } else if (under.served.stream().noneMatch(each -> periods.containsKey(each.version.version()))) {
+    } else if (under.served.stream()
+        .noneMatch(each -> periods.containsKey(each.version.version()))) {
       under.cancel();
       return true;
     } else if (under.isHeldUp() && !under.counted) {
@@ -148,8 +149,7 @@ final class GracePeriods {
 
   /** Of the versions that no drain has served, or is serving. */
   int unservedCount() {
-    return (int)
-        periods.values().stream().filter(each -> !each.served).count();
+    return (int) periods.values().stream().filter(each -> !each.served).count();
   }
 
   boolean hasUndrainedBefore(Version version) {
@@ -161,20 +161,26 @@ final class GracePeriods {
     return draining.isEmpty() && unservedCount() == size();
   }
 
-  boolean isHeldUp() { return draining.stream().anyMatch(Draining::isHeldUp); }
+  boolean isHeldUp() {
+    return draining.stream().anyMatch(Draining::isHeldUp);
+  }
 
   /**
-   * The versions that it doesn't serve are left for the next. That begins at once if something waits
-   * for one of them, and then shares the questions of the first.
+   * The versions that it doesn't serve are left for the next. That begins at once if something
+   * waits for one of them, and then shares the questions of the first.
    */
   void drain(Version wantedBefore) {
     boolean wanted = periods.headMap(wantedBefore).values().stream().anyMatch(each -> !each.served);
-    if (draining.size() > (wanted ? 1 : 0)) { return; }
+    if (draining.size() > (wanted ? 1 : 0)) {
+      return;
+    }
     List<Period> served = periods.values().stream().filter(period -> !period.served).toList();
     if (served.isEmpty()) {
       return;
     }
-    served.forEach(period -> period.served = true); var under = new Draining(served); draining.add(under);
+    served.forEach(period -> period.served = true);
+    var under = new Draining(served);
+    draining.add(under);
     List<Policy> versions = served.stream().map(period -> period.version).toList();
     Fabric fabric = replica.ledger().fabric();
     long sinceMs = served.stream().mapToLong(period -> period.beganMs).max().orElseThrow();
@@ -185,7 +191,8 @@ final class GracePeriods {
             id,
             () -> draining.contains(under),
             () -> Footprint.of(versions, fabric),
-            footprint -> under.drain =
+            footprint ->
+                under.drain =
                     sessions
                         .drains()
                         .begin(
@@ -220,7 +227,8 @@ final class GracePeriods {
 
   /** When the first of them ends without evidence. */
   long firstEndMs() {
-    return periods.values().stream().mapToLong(each -> each.beganMs).min().orElse(out.nowMs()) + longestMs();
+    return periods.values().stream().mapToLong(each -> each.beganMs).min().orElse(out.nowMs())
+        + longestMs();
   }
 
   /** The versions that may go. The timer wakes the rollout for the next. */

@@ -10,7 +10,6 @@ import dev.hitless.controller.core.queue.CallMemoryPools;
 import dev.hitless.controller.core.queue.CommitCost;
 import dev.hitless.controller.core.queue.FairQueue;
 import dev.hitless.controller.core.switches.AgentSessions;
-import dev.hitless.controller.core.switches.PacketDrain;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Tenant;

@@ -117,10 +117,13 @@ final class VersionCollector {
   }
 
   void abandon() {
-    unstamped.abandon(); }
+    unstamped.abandon();
+  }
 
-/** When an old version first goes, if nothing waits for it. */
-long firstDueMs() { return unstamped.firstEndMs(); }
+  /** When an old version first goes, if nothing waits for it. */
+  long firstDueMs() {
+    return unstamped.firstEndMs();
+  }
 
   /**
    * Rule 5: notes the versions that every edge has moved past, can't have been sent, or is evicted

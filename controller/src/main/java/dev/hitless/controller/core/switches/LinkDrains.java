@@ -56,7 +56,8 @@ public final class LinkDrains {
 
   private final Map<Batch, Drain.Builder> batches = new LinkedHashMap<>();
   private long nextBeatMs;
-  private int questionsLeft; private long savedQuestions;
+  private int questionsLeft;
+  private long savedQuestions;
 
   LinkDrains(
       LedgerReplica replica,
@@ -137,8 +138,11 @@ public final class LinkDrains {
       if (nowMs > drain.sinceMs()) {
         askFor(drain);
       }
-      if (questionsLeft == 0) { drain.postpone(nowMs); } }
-      savedQuestions += questionsLeft;
+      if (questionsLeft == 0) {
+        drain.postpone(nowMs);
+      }
+    }
+    savedQuestions += questionsLeft;
     batches.forEach(
         (batch, order) -> {
           order.setAskedMs(nowMs).setTogether(batch.together());

@@ -26,7 +26,8 @@ public final class PacketDrain {
   private final Runnable onNews;
   private int hopsLeft;
   private long sinceMs;
-  private long postponedMs = Long.MIN_VALUE / 2; private boolean late;
+  private long postponedMs = Long.MIN_VALUE / 2;
+  private boolean late;
   private long lateMs = Long.MIN_VALUE / 2;
 
   PacketDrain(
