@@ -81,9 +81,9 @@ public final class ControllerConnections implements AutoCloseable {
     long progress = coreProgress.getAsLong();
     boolean hangs = coreStall.check(progress != seenCoreProgress, EXTRA_BEATS_FOR_THE_CORE);
     seenCoreProgress = progress;
-    if (hangs && calls().anyMatch(ControllerStream::hasReported)) {
+    if (hangs && calls().stream().anyMatch(ControllerStream::hasReported)) {
       log.warn("{} is unreachable for now, because its agent's thread is stuck", dialer.id());
-      calls().toList().forEach(this::hangUp);
+      calls().forEach(this::hangUp);
     }
     relays.stream()
         .filter(relay -> relay.call().silence().compareTo(ControllerConnection.SILENCE) > 0)
@@ -94,7 +94,7 @@ public final class ControllerConnections implements AutoCloseable {
     relays.stream()
         .filter(relay -> relay.inUse().isPresent())
         .forEach(relay -> sign.putRelays(relay.controller(), relay.via()));
-    calls().forEach(call -> call.sendSignOfLife(sign.build()));
+    calls().forEach(call -> call.beat(sign.build()));
     // A controller that was silent when another spoke counts once it is heard again.
     vouching.countVoters();
     links.values().forEach(ControllerConnection::beat);
@@ -120,11 +120,11 @@ public final class ControllerConnections implements AutoCloseable {
     }
   }
 
-  private Stream<ControllerStream> calls() {
-    return Stream.concat(
-            links.values().stream().map(ControllerConnection::inUse),
-            relays.stream().map(RelayedConnection::inUse))
-        .flatMap(Optional::stream);
+  private List<ControllerStream> calls() {
+    var calls = new ArrayList<ControllerStream>();
+    links.values().forEach(link -> link.inUse().ifPresent(calls::add));
+    relays.forEach(relay -> relay.inUse().ifPresent(calls::add));
+    return calls;
   }
 
   /** After the other messages that have come, in case this thread was the one that was late. */
@@ -220,11 +220,12 @@ public final class ControllerConnections implements AutoCloseable {
   }
 
   private Optional<ControllerStream> carrying(long stream) {
-    return Stream.concat(
-            links.values().stream().map(link -> link.carrying(stream)),
-            relays.stream().map(relay -> relay.carrying(stream)))
-        .flatMap(Optional::stream)
-        .findFirst();
+    for (ControllerConnection link : links.values()) {
+      if (link.carrying(stream).isPresent()) {
+        return link.inUse();
+      }
+    }
+    return relays.stream().flatMap(relay -> relay.carrying(stream).stream()).findFirst();
   }
 
   CompletableFuture<Void> emit(Event event) {

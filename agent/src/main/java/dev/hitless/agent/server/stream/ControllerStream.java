@@ -28,6 +28,12 @@ final class ControllerStream {
   /** A controller that sends orders and reads no answers loses its stream past this. */
   private static final long MAX_UNREAD_BYTES = 64L << 20;
 
+  /** Sent as an answer, a sign of life needs no wake-up, and carries TCP's acknowledgement. */
+  private static final Duration QUIET_BEFORE_ANSWER = Duration.ofMillis(500);
+
+  /** The controller speaks every second, and is answered. */
+  private static final Duration QUIET_BEFORE_SIGN = Duration.ofMillis(1_100);
+
   interface Listener {
     void onReady(ControllerStream call);
 
@@ -51,6 +57,8 @@ final class ControllerStream {
   private String controller = "";
   private final ClientCall<Reports, Orders> grpc;
   private long heardNanos = System.nanoTime();
+  private long sentNanos = System.nanoTime();
+  private Reports sign = Reports.getDefaultInstance();
   private long unreadBytes;
   private CompletableFuture<Void> latest = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> listening = latest;
@@ -134,13 +142,29 @@ final class ControllerStream {
       grpc.cancel("the controller reads no answers", null);
       ended = true;
     } else {
+      sentNanos = System.nanoTime();
       grpc.sendMessage(reports);
     }
   }
 
-  void sendSignOfLife(Reports sign) {
+  /** Called every second. A sign that says nothing new is not needed after other traffic. */
+  void beat(Reports news) {
+    if (!news.equals(sign)
+        || isQuietFor(QUIET_BEFORE_SIGN)
+        || !listening.isDone()
+        || silence().compareTo(QUIET_BEFORE_SIGN) > 0) {
+      sign = news;
+      sendSignOfLife(sign);
+    }
+  }
+
+  private boolean isQuietFor(Duration time) {
+    return System.nanoTime() - sentNanos > time.toNanos();
+  }
+
+  void sendSignOfLife(Reports message) {
     if (!ended && grpc.isReady()) {
-      send(sign);
+      send(message);
     }
   }
 
@@ -176,6 +200,9 @@ final class ControllerStream {
       onReady();
       if (ended) {
         return;
+      }
+      if (message.getOrdersCount() == 0 && isQuietFor(QUIET_BEFORE_ANSWER)) {
+        sendSignOfLife(sign);
       }
       if (message.hasPiece()) {
         // Its own signs of life wait behind these, and to replace it would end this stream too.

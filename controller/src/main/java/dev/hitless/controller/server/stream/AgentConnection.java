@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -43,6 +44,11 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
 
   /** Of reports that wait for the deciding thread. */
   private static final long MAX_WAITING_BYTES = 16 << 20;
+
+  /** A wide commit reaches hundreds of streams at once, and their next signs must drift apart. */
+  private static final long MIN_SIGN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(950);
+
+  private static final long MAX_SIGN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1_025);
 
   private static final int MAX_SILENT_CHECKS = 3;
   private static final int MAX_RELAYS = 8;
@@ -71,7 +77,8 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   private volatile Map<String, String> relays = Map.of();
   private volatile List<PortStatus> edgePorts = List.of();
   private volatile ByteString remembered = ByteString.EMPTY;
-  private volatile long signSentNanos = System.nanoTime();
+  private volatile long signDueNanos =
+      System.nanoTime() + ThreadLocalRandom.current().nextLong(MIN_SIGN_GAP_NANOS);
   private RevocationUpdate told = RevocationUpdate.NONE;
   private long nextChallengeNanos = System.nanoTime();
   private boolean claimed;
@@ -175,6 +182,15 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     tellOfRevocations();
     send(Orders.newBuilder().setKeep(receipt).build());
     return kept;
+  }
+
+  /** Writes carry the sign of life. An agent that awaits admission takes nothing beside that. */
+  void sendWithSign(Orders.Builder orders) {
+    if (orders.getOrders(0).hasWrite()) {
+      orders.addAllOffers(port.signOfLife().getOffersList());
+      putOffNextSign();
+    }
+    send(orders.build());
   }
 
   void send(Orders orders) {
@@ -332,16 +348,21 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
       end(Status.DEADLINE_EXCEEDED.withDescription("the agent has fallen silent"));
     } else {
       tellOfRevocations();
-      sendSignOfLife();
     }
   }
 
-  boolean hasSentNoSignSince(long nanos) {
-    return signSentNanos - nanos < 0;
+  boolean isSignDue(long nowNanos) {
+    return signDueNanos - nowNanos <= 0;
+  }
+
+  private void putOffNextSign() {
+    signDueNanos =
+        System.nanoTime()
+            + ThreadLocalRandom.current().nextLong(MIN_SIGN_GAP_NANOS, MAX_SIGN_GAP_NANOS);
   }
 
   void sendSignOfLife() {
-    signSentNanos = System.nanoTime();
+    putOffNextSign();
     outflow.sendUnlessBehind(port.signOfLife());
   }
 

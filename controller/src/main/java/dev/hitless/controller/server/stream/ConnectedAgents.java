@@ -43,9 +43,6 @@ public final class ConnectedAgents implements AutoCloseable {
   /** The streams are checked a part at a time, so that their signs of life come in no burst. */
   public static final Duration PART_PERIOD = Duration.ofMillis(25);
 
-  /** After a pause, or if the checks fall behind, agents would soon take the silence for a cut. */
-  private static final Duration MAX_SIGN_GAP = Duration.ofMillis(1_100);
-
   private static final Logger LOG = LoggerFactory.getLogger(ConnectedAgents.class);
   private static final long PARTS = CHECK_PERIOD.dividedBy(PART_PERIOD);
 
@@ -228,11 +225,12 @@ public final class ConnectedAgents implements AutoCloseable {
   /** Called every {@link #PART_PERIOD}, by one thread. */
   public void checkPart() {
     long part = checkedParts++ % PARTS;
-    long overdueNanos = System.nanoTime() - MAX_SIGN_GAP.toNanos();
+    long nowNanos = System.nanoTime();
     for (AgentConnection link : streams.values()) {
       if (link.id().value() % PARTS == part) {
         link.check();
-      } else if (link.hasSentNoSignSince(overdueNanos)) {
+      }
+      if (link.isSignDue(nowNanos)) {
         link.sendSignOfLife();
       }
     }
@@ -260,7 +258,7 @@ public final class ConnectedAgents implements AutoCloseable {
   private void send(StreamId stream, Batch batch) {
     AgentConnection link = streams.get(stream);
     if (link != null) {
-      link.send(batch.orders.build());
+      link.sendWithSign(batch.orders);
     }
   }
 
