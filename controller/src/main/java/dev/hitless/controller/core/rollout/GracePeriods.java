@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.rollout;
 
+import java.util.ArrayList;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
