@@ -129,6 +129,11 @@ public final class SwitchClient implements AutoCloseable {
     return confirm((out, xid) -> FlowModCodec.write(out, xid, mod));
   }
 
+  /** Applies them in turn, outside any bundle. A refusal of one says nothing of the others. */
+  public CompletableFuture<Void> sendEach(List<FlowMod> mods) {
+    return confirm((out, xid) -> mods.forEach(mod -> FlowModCodec.write(out, xid, mod)));
+  }
+
   public CompletableFuture<Void> deleteForeign(ForeignFlow flow) {
     return confirm((out, xid) -> FlowModCodec.writeDelete(out, xid, flow));
   }

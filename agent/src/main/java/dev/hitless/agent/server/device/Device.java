@@ -1,5 +1,7 @@
 package dev.hitless.agent.server.device;
 
+import dev.hitless.agent.core.pipeline.MarkEntry;
+import dev.hitless.openflow.flow.Flow;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
@@ -405,14 +407,41 @@ public final class Device implements AutoCloseable {
     return cause instanceof OpenFlowException refusal && refusal.error().equals(error);
   }
 
-  /** A flip is one change, which is atomic by itself, and a bundle takes two round trips. */
+  /** One change is atomic by itself, and a bundle takes two round trips. */
   private CompletableFuture<Void> commit(List<FlowMod> mods, Set<Integer> paged) {
     List<FlowMod> bundle =
         !paged.isEmpty() && vendor.stallsForwarding()
             ? mods.stream().map(mod -> CookiePages.spread(mod, paged)).toList()
             : mods;
     census.followOwn(bundle);
-    return bundle.size() == 1 ? client.send(bundle.getFirst()) : client.commit(bundle);
+    if (bundle.size() == 1) {
+      return client.send(bundle.getFirst());
+    }
+    return isStampAndMark(bundle) ? flip(bundle.reversed()) : client.commit(bundle);
+  }
+
+  private static boolean isStampAndMark(List<FlowMod> bundle) {
+    return bundle.size() == 2
+        && bundle.getFirst() instanceof FlowMod.Add(Flow stamp)
+        && stamp.table() == PipelineLayout.STAMPS
+        && bundle.getLast() instanceof FlowMod.Add(Flow mark)
+        && MarkEntry.isAt(mark);
+  }
+
+  /**
+   * Most writes are flips. The mark goes first, and is true of the ledger without the stamp too. A
+   * slave's stamp is refused whenever its mark is. After any other refusal the stamp may be in use,
+   * and must not be taken back, so the outcome counts as unknown.
+   */
+  private CompletableFuture<Void> flip(List<FlowMod> markAndStamp) {
+    return client
+        .sendEach(markAndStamp)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    isRefusal(failure, OpenFlowError.IS_SLAVE)
+                        ? failure
+                        : new IOException("a flip broke off: " + failure.getMessage(), failure)));
   }
 
   /**
