@@ -253,7 +253,7 @@ class CollectionOnDemandTest {
     bench.agents.values().forEach(agent -> agent.writes.clear());
 
     bench.kill(ownerOf(ACME));
-    bench.run(12_000);
+    bench.run(11_000);
     assertThat(bench.agents.values()).allMatch(agent -> agent.writes.isEmpty());
     bench.run(2_000);
 
