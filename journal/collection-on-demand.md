@@ -111,6 +111,6 @@ compared being the same ones. Those of the new build were refused within 0.4 s, 
 
 - A restore's own collection waited only for the grace period and one echo. [It now drains the links](restore-drains-links.md).
 - A tenant too large for the search, which grows with the square of its forwarding rules, and with over 250 links, is in effect collected only after 12 s.
-- A new owner starts the 12 s again. What the longer-lived versions add to a takeover under load was not measured.
+- A new owner started the 12 s again, [but no longer does](grace-across-owners.md). What the longer-lived versions add to a takeover under load was not measured.
 - A commit that waits in vain for a paused switch's room still holds others back on that table, for 2 s at a time.
 - Beside a switch that is really dead, a tenant that crosses it gets 32 waves in 12 s until that switch is evicted.
