@@ -7,6 +7,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Entry;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
@@ -25,6 +26,7 @@ import dev.hitless.wire.agent.Survey;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
@@ -37,12 +39,12 @@ public final class Examples {
   public static final int SHARDS = 4;
   public static final DigestKey KEY = new DigestKey(1, 2);
 
-  /** The source of every {@link #frame} is among each one's addresses. */
-  private static final List<Addressing> ADDRESSINGS =
-      List.of(
-          Addressing.NONE,
-          Addressing.NONE,
+  /** By mac. The source of every {@link #frame} is among each one's addresses. */
+  private static final Map<Long, Addressing> ADDRESSINGS =
+      Map.of(
+          0x0200_0000_00aaL,
           leasing(0xfffe, "10.0.0.0/16"),
+          0L,
           Addressing.of(Prefix.ANY, Prefix.parse("10.0.0.1")));
 
   private Examples() {}
@@ -192,7 +194,8 @@ public final class Examples {
                 Condition.of(MatchField.IP_DST, Prefix.parse("192.0.2.1")),
                 Condition.of(MatchField.STAGE, 1),
                 Condition.of(MatchField.SRC_GROUP, 30)));
-    entries.add(new Rule(1, grouped, new Action.NextStage(2, 0, 5)));
+    entries.add(
+        new Rule(1, grouped, new Action.NextStage(2, Groups.of(0), Groups.of(31, 32, 127))));
     entries.add(dropping(Match.ICMP, Condition.of(MatchField.ICMP_TYPE, 0)));
     entries.add(dropping(Match.ICMP, Condition.of(MatchField.ICMP_CODE, 4)));
     for (int host = 1; host < 8; host++) {
@@ -206,7 +209,8 @@ public final class Examples {
     for (int port = 1; port <= 2; port++) {
       if (random.nextInt(3) > 0) {
         long mac = pick(random, List.of(Attachment.NO_MAC, 0L, 0x0200_0000_00aaL, (1L << 48) - 1));
-        entries.add(new Attachment(port, tenant, mac, pick(random, ADDRESSINGS)));
+        entries.add(
+            new Attachment(port, tenant, mac, ADDRESSINGS.getOrDefault(mac, Addressing.NONE)));
       }
     }
     return Slice.of(entries);

@@ -24,6 +24,12 @@ public enum Field {
   REG2(5, 0, 32, 2, Layer.ANY),
   REG3(6, 0, 32, 3, Layer.ANY),
   REG4(6, 32, 32, 4, Layer.ANY),
+  REG5(7, 0, 32, 5, Layer.ANY),
+  REG6(7, 32, 32, 6, Layer.ANY),
+  REG7(8, 0, 32, 7, Layer.ANY),
+  REG8(8, 32, 32, 8, Layer.ANY),
+  REG9(9, 0, 32, 9, Layer.ANY),
+  REG10(9, 32, 32, 10, Layer.ANY),
   /** TCP's, UDP's or SCTP's, as {@link #IP_PROTO} says. The number is TCP's. */
   SRC_PORT(4, 16, 16, 13, Layer.PORTS),
   DST_PORT(4, 0, 16, 14, Layer.PORTS),
@@ -40,7 +46,9 @@ public enum Field {
   /** No packet has both ARP's fields and IPv4's, so they share their bits. */
   ARP_OP(4, 32, 8, 21, Layer.ARP),
   ARP_SPA(3, 32, 32, 22, Layer.ARP),
-  ARP_TPA(3, 0, 32, 23, Layer.ARP);
+  ARP_TPA(3, 0, 32, 23, Layer.ARP),
+  /** Open vSwitch's extension: what {@link FlowAction.Track} has found, or 0. */
+  CT_STATE(5, 32, 8, 105, Layer.ANY);
 
   /** The header that a field is in. */
   enum Layer {
@@ -64,6 +72,9 @@ public enum Field {
   public static final int TCP_ACK = 0x10;
   public static final int FRAGMENT = 1;
   public static final int LATER = 2;
+  public static final int CT_NEW = 0x01;
+  public static final int CT_RELATED = 0x04;
+  public static final int CT_REPLY = 0x08;
 
   final int word;
   final int shift;
@@ -92,7 +103,7 @@ public enum Field {
   /** The size of a value on the wire. */
   public int bytes() {
     return switch (this) {
-      case IN_PORT -> Integer.BYTES;
+      case IN_PORT, CT_STATE -> Integer.BYTES;
       case ARP_OP -> Short.BYTES;
       default -> Math.ceilDiv(width, Byte.SIZE);
     };
@@ -108,7 +119,7 @@ public enum Field {
   }
 
   public boolean isRegister() {
-    return this == REG2 || this == REG3 || this == REG4;
+    return compareTo(REG2) >= 0 && compareTo(REG10) <= 0;
   }
 
   public boolean settable() {
