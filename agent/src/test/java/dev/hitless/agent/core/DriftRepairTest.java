@@ -69,7 +69,8 @@ class DriftRepairTest {
           if ((at < 0 ? 0 : found.getDigests(at))
               != live.digest(new TenantNumber(tenant), Examples.KEY)) {
             assertThat(restart || agent.reports.stream().anyMatch(Report::hasDrifted)).isTrue();
-            assertThat(agent.ask(write(1, tenant, live)).hasWritten()).isTrue();
+            Report answer = agent.ask(write(1, tenant, live));
+            assertThat(answer.hasWritten()).as("%s", answer).isTrue();
           }
         });
 

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
@@ -274,6 +275,7 @@ final class SwitchSession {
       case Effect.AwaitFlowCache(long number) ->
           device.awaitFlowCache(number).whenCompleteAsync(this::finish, loop);
       case Effect.Send(long stream, List<Report> reports) -> links.send(stream, reports);
+      case Effect.RunBfd(Set<Integer> ports) -> device.runBfd(ports);
       case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
       case Effect.EndStream(long stream, String why) -> {
         log.debug("{} ends a stream: {}", assignment.id(), why);

@@ -193,6 +193,7 @@ final class GracePeriods {
             () -> draining.contains(under),
             () -> Footprint.of(versions, fabric),
             footprint ->
+<<<<<<< HEAD
                 under.drain =
                     sessions
                         .drains()
@@ -201,6 +202,18 @@ final class GracePeriods {
                             sinceMs + tuning.graceMs() / 16,
                             on -> isExcused(on, versions, harmless),
                             onNews)));
+=======
+                drain =
+                    footprint.equals(Footprint.UNBOUNDED)
+                        ? null
+                        : sessions
+                            .drains()
+                            .begin(
+                                footprint,
+                                sinceMs + tuning.graceMs() / 16,
+                                on -> isExcused(on, versions, harmless),
+                                onNews)));
+>>>>>>> next
   }
 
   private boolean isExcused(SwitchId on, List<Policy> versions, Map<SwitchId, Boolean> known) {
@@ -219,6 +232,7 @@ final class GracePeriods {
 
   private static boolean onlyDelivers(Policy version, Fabric.Switch on) {
     return version.sliceOn(on.id()).attachmentCount() > 0
+        && !version.usesUnderlay()
         && !version.sliceOn(on.id()).sendsTo(on.links()::containsKey);
   }
 

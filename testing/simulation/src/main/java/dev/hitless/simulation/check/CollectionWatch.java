@@ -13,6 +13,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.simulation.reference.Intent;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +49,8 @@ final class CollectionWatch {
       Check.NO_COMMITTED_FLOW_REMOVED.require(
           ranMicros.getOrDefault(on.id(), Long.MIN_VALUE) >= endedMicros
               || tenant.on(on.id()).wasEvictedWith(version)
-              || !mayPassOn(on, tenant.history().carriedBy(version).on(on.id())),
+              || !(isCarried(tenant.history().carriedBy(version))
+                  || mayPassOn(on, tenant.history().carriedBy(version).on(on.id()))),
           () ->
               "%s's version %d went, and %s may still hold its packets"
                   .formatted(tenant.history(), version, on.id()));
@@ -63,5 +65,11 @@ final class CollectionWatch {
                     entry instanceof Rule rule
                         && rule.action() instanceof Action.Output to
                         && on.links().containsKey(to.port()));
+  }
+
+  /** Then its packets may be on any switch. */
+  private static boolean isCarried(Intent version) {
+    return version.rules().stream()
+        .anyMatch(item -> item.entry() instanceof Rule(_, _, Action.Towards _));
   }
 }

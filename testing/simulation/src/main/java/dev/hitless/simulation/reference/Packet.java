@@ -25,6 +25,9 @@ public record Packet(
 
   record State(int stage, Groups srcGroups, Groups dstGroups) {}
 
+  /** That of a packet which the underlay has brought. */
+  public static final int NO_PORT = 0;
+
   public Packet arrivingAt(int port, int markedDscp) {
     return new Packet(port, ipSrc, ipDst, ipProto, dstPort, markedDscp, laterFragment, syn);
   }
