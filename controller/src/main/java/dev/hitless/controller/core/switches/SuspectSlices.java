@@ -6,7 +6,6 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +41,10 @@ public final class SuspectSlices {
   private final LedgerReplica replica;
   private final Predicate<SwitchId> reaches;
   private final Map<SwitchId, Doubt> bySwitch = new TreeMap<>();
+
+  /** Every switch that has the tenant among its wrong ones, and some that had. */
+  private final Map<TenantNumber, Set<SwitchId>> wrongOn = new HashMap<>();
+
   private Epoch followed = Epoch.NONE;
 
   SuspectSlices(LedgerReplica replica, Predicate<SwitchId> reaches) {
@@ -101,12 +104,14 @@ public final class SuspectSlices {
 
   public void onWrong(SwitchId id, TenantNumber tenant) {
     of(id).wrong.add(tenant);
+    wrongOn.computeIfAbsent(tenant, _ -> new HashSet<>()).add(id);
   }
 
   public void onConfirmed(SwitchId id, TenantNumber tenant) {
     Doubt doubt = bySwitch.get(id);
     if (doubt != null) {
       doubt.wrong.remove(tenant);
+      wrongOn.computeIfPresent(tenant, (_, on) -> on.remove(id) && on.isEmpty() ? null : on);
       if (doubt.differing.contains(tenant.shard(shardCount()))) {
         doubt.confirmed.add(tenant);
       }
@@ -119,14 +124,17 @@ public final class SuspectSlices {
     if (bySwitch.isEmpty()) {
       return List.of();
     }
-    var doubted = new ArrayList<SwitchId>();
-    bySwitch.forEach(
-        (id, doubt) -> {
-          if (concerns(id, doubt, tenant)) {
-            doubted.add(id);
-          }
-        });
-    return doubted;
+    // After a power loss every switch is in doubt, and this is asked for each slice of each.
+    Collection<SwitchId> own = tenant.committed().switches();
+    Stream<SwitchId> candidates =
+        bySwitch.size() <= own.size()
+            ? bySwitch.keySet().stream()
+            : Stream.concat(own.stream(), wrongOn.getOrDefault(tenant.number(), Set.of()).stream());
+    return candidates
+        .filter(id -> bySwitch.get(id) instanceof Doubt doubt && concerns(id, doubt, tenant))
+        .sorted()
+        .distinct()
+        .toList();
   }
 
   /** The same, but in place of one that is cut off come those that may still send to it. */
@@ -207,6 +215,9 @@ public final class SuspectSlices {
   private void forgetIfNone(SwitchId id, Doubt doubt) {
     if (doubt.differing.isEmpty() && doubt.wrong.isEmpty()) {
       bySwitch.remove(id);
+    }
+    if (bySwitch.isEmpty() && !wrongOn.isEmpty()) {
+      wrongOn.clear();
     }
   }
 
