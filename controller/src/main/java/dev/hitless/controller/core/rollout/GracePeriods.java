@@ -193,17 +193,7 @@ final class GracePeriods {
             () -> draining.contains(under),
             () -> Footprint.of(versions, fabric),
             footprint ->
-<<<<<<< HEAD
                 under.drain =
-                    sessions
-                        .drains()
-                        .begin(
-                            footprint,
-                            sinceMs + tuning.graceMs() / 16,
-                            on -> isExcused(on, versions, harmless),
-                            onNews)));
-=======
-                drain =
                     footprint.equals(Footprint.UNBOUNDED)
                         ? null
                         : sessions
@@ -213,7 +203,6 @@ final class GracePeriods {
                                 sinceMs + tuning.graceMs() / 16,
                                 on -> isExcused(on, versions, harmless),
                                 onNews)));
->>>>>>> next
   }
 
   private boolean isExcused(SwitchId on, List<Policy> versions, Map<SwitchId, Boolean> known) {

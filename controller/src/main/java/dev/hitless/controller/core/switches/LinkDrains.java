@@ -135,7 +135,7 @@ public final class LinkDrains {
     drains.forEach(drain -> drain.advance(nowMs));
     drains.sort(Comparator.comparingInt(drain -> drain.awaited.size()));
     for (PacketDrain drain : drains) {
-      if (nowMs > drain.sinceMs()) {
+      if (nowMs > drain.sinceMs() && questionsLeft > 0) {
         askFor(drain);
       }
       if (questionsLeft == 0) {
