@@ -74,4 +74,7 @@ The switches hold a second version meanwhile. It found no difference. An older t
 
 The `groups` workload at scale 0.01 (seed 11, 60 s) kept every promise, with 300 files among 1,500 commits, 239,554 probes and all four faults. Its times mean nothing: on eight shared cores the faults overlapped, and the p99 was 16 s.
 
+On Open vSwitch (scale 0.001, seed 12, 90 s) it first **failed** to load. The 128 groups had made a rule's groups a list of numbers, the first in any request, and the gRPC reader refused it as an unknown field.
+Every test had sent files or JSON. With that mended it kept every promise, with 225 files and 253,990 probes.
+
 A first fragment of SCTP can be 8 bytes, which is less than its header, and then reads as port 0. From level 6 table 0 drops it, as it does for TCP and UDP.
