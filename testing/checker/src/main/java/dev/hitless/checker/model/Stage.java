@@ -10,6 +10,7 @@ import java.util.Set;
  */
 public record Stage(int number, Set<Integer> srcGroups, Set<Integer> dstGroups) {
   public static final Stage UNNAMED = new Stage(ANY, Set.of(), Set.of());
+  static final Stage OF_COPIES = new Stage(49, Set.of(), Set.of());
   static final Stage ON_ARRIVAL = new Stage(0, Set.of(), Set.of());
 
   public Stage {
