@@ -9,6 +9,7 @@ import dev.hitless.client.HitlessClient;
 import dev.hitless.client.Outcome;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.deploy.Lab;
+import dev.hitless.lab.deploy.OwnLab;
 import dev.hitless.lab.deploy.Routes;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.layout.Site;

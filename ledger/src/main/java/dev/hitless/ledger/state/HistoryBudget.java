@@ -10,6 +10,7 @@ import dev.hitless.wire.ledger.HistoryUsage;
 import dev.hitless.wire.ledger.PackedChange;
 import dev.hitless.wire.ledger.Retention;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 
@@ -44,8 +45,8 @@ final class HistoryBudget {
   }
 
   /** Steps up to the expired version may go for their age, and any for the room that they take. */
-  void trim(Tenant tenant, Version expired, Retention kept) {
-    TenantNumber number = tenant.number();
+  void trim(
+      TenantNumber number, Version committed, List<Policy> live, Version expired, Retention kept) {
     HistoryUsage before = usage(number);
     HistoryUsage.Builder usage = before.toBuilder();
     var from = new Version(usage.getTrimmedThrough() + 1);
@@ -53,7 +54,7 @@ final class HistoryBudget {
       var gone = new ArrayList<byte[]>();
       store.scan(
           Keys.step(number, from),
-          Keys.step(number, tenant.version()),
+          Keys.step(number, committed),
           (key, step) -> {
             Version version = Keys.versionOfStep(key);
             if (!mayGo(version, usage, expired, kept)) {
@@ -67,7 +68,7 @@ final class HistoryBudget {
           });
       gone.forEach(store::delete);
     }
-    saveUnreachable(tenant, usage);
+    saveUnreachable(number, live, usage);
     HistoryUsage after = usage.build();
     if (!after.equals(before)) {
       store.put(Keys.historyUsage(number), after.toByteArray());
@@ -81,22 +82,22 @@ final class HistoryBudget {
             || (usage.getSteps() > kept.getVersions() && !expired.isBefore(oldest)));
   }
 
-  private void saveUnreachable(Tenant tenant, HistoryUsage.Builder usage) {
+  private void saveUnreachable(
+      TenantNumber tenant, List<Policy> policies, HistoryUsage.Builder usage) {
     var unneeded = new TreeSet<>(usage.getSavedList());
     usage.clearSaved();
-    for (Policy live : tenant.live()) {
+    for (Policy live : policies) {
       int version = live.version().value();
       if (version > 0 && version < usage.getTrimmedThrough()) {
         usage.addSaved(version);
         if (!unneeded.remove(version)) {
           store.put(
-              Keys.savedPolicy(tenant.number(), live.version()),
+              Keys.savedPolicy(tenant, live.version()),
               PackedChanges.pack(Policy.NONE.differenceTo(live)).toByteArray());
         }
       }
     }
-    unneeded.forEach(
-        version -> store.delete(Keys.savedPolicy(tenant.number(), new Version(version))));
+    unneeded.forEach(version -> store.delete(Keys.savedPolicy(tenant, new Version(version))));
   }
 
   /** A version that was stored whole. It shares with the later policy the slices that are alike. */
