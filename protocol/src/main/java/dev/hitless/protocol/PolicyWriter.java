@@ -62,12 +62,16 @@ public final class PolicyWriter {
         setUnlessKept(dstGroups, spec::setSetDstGroups);
       }
       case Action.Drop _ -> spec.setDrop(true);
+
       case Action.Towards to -> {
         spec.setTowards(to.target().value());
         setUnless(Action.Output.KEEP_DSCP, to.setDscp(), spec::setSetDscp);
       }
       case Action.ToLabel _ -> throw new IllegalArgumentException("only a switch holds " + action);
-      case Action.Output(int port, int vlan, int setDscp) -> {
+      case Action.Output(int port, int vlan, int setDscp, boolean copies) -> {
+        if (copies) {
+          spec.setCopy(true);
+        }
         spec.setOutput(port);
         if (vlan == Attachment.UNTAGGED) {
           spec.setUntagged(true);

@@ -1,7 +1,6 @@
 package dev.hitless.controller.core.restore;
 
 import dev.hitless.ledger.state.Ledger;
-import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
@@ -30,15 +29,13 @@ final class DivergedTenants {
   }
 
   void add(SwitchId id, SliceList list) {
-    DigestKey key = ledger.digestKey(id);
     var missing = new TreeSet<>(ledger.tenantsOn(id));
     int count =
         Math.min(list.getTenantsCount(), Math.min(list.getDigestsCount(), list.getStampsCount()));
     for (int i = 0; i < count; i++) {
       var number = new TenantNumber(list.getTenants(i));
       missing.remove(number);
-      long expected =
-          ledger.tenant(number).map(tenant -> tenant.sliceOn(id).digest(number, key)).orElse(0L);
+      long expected = ledger.digest(id, number);
       if (number.value() > 0 && expected != list.getDigests(i)) {
         switchesOf(number).add(id);
       }
