@@ -12,6 +12,7 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Retention;
 import java.io.IOException;
@@ -75,6 +76,7 @@ public final class LedgerReplica {
   private final Outbox out;
   private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
   private final ClusterClock clocks;
+  private final FlipTimes flips = new FlipTimes();
   private @Nullable Ledger ledger;
   private ClusterHealth verdict = ClusterHealth.NONE;
   private long lateUntilMs;
@@ -101,6 +103,10 @@ public final class LedgerReplica {
 
   public ClusterClock clocks() {
     return clocks;
+  }
+
+  public FlipTimes flips() {
+    return flips;
   }
 
   public ControllerId self() {
@@ -189,6 +195,7 @@ public final class LedgerReplica {
     // Let go first: two ledgers of full size don't fit in the heap.
     ledger = null;
     ledger = new Ledger(store);
+    flips.reset(out.nowMs());
   }
 
   public Proposal propose(LedgerRecord.Builder record, Consumer<Applied> then) {
@@ -217,7 +224,7 @@ public final class LedgerReplica {
     } catch (IOException damaged) {
       throw new IllegalStateException("the log holds a record that can't be read", damaged);
     }
-    Applied applied = ledger().apply(record);
+    Applied applied = applyAndTimeFlips(record);
     if (record.getIncarnation() == incarnation && record.getAuthor().equals(self.value())) {
       // Every controller times each tick, and only two are needed.
       if (applied instanceof Applied.Stale && !record.hasTick()) {
@@ -230,6 +237,20 @@ public final class LedgerReplica {
         proposal.then.accept(applied);
       }
     }
+    return applied;
+  }
+
+  private Applied applyAndTimeFlips(LedgerRecord record) {
+    if (record.hasRestore()) {
+      flips.reset(out.nowMs());
+    }
+    if (record.getTenant().getProgress().getInForce() == 0) {
+      return ledger().apply(record);
+    }
+    var id = new TenantId(record.getTenant().getTenant());
+    Version before = ledger().tenantOrUnborn(id).inForce();
+    Applied applied = ledger().apply(record);
+    flips.add(id, before, ledger().tenantOrUnborn(id).inForce(), out.nowMs());
     return applied;
   }
 
