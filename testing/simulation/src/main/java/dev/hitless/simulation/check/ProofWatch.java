@@ -102,6 +102,7 @@ final class ProofWatch {
 
   void bundleApplied(SwitchId on) {
     for (Port end : endsOf(on)) {
+      rememberedOpen.remove(end);
       if (!links.isOpen(end) || links.isCovered(end)) {
         carrying.remove(end);
       } else if (carrying.add(end)) {
