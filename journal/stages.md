@@ -78,3 +78,4 @@ On Open vSwitch (scale 0.001, seed 12, 90 s) it first **failed** to load. The 12
 Every test had sent files or JSON. With that mended it kept every promise, with 225 files and 253,990 probes.
 
 A first fragment of SCTP can be 8 bytes, which is less than its header, and then reads as port 0. From level 6 table 0 drops it, as it does for TCP and UDP.
+At first every switch got that entry. The built-in switch of the release before refused it, so after the raise every survey was declined, and `EarlierDataIT` hung. Now only Open vSwitch gets it, and the built-in switch drops such a fragment by itself.
