@@ -198,7 +198,11 @@ final class DriftRepair {
     List<Flow> fixtures =
         settings()
             .map(known -> BaseFlows.of(known.linkPorts(), known.portsInUse(tables), guarded))
-            .map(base -> needsGuards && Feature.SCTP_PORTS.isOnAt(level) ? BaseFlows.withSctp(base) : base)
+            .map(
+                base ->
+                    needsGuards && Feature.SCTP_PORTS.isOnAt(level)
+                        ? BaseFlows.withSctp(base)
+                        : base)
             .orElse(keptFixtures);
     if (needsGuards && Feature.CACHE_KEY.isOnAt(level)) {
       fixtures = CacheKeyEntry.addTo(fixtures);

@@ -48,9 +48,14 @@ final class Packet {
   }
 
   /** Such a first fragment could pass a deny of its real port. */
-boolean lacksSctpPorts() { return headers.get(Field.IP_FRAG) == Field.FRAGMENT && headers.get(Field.IP_PROTO) == Field.IP_PROTO_SCTP && headers.get(Field.SRC_PORT) == 0 && headers.get(Field.DST_PORT) == 0; }
+  boolean lacksSctpPorts() {
+    return headers.get(Field.IP_FRAG) == Field.FRAGMENT
+        && headers.get(Field.IP_PROTO) == Field.IP_PROTO_SCTP
+        && headers.get(Field.SRC_PORT) == 0
+        && headers.get(Field.DST_PORT) == 0;
+  }
 
-/** The entries see ports of zero, and the frame keeps its own. */
+  /** The entries see ports of zero, and the frame keeps its own. */
   void hidePorts() {
     headers = headers.with(Field.SRC_PORT, 0).with(Field.DST_PORT, 0);
   }

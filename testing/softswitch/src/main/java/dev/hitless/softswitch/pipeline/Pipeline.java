@@ -55,7 +55,8 @@ public final class Pipeline {
   }
 
   private Verdict runFrom(int first) {
-    if (packet.lacksSctpPorts() || (packet.isFragment() && tables.fragmentMode() == FragmentMode.DROP)) {
+    if (packet.lacksSctpPorts()
+        || (packet.isFragment() && tables.fragmentMode() == FragmentMode.DROP)) {
       return new Verdict(hits, departures, FrameFate.DROPPED, 0, packet.copyOfFrame());
     }
     if (packet.isFragment() && tables.fragmentMode() == FragmentMode.NORMAL) {
