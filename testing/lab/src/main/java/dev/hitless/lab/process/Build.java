@@ -23,6 +23,10 @@ import java.util.stream.Stream;
  */
 public record Build(Path dir) {
   private static final Duration KEPT_UNUSED = Duration.ofHours(2);
+
+  /** They take 200 MB, and can be made again. */
+  private static final Duration CACHES_KEPT_UNUSED = Duration.ofMinutes(20);
+
   private static final String NATIVE_CODE = "native";
 
   /** The build that this process runs. */
@@ -115,12 +119,18 @@ public record Build(Path dir) {
     List<String> commandLines = new ArrayList<>();
     ProcessHandle.allProcesses()
         .forEach(process -> process.info().commandLine().ifPresent(commandLines::add));
-    Instant stale = Instant.now().minus(KEPT_UNUSED);
     for (Path dir : list(builds)) {
-      if (Files.isDirectory(dir)
-          && Files.getLastModifiedTime(dir).toInstant().isBefore(stale)
-          && commandLines.stream().noneMatch(line -> line.contains(dir.toString()))) {
+      if (!Files.isDirectory(dir)
+          || commandLines.stream().anyMatch(line -> line.contains(dir.toString()))) {
+        continue;
+      }
+      var unused = Duration.between(Files.getLastModifiedTime(dir).toInstant(), Instant.now());
+      if (unused.compareTo(KEPT_UNUSED) > 0) {
         Folders.delete(dir);
+      } else if (unused.compareTo(CACHES_KEPT_UNUSED) > 0) {
+        for (Role role : Role.values()) {
+          Files.deleteIfExists(new Build(dir).cache(role));
+        }
       }
     }
   }
