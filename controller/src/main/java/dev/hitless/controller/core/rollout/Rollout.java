@@ -10,7 +10,6 @@ import dev.hitless.controller.core.queue.CallMemoryPools;
 import dev.hitless.controller.core.queue.CommitCost;
 import dev.hitless.controller.core.queue.FairQueue;
 import dev.hitless.controller.core.switches.AgentSessions;
-import dev.hitless.controller.core.switches.PacketDrain;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Tenant;
@@ -421,7 +420,7 @@ final class Rollout {
   void beginResting(long delayMs) {
     collector.observe(tenant);
     timer.reset();
-    timer.reached(out.nowMs() + PacketDrain.WITHOUT_EVIDENCE_MS + delayMs);
+    timer.reached(Math.max(out.nowMs() + 1 + delayMs, collector.firstDueMs()));
   }
 
   boolean isFinished() {
