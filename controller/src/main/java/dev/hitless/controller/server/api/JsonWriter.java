@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Timestamps;
+import dev.hitless.protocol.JsonFields;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,12 +59,16 @@ final class JsonWriter {
       if (field.isMapField()) {
         out.writeFieldName(field.getJsonName());
         writeMap(out, message, field);
-      } else if (!field.hasPresence() || message.hasField(field)) {
+      } else if (JsonFields.isAlwaysWritten(field) || isSet(message, field)) {
         out.writeFieldName(field.getJsonName());
         writeValue(out, message.getField(field));
       }
     }
     out.writeEndObject();
+  }
+
+  private static boolean isSet(Message message, FieldDescriptor field) {
+    return field.isRepeated() ? message.getRepeatedFieldCount(field) > 0 : message.hasField(field);
   }
 
   private static void writeMap(JsonGenerator out, Message message, FieldDescriptor field)
