@@ -13,7 +13,8 @@ The work then [follows the shards](judge-of-health.md#shards-that-went-round-in-
 We rejected counting events in place of batches, since one large record is one event. We also rejected an election after 150 ms. A third of the commits wait 400 ms for the shards in any case,
 and a pause of 150 ms is common on a shared host. The early election is skipped while the cluster counts as starved, and if the follower's own timer was late.
 
-`HealthMonitorTest` and the planted bug `health-busy-called-stuck` hold the first two rows. The third has no test that fails without it, since it only changes a time. `ToleratedSilenceTest` holds its exception.
+`HealthMonitorTest` and the planted bug `health-busy-called-stuck` hold the first two rows. `MembershipTest` holds the third, and `ToleratedSilenceTest` its exception.
+`MembershipTest` shows that a silent leader is not replaced before its time-out by making that time-out endless. It did so by holding Ratis's timer alone, and failed with this change. It now lengthens the new time-out too.
 
 **Not mended:** [a starved agent that redials for minutes](kernel-guest.md). An agent that ran for 2 ms in every 500, and then for 10 ms in every 4 s, opened no new connection in 50 s, since an ended stream leaves its connection open.
 So we take it that only handshakes which outlast their time limits repeat. That was not reproduced.

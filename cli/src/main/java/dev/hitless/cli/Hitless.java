@@ -53,9 +53,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = ReleaseName.class,
     usageHelpWidth = 100,
     exitCodeListHeading = "%nExit codes of the operator commands:%n",
-    footer =
-        "%nEach command has its own help, with examples: hitless apply --help"
-            + "%nhitless cache makes the start-up caches ahead of their first use.")
+    footer = "%nEach command has its own help, with examples: hitless apply --help")
 public final class Hitless {
   /** What the JVM makes of an argument's bytes that the locale has no character for. */
   private static final String UNDECODABLE = Character.toString(0xFFFD);
@@ -88,6 +86,7 @@ public final class Hitless {
               entry("certs", CertsCommand.class),
               entry("controller", ControllerCommand.class),
               entry("agent", AgentCommand.class),
+              entry("cache", CacheCommand.class),
               entry("completion", CompletionCommand.class)));
 
   private Hitless() {}

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.wire.replication.RoleChange;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -48,6 +49,7 @@ class MembershipTest {
   void aDeadLeaderIsSucceededWithNoTimeOutButASilentOneIsNot() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       Node first = cluster.leader();
+      cluster.others(first).forEach(each -> each.log.tolerateSilence(Duration.ofMinutes(30)));
       for (Node follower : cluster.others(first)) {
         follower.holdElectionTimer();
       }
@@ -60,6 +62,20 @@ class MembershipTest {
       cluster.heal();
 
       survivor.commit("after");
+    }
+  }
+
+  @Test
+  void aSilentLeaderIsSucceededWithoutWaitingForRatissTimer() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Node first = cluster.leader();
+      for (Node follower : cluster.others(first)) {
+        follower.holdElectionTimer();
+      }
+
+      cluster.isolate(first.name);
+
+      cluster.others(first).getFirst().commit("after");
     }
   }
 
