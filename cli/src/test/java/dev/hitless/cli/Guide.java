@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 record Guide(String text) {
   private static final Pattern BLOCK = Pattern.compile("(?s)```\\w*\n(.*?)```");
   private static final Pattern COMMAND =
-      Pattern.compile("(?:^|[|&]) *(?:\\./)?hitless ([a-z][^|&>#]*)");
+      Pattern.compile("(?:^|[|&]) *(?:\\./)?hitless ([a-z](?:'[^']*'|[^|&>#])*)");
   private static final Pattern WORD = Pattern.compile("'[^']*'|\\S+");
 
   static Guide at(Path page) throws IOException {
