@@ -66,6 +66,29 @@ class WindowTest {
   }
 
   @Test
+  void wideCommitsOfOneTenantThatWaitShareAJobAndAWave() {
+    List<CallId> calls = List.of(submit(0, SWITCHES), submit(0, SWITCHES.subList(0, 1)), submit(0, SWITCHES));
+
+    assertThat(calls).map(call -> bench.await(call).getCommitted().getVersion()).containsExactly(1, 2, 3);
+    assertThat(bench.records).filteredOn(record -> record.getTenant().hasBegin()).hasSize(1);
+    assertThat(bench.total(CoreCounters.Name.JOBS_RUN)).isOne();
+  }
+
+  @Test
+  void aDraftOnTopOfARefusedCommitIsMadeAgain() {
+    var stale = new Change.Builder();
+    SWITCHES.forEach(id -> stale.put(id, new Rule(1, Match.ALL, Action.DROP)));
+    CallId refused = bench.call(map.owners().getFirst(), Bench.commitOf(tenants.getFirst(), "stale", stale.build(false), Stage.IN_FORCE).setTimeoutMs(100));
+    bench.disconnect(SWITCHES.getLast());
+    // On top of the first it would change nothing.
+    CallId second = submit(0, SWITCHES.subList(0, 1));
+
+    assertThat(bench.await(refused).hasRefused()).isTrue();
+    assertThat(bench.await(second).getCommitted().getVersion()).isOne();
+    assertThat(bench.ledger().tenantOrUnborn(tenants.getFirst()).committed().ruleCount()).isOne();
+  }
+
+  @Test
   void aWaveThatWaitsForOneSilentSwitchHoldsUpNobody() {
     bench.agent(SWITCHES.getFirst()).connected = false;
     submit(0, SWITCHES);

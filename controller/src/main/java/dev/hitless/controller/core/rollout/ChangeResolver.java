@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.rollout;
 
+import java.util.List;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Outbox;
@@ -28,18 +29,21 @@ final class ChangeResolver {
   private final Call call;
   private final BooleanSupplier isWanted;
   private final Runnable onNews;
+private final Supplier<List<ChangeResolver>> followers;
   private @Nullable ResolvedChange draft;
   private boolean working;
   private OptionalLong begunMs = OptionalLong.empty();
   private long workedMs;
 
+  /** {@code followers} gives those of the requests that may share its wave, in order. */
   ChangeResolver(
       LedgerReplica replica,
       JobScheduler workers,
       Outbox out,
       Call call,
       BooleanSupplier isWanted,
-      Runnable onNews) {
+      Supplier<List<ChangeResolver>> followers, Runnable onNews) {
+this.followers = followers;
     this.replica = replica;
     this.workers = workers;
     this.out = out;
@@ -59,14 +63,15 @@ final class ChangeResolver {
     Archive archive = replica.ledger().archive();
     if (draft != null && draft.holdsFor(basis)) {
       draft = draft instanceof ResolvedChange.Edits edits ? edits.on(basis) : draft;
-    } else if (ResolvedChange.isAffordable(call, base, budget)) {
+    } else if (!ResolvedChange.isWide(call) && ResolvedChange.isAffordable(call, base, budget)) {
       draft = ResolvedChange.of(call, basis, tenant, archive);
     } else {
       out.count(CoreCounters.Name.DRAFTS_OUTDATED, draft == null ? 0 : 1);
-      submit(
-          tenant,
-          basis,
-          () -> ResolvedChange.of(call, basis, tenant, archive).examinedIfWide(call));
+      List<ChangeResolver> others = ResolvedChange.isWide(call) ? followers.get() : List.of();
+      List<Call> later = others.stream().map(other -> other.call).toList();
+      submit(tenant, basis, others, () -> ResolvedChange.isWide(call)
+          ? ResolvedChange.inTurn(call, later, basis, tenant, archive)
+          : List.of(ResolvedChange.of(call, basis, tenant, archive)));
       return Optional.empty();
     }
     return Optional.of(draft);
@@ -81,7 +86,7 @@ final class ChangeResolver {
   }
 
   void examineOnWorker(Tenant tenant, ResolvedChange.Edits edits) {
-    submit(tenant, edits.basis(), edits::examine);
+    submit(tenant, edits.basis(), List.of(), () -> List.of(edits.examined() ? edits : edits.examine()));
   }
 
   boolean isWorking() {
@@ -103,7 +108,7 @@ final class ChangeResolver {
   }
 
   /** A wave's policy so far is not worth a job, since the wave will have left by its end. */
-  private void submit(Tenant tenant, ResolvedChange.Basis basis, Supplier<ResolvedChange> work) {
+  private void submit(Tenant tenant, ResolvedChange.Basis basis, List<ChangeResolver> others, Supplier<List<ResolvedChange>> work) {
     if (basis.policy() != tenant.committed()) {
       return;
     }
@@ -121,7 +126,10 @@ final class ChangeResolver {
               workedMs = workedMs();
               begunMs = OptionalLong.empty();
               working = false;
-              draft = result;
+              draft = result.getFirst();
+              for (int index = 1; index < result.size(); index++) {
+                others.get(index - 1).draft = result.get(index);
+              }
               onNews.run();
             }));
   }

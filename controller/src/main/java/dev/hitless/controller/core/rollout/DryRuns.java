@@ -108,7 +108,7 @@ final class DryRuns {
       deadlineMs = out.nowMs() + Integer.toUnsignedLong(call.getTimeoutMs());
       drafter =
           new ChangeResolver(
-              replica, workers, out, call, () -> runs.get(caller) == this, this::advance);
+              replica, workers, out, call, () -> runs.get(caller) == this, List::of, this::advance);
     }
 
     boolean isLate() {

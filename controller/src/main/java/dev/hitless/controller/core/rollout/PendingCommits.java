@@ -42,6 +42,7 @@ import java.util.stream.Collectors;
 final class PendingCommits {
 
   private static final long FIRST_MARGIN_MS = 50;
+private static final int MAX_FOLLOWERS = 32;
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
@@ -135,7 +136,7 @@ final class PendingCommits {
           find(call.getRequestId()).ifPresent(PendingCommit::onDrafted);
           onNews.run();
         };
-    var drafter = new ChangeResolver(replica, workers, out, call, isWanted, onDrafted);
+    var drafter = new ChangeResolver(replica, workers, out, call, isWanted, () -> followersOf(call), onDrafted);
     if (Rollback.isReserved(call.getRequestId())) {
       return new PendingCommit(
           call, out::nowMs, sessions.silences(), drafter, Optional.empty(), false);
@@ -149,6 +150,16 @@ final class PendingCommits {
         drafter,
         Optional.of(memory),
         sessions.awaitsAgents());
+  }
+
+  private List<ChangeResolver> followersOf(Call call) {
+    return requests.values().stream()
+        .dropWhile(request -> !request.id().equals(call.getRequestId()))
+        .skip(1)
+        .takeWhile(request -> request.waitsFor() instanceof Wait.Turn)
+        .limit(MAX_FOLLOWERS)
+        .map(PendingCommit::drafter)
+        .toList();
   }
 
   Optional<ByteString> fingerprintOf(String requestId) {

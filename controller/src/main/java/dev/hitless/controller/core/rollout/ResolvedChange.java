@@ -1,5 +1,7 @@
 package dev.hitless.controller.core.rollout;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
@@ -36,7 +38,7 @@ sealed interface ResolvedChange {
   /** A change of more is worked out and examined by one job. Each switch misses the caches. */
   int MAX_INLINE_SWITCHES = 128;
 
-  /** Some ten milliseconds, which a change that turns out not to fit may waste. */
+  /** Some twenty milliseconds, which a change that turns out not to fit may waste. */
   int STEPS_WITH_THE_DRAFT = 2_000_000;
 
   /**
@@ -134,7 +136,7 @@ sealed interface ResolvedChange {
     PackedChange change = call.getChange();
     if (call.hasRollbackTo()
         || call.hasCompile()
-        || isWide(call)
+        
         || !budget.trySpend(
             (long) STEPS_PER_SWITCH * change.getEditsCount() + base.switches().size())) {
       return false;
@@ -147,17 +149,28 @@ sealed interface ResolvedChange {
         && budget.trySpend(STEPS_PER_WIDE_FLOW * wideFlowsOf(change, base));
   }
 
-  private static boolean isWide(Call call) {
+  static boolean isWide(Call call) {
     return call.getChange().getEditsCount() > MAX_INLINE_SWITCHES;
   }
 
+  /** A draft of the first, and of the later ones on top of it while that is cheap, so that they can share its wave. */
+  static List<ResolvedChange> inTurn(Call first, List<Call> later, Basis basis, Tenant tenant, Archive archive) {
+    var budget = new WorkBudget(STEPS_WITH_THE_DRAFT);
+    var drafts = new ArrayList<>(List.of(of(first, basis, tenant, archive).examinedIfValid(budget)));
+    for (Call call : later) {
+      if (!(drafts.getLast() instanceof Edits last && last.examined() && isAffordable(call, last.result(), budget))) {
+        break;
+      }
+      var next = new Basis(last.result(), last.result().version().plus(1), basis.fabric());
+      drafts.add(of(call, next, tenant, archive).examinedIfValid(budget));
+    }
+    return drafts;
+  }
+
   /** A flaw is left to be found again, since table space is judged first. */
-  default ResolvedChange examinedIfWide(Call call) {
-    return isWide(call) && this instanceof Edits edits
-        ? edits
-            .examineWithin(new WorkBudget(STEPS_WITH_THE_DRAFT))
-            .filter(Edits.class::isInstance)
-            .orElse(this)
+  private ResolvedChange examinedIfValid(WorkBudget budget) {
+    return this instanceof Edits edits
+        ? edits.examineWithin(budget).filter(Edits.class::isInstance).orElse(this)
         : this;
   }
 
