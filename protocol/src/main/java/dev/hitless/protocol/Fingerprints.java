@@ -131,6 +131,9 @@ public final class Fingerprints {
 
   /** Rules to delete are read without their actions already. */
   private static Slice identities(Slice delete) {
+    if (delete.attachmentCount() == 0) {
+      return delete;
+    }
     List<Attachment> places =
         delete.attachments().stream()
             .map(each -> new Attachment(each.port(), each.vlan(), Attachment.NO_MAC))

@@ -67,9 +67,12 @@ class WindowTest {
 
   @Test
   void wideCommitsOfOneTenantThatWaitShareAJobAndAWave() {
-    List<CallId> calls = List.of(submit(0, SWITCHES), submit(0, SWITCHES.subList(0, 1)), submit(0, SWITCHES));
+    List<CallId> calls =
+        List.of(submit(0, SWITCHES), submit(0, SWITCHES.subList(0, 1)), submit(0, SWITCHES));
 
-    assertThat(calls).map(call -> bench.await(call).getCommitted().getVersion()).containsExactly(1, 2, 3);
+    assertThat(calls)
+        .map(call -> bench.await(call).getCommitted().getVersion())
+        .containsExactly(1, 2, 3);
     assertThat(bench.records).filteredOn(record -> record.getTenant().hasBegin()).hasSize(1);
     assertThat(bench.total(CoreCounters.Name.JOBS_RUN)).isOne();
   }
@@ -78,7 +81,11 @@ class WindowTest {
   void aDraftOnTopOfARefusedCommitIsMadeAgain() {
     var stale = new Change.Builder();
     SWITCHES.forEach(id -> stale.put(id, new Rule(1, Match.ALL, Action.DROP)));
-    CallId refused = bench.call(map.owners().getFirst(), Bench.commitOf(tenants.getFirst(), "stale", stale.build(false), Stage.IN_FORCE).setTimeoutMs(100));
+    CallId refused =
+        bench.call(
+            map.owners().getFirst(),
+            Bench.commitOf(tenants.getFirst(), "stale", stale.build(false), Stage.IN_FORCE)
+                .setTimeoutMs(100));
     bench.disconnect(SWITCHES.getLast());
     // On top of the first it would change nothing.
     CallId second = submit(0, SWITCHES.subList(0, 1));

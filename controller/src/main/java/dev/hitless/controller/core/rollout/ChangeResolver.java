@@ -1,6 +1,5 @@
 package dev.hitless.controller.core.rollout;
 
-import java.util.List;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Outbox;
@@ -11,6 +10,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.WorkBudget;
 import dev.hitless.wire.peer.Call;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -29,7 +29,7 @@ final class ChangeResolver {
   private final Call call;
   private final BooleanSupplier isWanted;
   private final Runnable onNews;
-private final Supplier<List<ChangeResolver>> followers;
+  private final Supplier<List<ChangeResolver>> followers;
   private @Nullable ResolvedChange draft;
   private boolean working;
   private OptionalLong begunMs = OptionalLong.empty();
@@ -42,8 +42,9 @@ private final Supplier<List<ChangeResolver>> followers;
       Outbox out,
       Call call,
       BooleanSupplier isWanted,
-      Supplier<List<ChangeResolver>> followers, Runnable onNews) {
-this.followers = followers;
+      Supplier<List<ChangeResolver>> followers,
+      Runnable onNews) {
+    this.followers = followers;
     this.replica = replica;
     this.workers = workers;
     this.out = out;
@@ -69,9 +70,14 @@ this.followers = followers;
       out.count(CoreCounters.Name.DRAFTS_OUTDATED, draft == null ? 0 : 1);
       List<ChangeResolver> others = ResolvedChange.isWide(call) ? followers.get() : List.of();
       List<Call> later = others.stream().map(other -> other.call).toList();
-      submit(tenant, basis, others, () -> ResolvedChange.isWide(call)
-          ? ResolvedChange.inTurn(call, later, basis, tenant, archive)
-          : List.of(ResolvedChange.of(call, basis, tenant, archive)));
+      submit(
+          tenant,
+          basis,
+          others,
+          () ->
+              ResolvedChange.isWide(call)
+                  ? ResolvedChange.inTurn(call, later, basis, tenant, archive)
+                  : List.of(ResolvedChange.of(call, basis, tenant, archive)));
       return Optional.empty();
     }
     return Optional.of(draft);
@@ -86,7 +92,11 @@ this.followers = followers;
   }
 
   void examineOnWorker(Tenant tenant, ResolvedChange.Edits edits) {
-    submit(tenant, edits.basis(), List.of(), () -> List.of(edits.examined() ? edits : edits.examine()));
+    submit(
+        tenant,
+        edits.basis(),
+        List.of(),
+        () -> List.of(edits.examined() ? edits : edits.examine()));
   }
 
   boolean isWorking() {
@@ -108,7 +118,11 @@ this.followers = followers;
   }
 
   /** A wave's policy so far is not worth a job, since the wave will have left by its end. */
-  private void submit(Tenant tenant, ResolvedChange.Basis basis, List<ChangeResolver> others, Supplier<List<ResolvedChange>> work) {
+  private void submit(
+      Tenant tenant,
+      ResolvedChange.Basis basis,
+      List<ChangeResolver> others,
+      Supplier<List<ResolvedChange>> work) {
     if (basis.policy() != tenant.committed()) {
       return;
     }

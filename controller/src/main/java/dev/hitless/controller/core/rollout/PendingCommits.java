@@ -42,7 +42,7 @@ import java.util.stream.Collectors;
 final class PendingCommits {
 
   private static final long FIRST_MARGIN_MS = 50;
-private static final int MAX_FOLLOWERS = 32;
+  private static final int MAX_FOLLOWERS = 32;
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
@@ -136,7 +136,9 @@ private static final int MAX_FOLLOWERS = 32;
           find(call.getRequestId()).ifPresent(PendingCommit::onDrafted);
           onNews.run();
         };
-    var drafter = new ChangeResolver(replica, workers, out, call, isWanted, () -> followersOf(call), onDrafted);
+    var drafter =
+        new ChangeResolver(
+            replica, workers, out, call, isWanted, () -> followersOf(call), onDrafted);
     if (Rollback.isReserved(call.getRequestId())) {
       return new PendingCommit(
           call, out::nowMs, sessions.silences(), drafter, Optional.empty(), false);

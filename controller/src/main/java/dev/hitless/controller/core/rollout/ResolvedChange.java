@@ -1,7 +1,5 @@
 package dev.hitless.controller.core.rollout;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
@@ -23,6 +21,8 @@ import dev.hitless.wire.ledger.PackedEdit;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -136,7 +136,6 @@ sealed interface ResolvedChange {
     PackedChange change = call.getChange();
     if (call.hasRollbackTo()
         || call.hasCompile()
-        
         || !budget.trySpend(
             (long) STEPS_PER_SWITCH * change.getEditsCount() + base.switches().size())) {
       return false;
@@ -153,12 +152,19 @@ sealed interface ResolvedChange {
     return call.getChange().getEditsCount() > MAX_INLINE_SWITCHES;
   }
 
-  /** A draft of the first, and of the later ones on top of it while that is cheap, so that they can share its wave. */
-  static List<ResolvedChange> inTurn(Call first, List<Call> later, Basis basis, Tenant tenant, Archive archive) {
+  /**
+   * A draft of the first, and of the later ones on top of it while that is cheap, so that they can
+   * share its wave.
+   */
+  static List<ResolvedChange> inTurn(
+      Call first, List<Call> later, Basis basis, Tenant tenant, Archive archive) {
     var budget = new WorkBudget(STEPS_WITH_THE_DRAFT);
-    var drafts = new ArrayList<>(List.of(of(first, basis, tenant, archive).examinedIfValid(budget)));
+    var drafts =
+        new ArrayList<>(List.of(of(first, basis, tenant, archive).examinedIfValid(budget)));
     for (Call call : later) {
-      if (!(drafts.getLast() instanceof Edits last && last.examined() && isAffordable(call, last.result(), budget))) {
+      if (!(drafts.getLast() instanceof Edits last
+          && last.examined()
+          && isAffordable(call, last.result(), budget))) {
         break;
       }
       var next = new Basis(last.result(), last.result().version().plus(1), basis.fabric());

@@ -29,6 +29,8 @@ public final class CoreLoop implements Executor, AutoCloseable {
    */
   private static final long LONGEST_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   /** Far from 0, which the core takes for long ago. */
   private static final long STOPWATCH_START_MS = 1_000_000_000;
 
@@ -48,6 +50,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
   private final AtomicReference<@Nullable ClusterHealth> verdict = new AtomicReference<>();
   private @Nullable Outside outside;
   private long lastFlushNanos;
+  private long unflushedSinceNanos;
 
   /** After a failure the core's state can't be trusted, so {@code onFailure} ends the process. */
   public CoreLoop(Controller core, Consumer<Throwable> onFailure) {
@@ -128,18 +131,34 @@ public final class CoreLoop implements Executor, AutoCloseable {
     if (first != null && began - first.queuedNanos() > TICK_NANOS) {
       deliver(new Event.Lagged(TimeUnit.NANOSECONDS.toMillis(began - first.queuedNanos())));
     }
+    unflushedSinceNanos = began;
     long longest = Math.max(LONGEST_BATCH_NANOS, lastFlushNanos);
     for (Task task = first; task != null; ) {
       task.work().run();
       task = System.nanoTime() - began < longest ? inbox.poll() : null;
     }
+    flush();
+  }
+
+  /**
+   * For a task that has more to do, which the core needn't wait for. So a wide commit's writes go
+   * out before its records are stored. On the deciding thread only.
+   */
+  public void flushIfLate() {
+    if (System.nanoTime() - unflushedSinceNanos >= Math.max(LONG_TASK_NANOS, lastFlushNanos)) {
+      flush();
+    }
+  }
+
+  private void flush() {
     if (outside != null) {
       long flushing = System.nanoTime();
       deliver(new Event.WallClockRead(System.currentTimeMillis()));
       Optional.ofNullable(verdict.getAndSet(null)).map(Event.Judged::new).ifPresent(this::deliver);
-      outside.carryOut(core.flush(nowMs()), began);
+      outside.carryOut(core.flush(nowMs()), unflushedSinceNanos);
       progress = core.progress();
-      lastFlushNanos = System.nanoTime() - flushing;
+      unflushedSinceNanos = System.nanoTime();
+      lastFlushNanos = unflushedSinceNanos - flushing;
     }
   }
 

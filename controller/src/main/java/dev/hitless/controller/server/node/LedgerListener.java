@@ -80,6 +80,7 @@ final class LedgerListener implements ReplicatedState {
         || decider.core().ledger().ownership().level() != level) {
       followSettings();
     }
+    decider.flushIfLate();
   }
 
   @Override
