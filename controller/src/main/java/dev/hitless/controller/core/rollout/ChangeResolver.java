@@ -2,6 +2,7 @@ package dev.hitless.controller.core.rollout;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
+import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.core.work.JobScheduler;
@@ -27,6 +28,10 @@ final class ChangeResolver {
   private final JobScheduler workers;
   private final Outbox out;
   private final Call call;
+
+  /** It names many switches, each of which misses the caches. One job drafts and examines it. */
+  private final boolean wide;
+
   private final BooleanSupplier isWanted;
   private final Runnable onNews;
   private final Supplier<List<ChangeResolver>> followers;
@@ -40,6 +45,7 @@ final class ChangeResolver {
       LedgerReplica replica,
       JobScheduler workers,
       Outbox out,
+      CoreSettings tuning,
       Call call,
       BooleanSupplier isWanted,
       Supplier<List<ChangeResolver>> followers,
@@ -49,6 +55,7 @@ final class ChangeResolver {
     this.workers = workers;
     this.out = out;
     this.call = call;
+    wide = call.getChange().getEditsCount() > tuning.window() / 4;
     this.isWanted = isWanted;
     this.onNews = onNews;
   }
@@ -64,18 +71,18 @@ final class ChangeResolver {
     Archive archive = replica.ledger().archive();
     if (draft != null && draft.holdsFor(basis)) {
       draft = draft instanceof ResolvedChange.Edits edits ? edits.on(basis) : draft;
-    } else if (!ResolvedChange.isWide(call) && ResolvedChange.isAffordable(call, base, budget)) {
+    } else if (!wide && ResolvedChange.isAffordable(call, base, budget)) {
       draft = ResolvedChange.of(call, basis, tenant, archive);
     } else {
       out.count(CoreCounters.Name.DRAFTS_OUTDATED, draft == null ? 0 : 1);
-      List<ChangeResolver> others = ResolvedChange.isWide(call) ? followers.get() : List.of();
+      List<ChangeResolver> others = wide ? followers.get() : List.of();
       List<Call> later = others.stream().map(other -> other.call).toList();
       submit(
           tenant,
           basis,
           others,
           () ->
-              ResolvedChange.isWide(call)
+              wide
                   ? ResolvedChange.inTurn(call, later, basis, tenant, archive)
                   : List.of(ResolvedChange.of(call, basis, tenant, archive)));
       return Optional.empty();

@@ -22,6 +22,7 @@ import dev.hitless.wire.peer.PeakUse;
 import dev.hitless.wire.peer.Preview;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
@@ -41,6 +42,7 @@ final class DryRuns {
   private final PeerMessenger post;
   private final JobScheduler workers;
   private final Outbox out;
+  private final CoreSettings tuning;
   private final Admission admission;
   private final Map<ReplyAddress, Run> runs = new LinkedHashMap<>();
   private final Map<String, SequencedSet<Run>> byToken = new LinkedHashMap<>();
@@ -56,6 +58,7 @@ final class DryRuns {
     this.post = post;
     this.workers = workers;
     this.out = out;
+    this.tuning = tuning;
     admission = new Admission(replica, sessions, tuning);
   }
 
@@ -108,7 +111,14 @@ final class DryRuns {
       deadlineMs = out.nowMs() + Integer.toUnsignedLong(call.getTimeoutMs());
       drafter =
           new ChangeResolver(
-              replica, workers, out, call, () -> runs.get(caller) == this, List::of, this::advance);
+              replica,
+              workers,
+              out,
+              tuning,
+              call,
+              () -> runs.get(caller) == this,
+              List::of,
+              this::advance);
     }
 
     boolean isLate() {

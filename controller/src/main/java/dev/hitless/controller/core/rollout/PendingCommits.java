@@ -138,7 +138,7 @@ final class PendingCommits {
         };
     var drafter =
         new ChangeResolver(
-            replica, workers, out, call, isWanted, () -> followersOf(call), onDrafted);
+            replica, workers, out, tuning, call, isWanted, () -> followersOf(call), onDrafted);
     if (Rollback.isReserved(call.getRequestId())) {
       return new PendingCommit(
           call, out::nowMs, sessions.silences(), drafter, Optional.empty(), false);

@@ -35,9 +35,6 @@ sealed interface ResolvedChange {
   int BYTES_PER_STEP = 4;
   int BYTES_PER_SWITCH = 12;
 
-  /** A change of more is worked out and examined by one job. Each switch misses the caches. */
-  int MAX_INLINE_SWITCHES = 128;
-
   /** Some twenty milliseconds, which a change that turns out not to fit may waste. */
   int STEPS_WITH_THE_DRAFT = 2_000_000;
 
@@ -146,10 +143,6 @@ sealed interface ResolvedChange {
     }
     return budget.trySpend(steps + (change.getReplace() ? base.ruleCount() : 0))
         && budget.trySpend(STEPS_PER_WIDE_FLOW * wideFlowsOf(change, base));
-  }
-
-  static boolean isWide(Call call) {
-    return call.getChange().getEditsCount() > MAX_INLINE_SWITCHES;
   }
 
   /**
