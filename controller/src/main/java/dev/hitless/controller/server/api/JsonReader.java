@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.hitless.wire.api.CommitRequest;
@@ -29,6 +30,13 @@ public final class JsonReader {
   /** So that a line of a workload's commits.jsonl can be posted as it is. */
   private static final Set<String> WORKLOAD_FIELDS = Set.of("atMs", "class", "expect");
 
+  /** Takes the value that the parser is at. */
+  private interface ValueReader {
+    void read(FieldDescriptor field) throws IOException;
+  }
+
+  private final WireBuffer wire = new WireBuffer();
+  private final ValueReader encoder = this::encode;
   private final JsonParser parser;
   private final LongConsumer charge;
   private int listItems;
@@ -42,7 +50,8 @@ public final class JsonReader {
   public static void read(InputStream body, Message.Builder into, LongConsumer charge) {
     try (JsonParser parser = JSON.createParser(body)) {
       parser.nextToken();
-      new JsonReader(parser, charge).readObject(into);
+      var reader = new JsonReader(parser, charge);
+      reader.readObject(into.getDescriptorForType(), field -> reader.set(into, field));
       if (parser.nextToken() != null) {
         throw ProblemException.invalid("there is more after the body's JSON object");
       }
@@ -74,19 +83,19 @@ public final class JsonReader {
     return at == null ? "" : " at line %d, column %d".formatted(at.getLineNr(), at.getColumnNr());
   }
 
-  private Message.Builder readObject(Message.Builder into) throws IOException {
+  private void readObject(Descriptor type, ValueReader values) throws IOException {
     require(parser.hasToken(JsonToken.START_OBJECT), "must be a JSON object");
-    Map<String, FieldDescriptor> fields = RequestFields.byName(into.getDescriptorForType());
+    Map<String, FieldDescriptor> fields = RequestFields.byName(type);
     var given = new BitSet();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       JsonToken value = parser.nextToken();
-      if (into instanceof CommitRequest.Builder && WORKLOAD_FIELDS.contains(name)) {
+      if (type == CommitRequest.getDescriptor() && WORKLOAD_FIELDS.contains(name)) {
         require(value != null && value.isScalarValue(), "must be a string or a number");
         continue;
       }
       FieldDescriptor field = fields.get(name);
       if (field == null) {
-        throw invalid(RequestFields.unknownIn(into.getDescriptorForType()));
+        throw invalid(RequestFields.unknownIn(type));
       }
       int spelling = 2 * field.getIndex() + (name.equals(field.getJsonName()) ? 0 : 1);
       if (given.get(spelling)) {
@@ -98,24 +107,49 @@ public final class JsonReader {
         continue;
       }
       if (field.isRepeated()) {
-        readList(into, field);
+        readList(field, values);
       } else {
-        into.setField(field, readValue(into, field));
+        values.read(field);
       }
     }
-    return into;
   }
 
-  private void readList(Message.Builder into, FieldDescriptor field) throws IOException {
+  private void readList(FieldDescriptor field, ValueReader values) throws IOException {
     require(parser.hasToken(JsonToken.START_ARRAY), "must be a list");
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       RequestLimits.requireListItems(++listItems);
       charge.accept(RequestLimits.BYTES_PER_ITEM);
-      into.addRepeatedField(field, readValue(into, field));
+      values.read(field);
     }
   }
 
-  private Object readValue(Message.Builder owner, FieldDescriptor field) throws IOException {
+  private void set(Message.Builder request, FieldDescriptor field) throws IOException {
+    Object value;
+    if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+      readObject(field.getMessageType(), encoder);
+      value = wire.moveInto(request.newBuilderForField(field)).build();
+    } else {
+      value = readScalar(field);
+    }
+    if (field.isRepeated()) {
+      request.addRepeatedField(field, value);
+    } else {
+      request.setField(field, value);
+    }
+  }
+
+  /** Nested messages go by way of their binary form, which is quicker than reflection. */
+  private void encode(FieldDescriptor field) throws IOException {
+    if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+      int start = wire.beginMessage(field.getNumber());
+      readObject(field.getMessageType(), encoder);
+      wire.endMessage(start);
+    } else {
+      wire.add(field.getNumber(), readScalar(field));
+    }
+  }
+
+  private Object readScalar(FieldDescriptor field) throws IOException {
     JsonToken token = parser.currentToken();
     if (token == JsonToken.VALUE_NUMBER_INT
         && field.getType() == FieldDescriptor.Type.UINT32
@@ -124,7 +158,6 @@ public final class JsonReader {
       return parser.getIntValue();
     }
     return switch (field.getJavaType()) {
-      case MESSAGE -> readObject(owner.newBuilderForField(field)).build();
       case STRING -> {
         require(token == JsonToken.VALUE_STRING, "must be a string");
         yield parser.getText();
