@@ -1,5 +1,7 @@
 package dev.hitless.policy;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +17,7 @@ final class Extension {
   static final Extension NONE = new Extension(new long[0], 0);
 
   private static final int WORDS_PER_CONDITION = 3;
-  private static final int NEXT_STAGE_WORDS = 2;
+  private static final int NEXT_STAGE_WORDS = 5;
 
   private final long[] words;
   private final int identityWords;
@@ -30,6 +32,9 @@ final class Extension {
     if (entry instanceof Attachment attachment && !attachment.addressing().isNone()) {
       return new Extension(attachment.addressing().toWords(), 0);
     }
+    if (entry instanceof Rule(int priority, Match match, Action.Towards to)) {
+      return of(new Rule(priority, match, Action.DROP)).withName(to.target());
+    }
     if (!(entry instanceof Rule rule) || rule.match().wide().isEmpty()) {
       return NONE;
     }
@@ -43,9 +48,12 @@ final class Extension {
       words[at++] = condition.first();
       words[at++] = condition.last();
     }
-    if (rule.action() instanceof Action.NextStage(int stage, int srcGroups, int dstGroups)) {
+    if (rule.action() instanceof Action.NextStage(int stage, Groups srcGroups, Groups dstGroups)) {
       words[at++] = stage;
-      words[at] = (long) srcGroups << 32 | Integer.toUnsignedLong(dstGroups);
+      for (Groups each : List.of(srcGroups, dstGroups)) {
+        words[at++] = each.low();
+        words[at++] = each.high();
+      }
     }
     return new Extension(words, identityWords);
   }
@@ -62,11 +70,34 @@ final class Extension {
 
   /** A rule that leads to a later stage sends nothing anywhere, so its three words say drop. */
   private Action extend(Action head) {
+    if (head instanceof Action.ToLabel(int label, int setDscp) && words.length > identityWords) {
+      return new Action.Towards(name(), label, setDscp);
+    }
     if (!(head instanceof Action.Drop) || words.length != identityWords + NEXT_STAGE_WORDS) {
       return head;
     }
-    long groups = words[identityWords + 1];
-    return new Action.NextStage((int) words[identityWords], (int) (groups >> 32), (int) groups);
+    int at = identityWords;
+    return new Action.NextStage(
+        (int) words[at],
+        new Groups(words[at + 1], words[at + 2]),
+        new Groups(words[at + 3], words[at + 4]));
+  }
+
+  /** The value words hold its letters, and then zeros. */
+  private Extension withName(SwitchId target) {
+    byte[] letters = target.value().getBytes(StandardCharsets.US_ASCII);
+    int count = Math.ceilDiv(letters.length, Long.BYTES);
+    long[] all = Arrays.copyOf(words, identityWords + count);
+    ByteBuffer.wrap(Arrays.copyOf(letters, count * Long.BYTES))
+        .asLongBuffer()
+        .get(all, identityWords, count);
+    return new Extension(all, identityWords);
+  }
+
+  private SwitchId name() {
+    var letters = ByteBuffer.allocate((words.length - identityWords) * Long.BYTES);
+    letters.asLongBuffer().put(words, identityWords, words.length - identityWords);
+    return new SwitchId(new String(letters.array(), StandardCharsets.US_ASCII).trim());
   }
 
   /** Whether some condition admits several values. */
@@ -77,6 +108,16 @@ final class Extension {
       }
     }
     return false;
+  }
+
+  /** The stage that its rule names, or {@link Match#ANY}. */
+  int stage() {
+    for (int at = 0; at + WORDS_PER_CONDITION <= identityWords; at += WORDS_PER_CONDITION) {
+      if (words[at] == MatchField.STAGE.ordinal()) {
+        return (int) words[at + 1];
+      }
+    }
+    return Match.ANY;
   }
 
   /** Its value words alone. */
@@ -95,6 +136,15 @@ final class Extension {
           new Condition(MatchField.ALL.get((int) words[at]), words[at + 1], words[at + 2]));
     }
     return conditions;
+  }
+
+  boolean names(MatchField field) {
+    for (int at = 0; at < identityWords; at += WORDS_PER_CONDITION) {
+      if (words[at] == field.ordinal()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isNone() {

@@ -9,8 +9,10 @@ import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PerTenantSplitter;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PriorityOrderSplitter;
+import dev.hitless.agent.core.pipeline.RouteEntries;
 import dev.hitless.agent.core.pipeline.RowsOutSplitter;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
+import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.agent.core.tables.PartitionDump;
@@ -19,6 +21,7 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.Feature;
 import java.util.ArrayList;
@@ -61,6 +64,7 @@ final class DriftRepair {
   private final Identification identification;
   private final CablingChecks proofs;
   private final EdgePorts ports;
+  private final InstalledRoutes routes;
   private final BitSet due = new BitSet();
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
@@ -99,6 +103,7 @@ final class DriftRepair {
       Identification identification,
       CablingChecks proofs) {
     this.proofs = proofs;
+    routes = new InstalledRoutes(outbox, proofs);
     ports = new EdgePorts(outbox, streams, tables);
     this.identification = identification;
     this.outbox = outbox;
@@ -127,6 +132,10 @@ final class DriftRepair {
 
   EdgePorts ports() {
     return ports;
+  }
+
+  InstalledRoutes routes() {
+    return routes;
   }
 
   int ruleLimit() {
@@ -160,6 +169,7 @@ final class DriftRepair {
   void keep(List<Flow> fixtures) {
     keptFixtures = SavedFlowsGuard.opened(fixtures);
     proofs.recall(fixtures);
+    routes.set(RouteEntries.read(fixtures));
     ports.recall(fixtures);
     ports.follow(fixtures(), level);
   }
@@ -193,8 +203,9 @@ final class DriftRepair {
     if (needsGuards && Feature.CACHE_KEY.isOnAt(level)) {
       fixtures = CacheKeyEntry.addTo(fixtures);
     }
+    fixtures = TrackerFlows.addTo(fixtures, tables.zones().anyInUse());
     return identification.addTo(
-        MarkEntry.addTo(proofs.addTo(ports.addTo(fixtures)), tables.mark()));
+        MarkEntry.addTo(routes.addTo(proofs.addTo(ports.addTo(fixtures))), tables.mark()));
   }
 
   boolean isNews(SwitchSettings offered) {
@@ -224,8 +235,27 @@ final class DriftRepair {
                 }));
   }
 
+  /** If the switch refuses, the routes stay as they were. */
+  void setRoutes(RouteTable newer, Consumer<OpenFlowError> onRefusal) {
+    RouteTable older = routes.table();
+    routes.set(newer);
+    reread(
+        TablePartition.FIXTURES,
+        _ -> {},
+        _ -> {},
+        (_, error) -> {
+          routes.set(older);
+          suspicion.add(TablePartition.FIXTURES);
+          onRefusal.accept(error);
+        });
+  }
+
   /** For a change that the agent has decided on, and that is no drift. */
   void rewriteFixtures() {
+    if (limitsInDoubt && capacity > 0) {
+      setLimits(this::rewriteFixtures);
+      return;
+    }
     reread(
         TablePartition.FIXTURES,
         _ -> {},
@@ -236,7 +266,7 @@ final class DriftRepair {
   private void setLimits(Runnable then) {
     limitsInDoubt = false;
     outbox.ask(
-        new Effect.SetLimits(capacity),
+        new Effect.SetLimits(capacity, tables.zones().inUse()),
         Event.LimitsSet.class,
         limits -> {
           ruleLimit = Math.min(capacity, limits.ruleLimit());
@@ -391,7 +421,7 @@ final class DriftRepair {
           refills &= suspicion.exists();
           if (entries > 0) {
             outbox.apply(
-                new Effect.Apply(bundle, foreign, pagedIn(bundle), splitter),
+                new Effect.Apply(bundle, foreign, pagedIn(bundle), splitter, List.of()),
                 () -> onMended.accept(entries),
                 error -> onRefusal.accept(reading, error));
           }

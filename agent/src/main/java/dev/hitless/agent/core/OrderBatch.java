@@ -6,6 +6,7 @@ import dev.hitless.agent.core.pipeline.FlowDiff;
 import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.agent.core.pipeline.StagedWriteSplitter;
+import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.agent.core.tables.TablePartition;
@@ -62,6 +63,7 @@ final class OrderBatch {
   private final List<Runnable> whenApplied = new ArrayList<>();
   private final Set<Integer> written = new HashSet<>();
   private final List<TenantNumber> staleInCache = new ArrayList<>();
+  private final List<Integer> newZones = new ArrayList<>();
   private final BatchCounts tally = new BatchCounts();
   private Optional<StagedWriteSplitter> staging = Optional.empty();
   private int peakRules;
@@ -92,6 +94,10 @@ final class OrderBatch {
   /** The tenants whose cached flows may contradict the bundle. */
   List<TenantNumber> staleInCache() {
     return staleInCache;
+  }
+
+  List<Integer> newZones() {
+    return newZones;
   }
 
   Optional<StagedWriteSplitter> staging() {
@@ -146,7 +152,8 @@ final class OrderBatch {
     }
     return switch (order.getKindCase()) {
       case ECHO -> echo(order.getEcho());
-      case SURVEY -> ReportBuilder.surveyed(order.getSurvey(), tables);
+      case SURVEY -> ReportBuilder.surveyed(order.getSurvey(), tables, upkeep.routes().table());
+      case SET_ROUTES -> upkeep.routes().answer(order.getSetRoutes());
       case LIST_SLICES -> ReportBuilder.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite(), order.getMark());
       case RELEASE, ADMIT, TURN_AWAY, NEIGHBOUR, DRAIN, KIND_NOT_SET ->
@@ -164,6 +171,7 @@ final class OrderBatch {
             upkeep.settings().isEmpty());
     answer.getEchoedBuilder().setEpochSeal(epochSeal);
     if (echo.getWithLinks()) {
+      answer.getEchoedBuilder().putAllRoutedTargets(upkeep.routes().targetsByPort());
       answer.getEchoedBuilder().getOpenLinksBuilder().addAllPorts(upkeep.linkPorts());
       upkeep.proofs().all().ifPresent(answer.getEchoedBuilder()::setCabling);
     }
@@ -180,7 +188,19 @@ final class OrderBatch {
       return ReportBuilder.declined(
           Declined.Cause.MISMATCH, "doesn't hold the slice that was expected");
     }
-    PlacedSlice placement = held.place(desired.get(), settings.key());
+    if (isPrepare(write) && upkeep.routes().lacksRouteFor(held.live(), desired.get())) {
+      return ReportBuilder.declined(
+          Declined.Cause.UNROUTED,
+          "has no route yet to a switch that the change sends towards. See: hitless link list --down");
+    }
+    OptionalInt zone =
+        desired.get().rows().stream().anyMatch(row -> row.slice().tracksConnections())
+            ? tables.zones().findFor(tenant, held.zone())
+            : OptionalInt.of(TrackerFlows.NO_ZONE);
+    if (zone.isEmpty()) {
+      return ReportBuilder.declined(Declined.Cause.FULL, "can track no more tenants' connections");
+    }
+    PlacedSlice placement = held.place(desired.get(), settings.key()).inZone(zone.getAsInt());
     InstalledSlice next = InstalledSlice.of(placement);
     Optional<Report.Builder> refusal = admit(tenant, next, settings.capacity());
     if (refusal.isPresent()) {
@@ -208,9 +228,25 @@ final class OrderBatch {
       }
     }
     tally.accept(diff, held instanceof InstalledSlice.Damaged);
+    boolean tracked = tables.zones().anyInUse();
     replace(tenant, held, next, settings, write.getBackground());
+    if (held.zone() != next.zone()) {
+      FlowDiff.between(
+              TrackerFlows.fixtures(tracked), TrackerFlows.fixtures(tables.zones().anyInUse()))
+          .addTo(bundle);
+      if (next.zone() != TrackerFlows.NO_ZONE) {
+        newZones.add(next.zone());
+      }
+    }
     whenApplied.add(() -> upkeep.ports().onWritten(held, next, write.getBackground()));
     return ReportBuilder.written();
+  }
+
+  /** What is committed is written whatever becomes of its packets. */
+  private static boolean isPrepare(Write write) {
+    return write.getRowsCount() > 0
+        && write.hasCommitted()
+        && write.getRowsList().getLast().getVersion() > write.getCommitted().getVersion();
   }
 
   private Optional<Report.Builder> admit(TenantNumber tenant, InstalledSlice next, int capacity) {

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 /** A network file drawn from a seed, and what it means, worked out with no code of the compiler. */
 record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
   private static final int ANY = -1;
+  private static final int UNUSED_PROTOCOL = 47;
   private static final List<String> GROUPS = List.of("red", "green", "blue");
   private static final Prefix OFFICE = Prefix.parse("10.1.1.4/30");
 
@@ -55,7 +56,16 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
    * @param second the last port, or an ICMP code
    */
   record Line(
-      boolean allow, Side from, Side to, int protocol, int first, int second, boolean replies) {
+      boolean allow, Side from, Side to, int protocol, int first, int second, String repliesKey) {
+    boolean tracks() {
+      return allow && repliesKey.equals("true");
+    }
+
+    /** By their ports alone. */
+    boolean replies() {
+      return !tracks() && !repliesKey.equals("false");
+    }
+
     String yaml() {
       String detail =
           protocol == Match.ICMP
@@ -66,7 +76,7 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
               allow ? "allow" : "deny",
               from,
               to,
-              replies ? "stateless" : "false",
+              repliesKey,
               protocol == ANY ? "" : ", protocol: " + protocol,
               first == ANY ? "" : detail);
     }
@@ -133,17 +143,24 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
           .forEach(each -> items.add(each.toString()));
     }
     return new RandomFile(
-        hosts, draw.several(1, isLong ? 120 : 12, () -> line(draw, items, isPlain)), draw.oneIn(4));
+        hosts,
+        draw.several(
+            1, isLong ? 400 : 12, () -> line(draw, items, isPlain, isLong && !draw.oneIn(4))),
+        draw.oneIn(4));
   }
 
-  private static Line line(Draw draw, List<String> items, boolean isPlain) {
+  private static Line line(Draw draw, List<String> items, boolean isPlain, boolean isIdle) {
     Supplier<Side> side =
         () ->
             new Side(
                 draw.several(1, 3, () -> draw.of(items)),
                 draw.several(0, isPlain ? 0 : 1, () -> draw.of(items)));
     int protocol =
-        draw.oneIn(4) ? ANY : draw.of(isPlain ? List.of(Match.TCP, Match.UDP) : Draw.PROTOCOLS);
+        isIdle
+            ? UNUSED_PROTOCOL
+            : draw.oneIn(4)
+                ? ANY
+                : draw.of(isPlain ? List.of(Match.TCP, Match.UDP) : Draw.PROTOCOLS);
     int first = ANY;
     int second = ANY;
     if (protocol == Match.ICMP && !draw.oneIn(3)) {
@@ -153,7 +170,14 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
       first = draw.of(Draw.PORTS);
       second = isPlain ? first : Math.max(first, draw.of(Draw.PORTS));
     }
-    return new Line(!draw.oneIn(3), side.get(), side.get(), protocol, first, second, draw.oneIn(2));
+    return new Line(
+        !draw.oneIn(3),
+        side.get(),
+        side.get(),
+        protocol,
+        first,
+        second,
+        draw.oneIn(2) ? "false" : isPlain || draw.oneIn(2) ? "stateless" : "true");
   }
 
   String yaml() {
@@ -191,6 +215,20 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
         line -> line.from().has(source, packet.ipSrc()) && line.to().has(target, packet.ipDst());
     Predicate<Line> isBack =
         line -> line.to().has(source, packet.ipSrc()) && line.from().has(target, packet.ipDst());
+    Optional<Line> ofItsRequest =
+        lines.stream()
+            .filter(
+                line ->
+                    (line.namesReply(packet) && isBack.test(line))
+                        || (!line.allow()
+                            && line.replies()
+                            && (line.first() == ANY || line.protocol() != Match.ICMP)
+                            && line.namesRequest(packet)
+                            && isOut.test(line)))
+            .findFirst();
+    if (packet.state() == Packet.State.REPLY && ofItsRequest.filter(Line::tracks).isPresent()) {
+      return new Meaning(Optional.of(target), hosts.size() + 5 + lines.indexOf(ofItsRequest.get()));
+    }
     boolean mayBeReply =
         !packet.syn()
             && lines.stream()

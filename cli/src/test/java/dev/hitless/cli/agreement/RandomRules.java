@@ -1,14 +1,17 @@
 package dev.hitless.cli.agreement;
 
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import java.util.List;
@@ -19,6 +22,8 @@ import java.util.stream.IntStream;
  */
 final class RandomRules {
   private static final int VLAN = 7;
+  private static final Addressing ADDRESSES =
+      Addressing.of(Prefix.parse("10.1.1.0/25"), Prefix.parse("10.2.0.1"));
 
   private RandomRules() {}
 
@@ -27,7 +32,12 @@ final class RandomRules {
     var policy = new Change.Builder();
     for (Fabric.Switch on : Judges.FABRIC.switches()) {
       IntStream.rangeClosed(1, Judges.EDGE_PORTS)
-          .forEach(port -> policy.put(on.id(), new Attachment(port, VLAN, port)));
+          .forEach(
+              port ->
+                  policy.put(
+                      on.id(),
+                      new Attachment(
+                          port, vlanAt(port), port, port == 1 ? ADDRESSES : Addressing.NONE)));
       for (int priority = 1; priority <= 40; priority++) {
         Match match = match(draw);
         policy.put(on.id(), new Rule(priority, match, action(draw, on, match)));
@@ -37,10 +47,15 @@ final class RandomRules {
   }
 
   static Sending sending(Draw draw) {
+    int port = edgePort(draw);
     return new Sending(
-        new Port(new SwitchId(draw.of(Draw.LEAVES)), edgePort(draw)),
-        VLAN,
+        new Port(new SwitchId(draw.of(Draw.LEAVES)), port),
+        vlanAt(port),
         draw.packet(draw.of(Draw.PREFIXES), draw.of(Draw.PREFIXES)));
+  }
+
+  private static int vlanAt(int port) {
+    return port == 2 ? Attachment.UNTAGGED : VLAN;
   }
 
   private static int edgePort(Draw draw) {
@@ -71,21 +86,28 @@ final class RandomRules {
       case ICMP_TYPE -> Condition.of(field, draw.of(Draw.ICMP_TYPES));
       case ICMP_CODE -> Condition.of(field, draw.of(Draw.ICMP_CODES));
       case STAGE -> Condition.of(field, draw.of(List.of(0, 0, 1, 2)));
-      case SRC_GROUP, DST_GROUP -> Condition.of(field, draw.of(List.of(0, 30)));
+      case SRC_GROUP, DST_GROUP -> Condition.of(field, draw.of(List.of(0, 63, 64, 127)));
       default -> Condition.of(field, draw.of(List.of(0, 1)));
     };
   }
 
   private static Action action(Draw draw, Fabric.Switch on, Match match) {
     if (match.stage() != Match.ANY && !draw.oneIn(3)) {
-      List<Integer> groups = List.of(Action.NextStage.KEEP, 0, 1, 1 << 30, Integer.MAX_VALUE);
+      List<Groups> groups =
+          List.of(
+              Action.NextStage.KEEP,
+              Groups.of(0, 63),
+              Groups.of(64, 127),
+              Groups.of(32),
+              new Groups(-1, -1));
       return new Action.NextStage(
           match.stage() + draw.of(List.of(1, 1, 2)), draw.of(groups), draw.of(groups));
     }
     int dscp = draw.of(List.of(Action.Output.KEEP_DSCP, 0, 1));
+    int port = edgePort(draw);
     Action output =
         draw.oneIn(2)
-            ? new Action.Output(edgePort(draw), VLAN, dscp)
+            ? new Action.Output(port, vlanAt(port), dscp)
             : new Action.Output(
                 draw.of(List.copyOf(on.links().keySet())), Action.Output.NO_VLAN, dscp);
     return draw.oneIn(5) ? Action.DROP : output;

@@ -28,6 +28,7 @@ import dev.hitless.controller.core.routing.RequestRouter;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.SurveyScheduler;
 import dev.hitless.controller.core.switches.SuspectSliceRecorder;
+import dev.hitless.controller.core.underlay.Underlay;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.ControllerId;
@@ -75,6 +76,7 @@ public final class Controller {
   private final Reconciler reconciler;
   private final SuspectSliceRecorder doubtKeeper;
   private final RestoreDriver restorer;
+  private final Underlay underlay;
   private final int restoreMargin;
   private final List<SurveyScheduler.Findings> findings = new ArrayList<>();
   private Epoch seenEpoch = Epoch.NONE;
@@ -100,6 +102,7 @@ public final class Controller {
     reconciler = new Reconciler(replica, switches, out, tuning, rollouts);
     doubtKeeper = new SuspectSliceRecorder(replica, switches, out);
     restorer = new RestoreDriver(replica, switches, out, tuning);
+    underlay = new Underlay(replica, switches, workers, out);
     restoreMargin = tuning.restoreMargin();
   }
 
@@ -157,6 +160,7 @@ public final class Controller {
       rollouts.flush();
     } while (post.hasLocal());
     // Background work goes last, so that it is behind the commits on every stream.
+    underlay.flush();
     restorer.flush();
     reconciler.flush();
     rollouts.flush();
@@ -172,6 +176,7 @@ public final class Controller {
     replica.restore(store);
     administrator.onRestored();
     switches.onRestored();
+    underlay.onRestored();
     restorer.stop();
     claimants.onRestored();
     onApplied(new Applied.Reassigned());
@@ -223,6 +228,7 @@ public final class Controller {
     claimants.onReport(stream, report);
     findings.forEach(reconciler::onFindings);
     findings.forEach(administrator::onFindings);
+    findings.forEach(found -> underlay.onSurveyed(found.switchId(), found.routesDigest()));
     findings.clear();
   }
 
@@ -382,6 +388,7 @@ public final class Controller {
         switches.reachableCount(),
         switches.unsurveyedCount()
             + reconciler.differingSwitches()
+            + (underlay.isBusy() ? 1 : 0)
             + (doubtKeeper.isProposing() ? 1 : 0),
         switches.quarantines().isHeld());
   }

@@ -26,12 +26,11 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 
 /** A rule that is {@link Match#isOneFlow one flow} as an entry of the rule table, and back. */
 public final class RuleFlows {
   private static final Field STAGE = Field.REG2;
-  private static final Field SRC_GROUPS = Field.REG3;
-  private static final Field DST_GROUPS = Field.REG4;
 
   /** Where a flow entry has each field that a wide condition can name. */
   private static final Map<MatchField, Field> WIDE_FIELDS =
@@ -43,14 +42,14 @@ public final class RuleFlows {
               Field.DST_PORT,
               MatchField.STAGE,
               STAGE,
-              MatchField.SRC_GROUP,
-              SRC_GROUPS,
-              MatchField.DST_GROUP,
-              DST_GROUPS,
               MatchField.ICMP_TYPE,
               Field.ICMP_TYPE,
               MatchField.ICMP_CODE,
               Field.ICMP_CODE));
+
+  /** These are bits of the tracker's state. */
+  private static final Map<MatchField, Integer> STATE_BITS =
+      new EnumMap<>(Map.of(MatchField.REPLY, Field.CT_REPLY, MatchField.RELATED, Field.CT_RELATED));
 
   private RuleFlows() {}
 
@@ -71,20 +70,31 @@ public final class RuleFlows {
     match = narrowFragments(match, packets.laterFragment());
     match = narrow(match, Field.TCP_OPENING, packets.opensConnection() ? 1 : ANY);
     for (Condition condition : packets.wide()) {
-      Field field = Objects.requireNonNull(WIDE_FIELDS.get(condition.field()));
-      match =
-          condition.field().form() == MatchField.Form.BIT
-              ? match.with(field, -1, 1L << condition.first())
-              : match.with(field, condition.first(), condition.mask() & field.fullMask());
+      match = narrow(match, condition);
     }
     List<FlowAction> actions =
         switch (rule.action()) {
           case Action.NextStage next -> actionsOf(next);
           case Action.Drop _ -> List.of();
+          case Action.ToLabel to -> actionsOf(to);
+          case Action.Towards to -> throw new IllegalArgumentException("no switch holds " + to);
           case Output output -> actionsOf(output);
         };
     return new Flow(
         PipelineLayout.RULES, rule.priority(), PipelineLayout.cookie(tenant), match, actions);
+  }
+
+  private static FlowMatch narrow(FlowMatch match, Condition wide) {
+    if (STATE_BITS.get(wide.field()) instanceof Integer bit) {
+      return match.with(
+          Field.CT_STATE,
+          match.value(Field.CT_STATE) | wide.first() * bit,
+          match.mask(Field.CT_STATE) | bit);
+    } else if (wide.field().form() == MatchField.Form.BIT) {
+      return GroupRegisters.narrow(match, wide);
+    }
+    Field field = Objects.requireNonNull(WIDE_FIELDS.get(wide.field()));
+    return match.with(field, wide.first(), wide.mask() & field.fullMask());
   }
 
   private static FlowMatch narrow(FlowMatch match, Field field, int value) {
@@ -111,14 +121,23 @@ public final class RuleFlows {
 
   private static List<FlowAction> actionsOf(Action.NextStage next) {
     var actions = new ArrayList<FlowAction>(4);
-    if (next.setSrcGroups() != Action.NextStage.KEEP) {
-      actions.add(new SetField(SRC_GROUPS, next.setSrcGroups()));
-    }
-    if (next.setDstGroups() != Action.NextStage.KEEP) {
-      actions.add(new SetField(DST_GROUPS, next.setDstGroups()));
-    }
+    GroupRegisters.SOURCE.addWrites(next.setSrcGroups(), actions);
+    GroupRegisters.DESTINATION.addWrites(next.setDstGroups(), actions);
     actions.add(new SetField(STAGE, next.stage()));
     actions.add(new FlowAction.Resubmit(PipelineLayout.RULES));
+    return actions;
+  }
+
+  /** Each switch that the frame reaches takes one off its time to live. */
+  private static List<FlowAction> actionsOf(Action.ToLabel to) {
+    var actions = new ArrayList<>(UnderlayTag.writing(to.label()));
+    if (to.setDscp() != Output.KEEP_DSCP) {
+      actions.add(new SetField(Field.IP_DSCP, to.setDscp()));
+    }
+    actions.add(
+        new WriteMetadata(
+            PipelineLayout.portMetadata(UnderlayTag.LOOK_UP), PipelineLayout.PORT_MASK));
+    actions.add(new GotoTable(PipelineLayout.EGRESS));
     return actions;
   }
 
@@ -162,12 +181,17 @@ public final class RuleFlows {
       var next =
           new Action.NextStage(
               (int) ActionValues.field(flow, STAGE, 0),
-              (int) ActionValues.field(flow, SRC_GROUPS, Action.NextStage.KEEP),
-              (int) ActionValues.field(flow, DST_GROUPS, Action.NextStage.KEEP));
+              GroupRegisters.SOURCE.writtenBy(flow),
+              GroupRegisters.DESTINATION.writtenBy(flow));
       return new Rule(flow.priority(), packets, next);
     }
     if (flow.actions().isEmpty()) {
       return new Rule(flow.priority(), packets, Action.DROP);
+    }
+    OptionalInt label = UnderlayTag.labelWrittenBy(flow);
+    if (label.isPresent()) {
+      int dscp = (int) ActionValues.field(flow, Field.IP_DSCP, Output.KEEP_DSCP);
+      return new Rule(flow.priority(), packets, new Action.ToLabel(label.getAsInt(), dscp));
     }
     var output =
         new Output(
@@ -185,12 +209,21 @@ public final class RuleFlows {
 
   private static List<Condition> wideConditions(FlowMatch match) {
     var conditions = new ArrayList<Condition>(0);
+    if (!match.masks().rare().isZero()) {
+      GroupRegisters.SOURCE.addConditionIn(match, conditions);
+      GroupRegisters.DESTINATION.addConditionIn(match, conditions);
+    }
+    STATE_BITS.forEach(
+        (named, bit) -> {
+          if ((match.mask(Field.CT_STATE) & bit) != 0) {
+            conditions.add(Condition.of(named, (match.value(Field.CT_STATE) & bit) / bit));
+          }
+        });
     WIDE_FIELDS.forEach(
         (named, field) -> {
           long free = field.fullMask() & ~match.mask(field);
-          if (match.has(field) && named.form() == MatchField.Form.BIT) {
-            conditions.add(Condition.of(named, Long.numberOfTrailingZeros(match.mask(field))));
-          } else if (match.has(field) && (free != 0 || !named.isPacked())) {
+
+          if (match.has(field) && (free != 0 || !named.isPacked())) {
             conditions.add(new Condition(named, match.value(field), match.value(field) | free));
           }
         });

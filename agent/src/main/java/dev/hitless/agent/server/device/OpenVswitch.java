@@ -9,8 +9,10 @@ import dev.hitless.policy.SwitchId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,8 +31,10 @@ final class OpenVswitch implements Vendor {
   private final SwitchId id;
   private final BridgeSettings bridge;
   private final Revalidators revalidators;
+  private final ZoneLimits zoneLimits;
   private final BridgeKeeper keeper;
   private final BridgeWatch watch;
+  private final BfdSessions bfd;
 
   /** By table, the limit that the log last asked for. */
   private final Map<Integer, Integer> askedFor = new ConcurrentHashMap<>();
@@ -40,12 +44,15 @@ final class OpenVswitch implements Vendor {
       BridgeSettings bridge,
       Revalidators revalidators,
       BridgeKeeper keeper,
-      BridgeWatch watch) {
+      BridgeWatch watch,
+      ZoneLimits zoneLimits) {
+    this.zoneLimits = zoneLimits;
     this.keeper = keeper;
     this.id = id;
     this.bridge = bridge;
     this.revalidators = revalidators;
     this.watch = watch;
+    bfd = new BfdSessions(new BridgeInterfaces(bridge.database(), bridge.name(), id));
   }
 
   /**
@@ -86,7 +93,13 @@ final class OpenVswitch implements Vendor {
                 }
                 keeper.keep(now);
               });
-      return new OpenVswitch(address.id(), bridge, revalidators, keeper, watch);
+      return new OpenVswitch(
+          address.id(),
+          bridge,
+          revalidators,
+          keeper,
+          watch,
+          new ZoneLimits(control, bridge.datapath()));
     } catch (IOException e) {
       throw new UnfitSwitchException(
           ("can't reach Open vSwitch's db.sock and control socket (%s), which the agent needs to"
@@ -103,7 +116,18 @@ final class OpenVswitch implements Vendor {
 
   @Override
   public CompletableFuture<Event.Reply> sync(Effect.SyncInterfaces request, SwitchClient client) {
+    bfd.onInterfacesChanged();
     return new BridgeInterfaces(bridge.database(), bridge.name(), id).sync(request, client);
+  }
+
+  @Override
+  public void runBfd(Set<Integer> ports) {
+    bfd.runOn(ports);
+  }
+
+  @Override
+  public CompletableFuture<Void> limitConnections(List<Integer> zones) {
+    return zoneLimits.set(zones);
   }
 
   @Override

@@ -4,6 +4,8 @@ import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.policy.DatapathId;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -20,6 +22,11 @@ interface Vendor extends AutoCloseable {
   /** Sets a table's limit if it can, and yields the limit that then holds. */
   CompletableFuture<Integer> limit(int table, int current, int wanted);
 
+  /** Bounds the connections that are tracked in each of those zones. */
+  default CompletableFuture<Void> limitConnections(List<Integer> zones) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Whether it may stop forwarding while it answers a dump or commits a bundle. */
   default boolean stallsForwarding() {
     return false;
@@ -35,6 +42,9 @@ interface Vendor extends AutoCloseable {
 
   /** Keeps the switch from choosing another datapath id by itself. Returns at once. */
   default void pin(DatapathId datapath) {}
+
+  /** Returns at once. */
+  default void runBfd(Set<Integer> ports) {}
 
   @Override
   void close();

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.Semaphore;
@@ -243,6 +244,7 @@ final class SwitchSession {
       case Effect.AwaitFlowCache(long number) ->
           device.awaitFlowCache(number).whenCompleteAsync(this::finish, loop);
       case Effect.Send(long stream, List<Report> reports) -> links.send(stream, reports);
+      case Effect.RunBfd(Set<Integer> ports) -> device.runBfd(ports);
       case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
       case Effect.EndStream(long stream, String why) -> {
         log.debug("{} ends a stream: {}", assignment.id(), why);
@@ -266,7 +268,7 @@ final class SwitchSession {
       case Effect.RequestRole(Role role, long generation) -> device.requestRole(role, generation);
       case Effect.Apply apply -> device.apply(apply);
       case Effect.OpenPorts _ -> device.openPorts();
-      case Effect.SetLimits(int capacity) -> device.setLimits(capacity);
+      case Effect.SetLimits(int capacity, var zones) -> device.setLimits(capacity, zones);
       case Effect.SyncInterfaces sync -> device.sync(sync);
       case Effect.ReadDisk _ -> onDisk(fence::read);
       case Effect.TakeOverDisk _ -> onDisk(fence::takeOver);

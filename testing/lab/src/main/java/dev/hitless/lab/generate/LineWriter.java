@@ -164,6 +164,9 @@ final class LineWriter implements Closeable {
       json.writeBooleanField("drop", true);
     }
     ifPresent("setDscp", action.setDscp());
+    if (action.carries()) {
+      json.writeStringField("towards", action.towards());
+    }
     ifPresent("output", action.output());
     ifPresent("vlan", action.vlan());
     json.writeEndObject();

@@ -29,7 +29,7 @@ public final class FinalTables implements FlowSink {
     final List<Entry> entries = new ArrayList<>();
     final int[] flowsByTable = new int[Flows.DELIVERY + 1];
     final Map<Attachment, Set<Prefix>> sourcesByPlace = new HashMap<>();
-    int hostServices;
+    final List<Attachment> served = new ArrayList<>();
     int stray;
 
     void add(Entry entry) {
@@ -50,10 +50,9 @@ public final class FinalTables implements FlowSink {
     int strayFlows() {
       long attachments =
           sourcesByPlace.size() + entries.stream().filter(Attachment.class::isInstance).count();
-      int services =
-          sourcesByPlace.values().stream().mapToInt(sources -> 2 * sources.size() + 2).sum();
+
       return stray
-          + Math.max(0, hostServices - services)
+          + (int) served.stream().filter(place -> !sourcesByPlace.containsKey(place)).count()
           + excess(Flows.VERSIONS, Math.min(1, entries.size() + attachments))
           + excess(Flows.STAMPS, Math.min(1, attachments))
           + excess(Flows.DELIVERY, attachments);
@@ -65,9 +64,11 @@ public final class FinalTables implements FlowSink {
   }
 
   private final String switchId;
+  private final List<String> labelled;
   private final Map<Integer, Slice> slices = new HashMap<>();
 
-  FinalTables(String switchId) {
+  FinalTables(String switchId, List<String> labelled) {
+    this.labelled = labelled;
     this.switchId = switchId;
   }
 
@@ -77,7 +78,7 @@ public final class FinalTables implements FlowSink {
           switches,
           Math.max(1, Parallel.CORES / 2),
           one -> {
-            var tables = new FinalTables(one.id());
+            var tables = new FinalTables(one.id(), recorder.labelled());
             try (SwitchClient client = Loops.openflow(one.openflow())) {
               Waiting.result("read the tables of " + one.id(), client.dump(FlowFilter.ALL, tables));
             }
@@ -94,12 +95,12 @@ public final class FinalTables implements FlowSink {
       return;
     }
     Slice slice = slices.computeIfAbsent(tenant, _ -> new Slice());
-    Flows.entry(switchId, flow).ifPresent(slice::add);
+    Flows.entry(switchId, flow, labelled).ifPresent(slice::add);
     switch (flow.table()) {
       case Flows.STAMPS, Flows.VERSIONS, Flows.DELIVERY -> slice.flowsByTable[flow.table()]++;
       case Flows.ATTACHMENTS -> {
         if (Flows.servesHost(flow)) {
-          slice.hostServices++;
+          slice.served.add(Flows.place(switchId, flow));
         } else if (flow.actions().isEmpty()) {
           slice.stray++;
         }

@@ -6,6 +6,7 @@ import dev.hitless.checker.model.Fabric;
 import dev.hitless.lab.LabException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -32,6 +33,7 @@ public final class Recorder implements AutoCloseable {
   }
 
   private final DiskHistory history;
+  private final List<String> labelled;
   private final Map<Integer, String> names = new ConcurrentHashMap<>();
   private final Queue<Numbered> unnamed = new ConcurrentLinkedQueue<>();
   private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
@@ -46,11 +48,16 @@ public final class Recorder implements AutoCloseable {
           new ThreadPoolExecutor.CallerRunsPolicy());
 
   public Recorder(Path dir, Fabric fabric) {
+    labelled = Labels.switchesOf(fabric);
     try {
       history = DiskHistory.create(dir, fabric);
     } catch (IOException e) {
       throw new LabException("can't start a history in " + dir, e);
     }
+  }
+
+  List<String> labelled() {
+    return labelled;
   }
 
   /** Writes on the caller's thread. */

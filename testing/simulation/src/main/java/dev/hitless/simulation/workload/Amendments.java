@@ -4,6 +4,7 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
@@ -108,7 +109,10 @@ final class Amendments {
       Item source = endpoint(base);
       put.add(source);
       for (SwitchId at = source.on(); towards.containsKey(at); ) {
-        put.add(new Item(at, new Rule(priority, match, output(towards.get(at), 0))));
+        put.add(
+            new Item(
+                at,
+                new Rule(priority, match, carriedOr(output(towards.get(at), 0), at, target.on()))));
         at = Intent.nextHop(put.getLast(), fabric).orElseThrow();
       }
     }
@@ -201,14 +205,16 @@ final class Amendments {
       return List.of(filter);
     }
     Rule rule = ruleOf(filter);
-    var grouping = new Action.NextStage(2, rule.priority() % 4 + 1, history.size() / 3 % 4);
+    var grouping =
+        new Action.NextStage(
+            2, Groups.of(rule.priority() % 2 + 32, 127), Groups.of(history.size() / 3 % 2 + 64));
     Match grouped =
         Match.of(
             List.of(
                 Condition.of(MatchField.IP_DST, rule.match().ipDst()),
                 Condition.of(MatchField.STAGE, 2),
-                Condition.of(MatchField.SRC_GROUP, 1),
-                Condition.of(MatchField.DST_GROUP, 0)));
+                Condition.of(MatchField.SRC_GROUP, 32),
+                Condition.of(MatchField.DST_GROUP, 65)));
     return List.of(
         new Item(
             filter.on(),
@@ -254,7 +260,21 @@ final class Amendments {
   private Item redirected(Item item) {
     List<Integer> ports =
         fabric.find(item.on()).map(on -> List.copyOf(on.links().keySet())).orElse(List.of());
-    return ports.isEmpty() ? item : doing(item, output(dice.oneOf(ports), 0));
+    return ports.isEmpty()
+        ? item
+        : doing(
+            item,
+            carriedOr(
+                output(dice.oneOf(ports), 0),
+                item.on(),
+                fabric.labels().isEmpty() ? item.on() : anySwitch()));
+  }
+
+  /** Only a fabric that has an underlay already gets rules that use it. */
+  private Action carriedOr(Action explicit, SwitchId from, SwitchId to) {
+    return fabric.labels().isEmpty() || from.equals(to) || dice.percent(25)
+        ? explicit
+        : new Action.Towards(to, fabric.labels().of(to), ((Action.Output) explicit).setDscp());
   }
 
   private static Item doing(Item item, Action action) {

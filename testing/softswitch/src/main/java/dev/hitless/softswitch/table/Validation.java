@@ -14,7 +14,7 @@ public final class Validation {
   private static final int MAX_ACTIONS = 64;
 
   /** An entry must fit in one item of a dump. */
-  private static final int MAX_NOTED_WORDS = 1_100;
+  private static final int MAX_NOTED_WORDS = 1_300;
 
   private static final Field[] FIELDS = Field.values();
 
@@ -75,6 +75,13 @@ public final class Validation {
             OpenFlowError.BAD_SET_VALUE.unless(port <= FlowAction.Output.MAX_PORT);
         case FlowAction.Resubmit(int next) ->
             OpenFlowError.BAD_ACTION.unless(last && FlowTables.exists(next));
+        case FlowAction.SetInPortFromSource _ -> {}
+        case FlowAction.CommitConnection _ ->
+            OpenFlowError.MATCH_INCONSISTENT.unless(match.guarantees(Field.IP_PROTO));
+        case FlowAction.Track(_, int next) -> {
+          OpenFlowError.MATCH_INCONSISTENT.unless(match.guarantees(Field.IP_PROTO));
+          OpenFlowError.BAD_ACTION.unless(last && FlowTables.exists(next));
+        }
         case FlowAction.Meter _ -> OpenFlowError.REPEATED_INSTRUCTION.unless(i == 0);
         case FlowAction.Note(List<Long> words) -> {
           noted += words.size();
@@ -82,6 +89,11 @@ public final class Validation {
         }
         case FlowAction.ReplyToArp _ ->
             OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ARP_OP));
+        case FlowAction.Load _ -> {}
+        case FlowAction.ChooseLive(List<Integer> ports, _) -> {
+          noted += ports.size();
+          OpenFlowError.TOO_MANY_ACTIONS.unless(noted <= MAX_NOTED_WORDS);
+        }
         // This switch has no bonds.
         case FlowAction.OutputToLive _ -> throw OpenFlowError.BAD_ACTION.exception();
         case FlowAction.GotoTable(int next) ->
