@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class CoreLoop implements Executor, AutoCloseable {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /**
-   * Under a flood effects still go out this often, unless that leaves events under half the time.
-   */
-  private static final long LONGEST_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /** Under a flood effects go out this often, unless that leaves events under half the time. */
+  private static final long MIN_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** The further it is behind, the more events share a flush, and the more orders a message. */
+  private static final long MAX_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -51,6 +52,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
   private @Nullable Outside outside;
   private long lastFlushNanos;
   private long unflushedSinceNanos;
+private boolean behind;
 
   /** After a failure the core's state can't be trusted, so {@code onFailure} ends the process. */
   public CoreLoop(Controller core, Consumer<Throwable> onFailure) {
@@ -128,11 +130,13 @@ public final class CoreLoop implements Executor, AutoCloseable {
 
   private void runBatch(@Nullable Task first) {
     long began = System.nanoTime();
-    if (first != null && began - first.queuedNanos() > TICK_NANOS) {
-      deliver(new Event.Lagged(TimeUnit.NANOSECONDS.toMillis(began - first.queuedNanos())));
+    long waitedNanos = first == null ? 0 : began - first.queuedNanos();
+    behind = waitedNanos > TICK_NANOS;
+    if (behind) {
+      deliver(new Event.Lagged(TimeUnit.NANOSECONDS.toMillis(waitedNanos)));
     }
     unflushedSinceNanos = began;
-    long longest = Math.max(LONGEST_BATCH_NANOS, lastFlushNanos);
+    long longest = Math.max(Math.clamp(waitedNanos / 2, MIN_BATCH_NANOS, MAX_BATCH_NANOS), lastFlushNanos);
     for (Task task = first; task != null; ) {
       task.work().run();
       task = System.nanoTime() - began < longest ? inbox.poll() : null;
@@ -145,7 +149,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
    * out before its records are stored. On the deciding thread only.
    */
   public void flushIfLate() {
-    if (System.nanoTime() - unflushedSinceNanos >= Math.max(LONG_TASK_NANOS, lastFlushNanos)) {
+    if (!behind && System.nanoTime() - unflushedSinceNanos >= Math.max(LONG_TASK_NANOS, lastFlushNanos)) {
       flush();
     }
   }
