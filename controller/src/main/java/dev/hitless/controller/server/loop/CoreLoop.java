@@ -52,7 +52,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
   private @Nullable Outside outside;
   private long lastFlushNanos;
   private long unflushedSinceNanos;
-private boolean behind;
+  private boolean behind;
 
   /** After a failure the core's state can't be trusted, so {@code onFailure} ends the process. */
   public CoreLoop(Controller core, Consumer<Throwable> onFailure) {
@@ -136,7 +136,8 @@ private boolean behind;
       deliver(new Event.Lagged(TimeUnit.NANOSECONDS.toMillis(waitedNanos)));
     }
     unflushedSinceNanos = began;
-    long longest = Math.max(Math.clamp(waitedNanos / 2, MIN_BATCH_NANOS, MAX_BATCH_NANOS), lastFlushNanos);
+    long longest =
+        Math.max(Math.clamp(waitedNanos / 2, MIN_BATCH_NANOS, MAX_BATCH_NANOS), lastFlushNanos);
     for (Task task = first; task != null; ) {
       task.work().run();
       task = System.nanoTime() - began < longest ? inbox.poll() : null;
@@ -149,7 +150,8 @@ private boolean behind;
    * out before its records are stored. On the deciding thread only.
    */
   public void flushIfLate() {
-    if (!behind && System.nanoTime() - unflushedSinceNanos >= Math.max(LONG_TASK_NANOS, lastFlushNanos)) {
+    if (!behind
+        && System.nanoTime() - unflushedSinceNanos >= Math.max(LONG_TASK_NANOS, lastFlushNanos)) {
       flush();
     }
   }
