@@ -27,6 +27,10 @@ final class EntryEncoding {
   private static final int ACTION_BITS = 35;
   private static final int LENGTHS = 33;
   private static final int TCP_OPENING = 256;
+
+  /** In the place of setDscp, and beyond its values. */
+  private static final int COPIES = 0x7f;
+
   private static final int FIRST_LABELLED_OUTPUT = 0xfff0;
   private static final long HIGH_HALF = -1L << 32;
 
@@ -87,11 +91,11 @@ final class EntryEncoding {
   private static long actionOf(Action action) {
     return switch (action) {
       case Action.Drop _, Action.NextStage _ -> 0;
+      case Action.Output(int port, int vlan, int setDscp, boolean copies) ->
+          (long) port << 19 | (long) vlan << 7 | (copies ? COPIES : setDscp + 1);
       case Action.Towards to -> actionOf(new Action.ToLabel(to.label(), to.setDscp()));
       case Action.ToLabel(int label, int setDscp) ->
           (long) FIRST_LABELLED_OUTPUT << 19 | (long) label << 7 | (setDscp + 1);
-      case Action.Output(int port, int vlan, int setDscp) ->
-          (long) port << 19 | (long) vlan << 7 | (setDscp + 1);
     };
   }
 
@@ -123,6 +127,9 @@ final class EntryEncoding {
       return new Action.ToLabel((int) (third >>> 7) & 0xffff, (int) (third & 0x7f) - 1);
     }
     int output = outputOf(third);
+    if (output != 0 && (third & 0x7f) == COPIES) {
+      return new Action.Output(output, (int) (third >>> 7) & 0xfff, Action.Output.KEEP_DSCP, true);
+    }
     return output == 0
         ? Action.DROP
         : new Action.Output(output, (int) (third >>> 7) & 0xfff, (int) (third & 0x7f) - 1);

@@ -29,6 +29,12 @@ final class Packet {
     ipFromEnd = ip == Headers.ABSENT ? Headers.ABSENT : frame.length - ip;
   }
 
+  Packet(Packet original) {
+    frame = original.frame.clone();
+    headers = original.headers;
+    ipFromEnd = original.ipFromEnd;
+  }
+
   Bits headers() {
     return headers;
   }
@@ -39,6 +45,14 @@ final class Packet {
 
   boolean isFragment() {
     return headers.get(Field.IP_FRAG) != 0;
+  }
+
+  /** Such a first fragment could pass a deny of its real port. */
+  boolean lacksSctpPorts() {
+    return headers.get(Field.IP_FRAG) == Field.FRAGMENT
+        && headers.get(Field.IP_PROTO) == Field.IP_PROTO_SCTP
+        && headers.get(Field.SRC_PORT) == 0
+        && headers.get(Field.DST_PORT) == 0;
   }
 
   /** The entries see ports of zero, and the frame keeps its own. */
