@@ -68,3 +68,23 @@ The controllers' time from call to answer, at the owner, by the same benchmark. 
 | 500,000 rules, 31,250 on each of 16 switches | 3.9 |
 
 The cost follows the number of edges, and the size of the slices that change, which are copied, hashed and stored whole. It doesn't follow the size of the tenant. A digest that follows the edit would be a new format, for agents too.
+
+## Under load it was not better
+
+The same two builds and machine, one run each, with 2,000 probes a second. Every run kept every promise, and none had an election, a move of shards or a refusal.
+
+| | `53c8e30c` | `211f9016` |
+|---|---|---|
+| `steady --scale 0.25 --seed 7612 --seconds 25 --rate 600`: done each second | 576 | **514** |
+| p50; p99 in ms | 743; 7,886 | 1,405; 15,360 |
+| The three deciding threads together, in cores | 2.1 | 2.2 |
+| Waited for the host, in processor-seconds | 6 | 4 |
+| `ramp --scale 0.05 --seed 7613 --seconds 6 --rate 6000`: most done in a second | 1,758 | **897** |
+| Done at the last rate that was offered in full | 1,397 of 3,000 | 628 of 2,000 |
+| Waited for the host | 133 | 310 |
+
+In the second `ramp` an append took 41 ms at the lowest rate, where it had taken 15, so that run says more of the host than of the build. The first pair has no such excuse, though the switches' unchanged forwarding took a tenth more time in its second run.
+We suspect the flush before a record is stored: under load it made the batches smaller, and the agents' streams took a fifth more time. It is now left out while the thread is behind, and the longer batches came with that. Neither was in these runs.
+
+**600 of `peak`'s commits a second, 3,000 `small` ones, and 90% of the capacity at twice the load are all missed.** The deciding threads are the limit: events waited 90 to 170 ms for them.
+In a profile at 120 commits a second, applying and storing records was 45% of their time, rollouts 21%, link drains 8%, and handing messages to the streams 7%.
