@@ -2,6 +2,7 @@ package dev.hitless.controller.core.rollout;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
+import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.core.work.JobScheduler;
@@ -10,6 +11,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.WorkBudget;
 import dev.hitless.wire.peer.Call;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -26,24 +28,34 @@ final class ChangeResolver {
   private final JobScheduler workers;
   private final Outbox out;
   private final Call call;
+
+  /** It names many switches, each of which misses the caches. One job drafts and examines it. */
+  private final boolean wide;
+
   private final BooleanSupplier isWanted;
   private final Runnable onNews;
+  private final Supplier<List<ChangeResolver>> followers;
   private @Nullable ResolvedChange draft;
   private boolean working;
   private OptionalLong begunMs = OptionalLong.empty();
   private long workedMs;
 
+  /** {@code followers} gives those of the requests that may share its wave, in order. */
   ChangeResolver(
       LedgerReplica replica,
       JobScheduler workers,
       Outbox out,
+      CoreSettings tuning,
       Call call,
       BooleanSupplier isWanted,
+      Supplier<List<ChangeResolver>> followers,
       Runnable onNews) {
+    this.followers = followers;
     this.replica = replica;
     this.workers = workers;
     this.out = out;
     this.call = call;
+    wide = call.getChange().getEditsCount() > tuning.window() / 4;
     this.isWanted = isWanted;
     this.onNews = onNews;
   }
@@ -59,14 +71,20 @@ final class ChangeResolver {
     Archive archive = replica.ledger().archive();
     if (draft != null && draft.holdsFor(basis)) {
       draft = draft instanceof ResolvedChange.Edits edits ? edits.on(basis) : draft;
-    } else if (ResolvedChange.isAffordable(call, base, budget)) {
+    } else if (!wide && ResolvedChange.isAffordable(call, base, budget)) {
       draft = ResolvedChange.of(call, basis, tenant, archive);
     } else {
       out.count(CoreCounters.Name.DRAFTS_OUTDATED, draft == null ? 0 : 1);
+      List<ChangeResolver> others = wide ? followers.get() : List.of();
+      List<Call> later = others.stream().map(other -> other.call).toList();
       submit(
           tenant,
           basis,
-          () -> ResolvedChange.of(call, basis, tenant, archive).examinedIfWide(call));
+          others,
+          () ->
+              wide
+                  ? ResolvedChange.inTurn(call, later, basis, tenant, archive)
+                  : List.of(ResolvedChange.of(call, basis, tenant, archive)));
       return Optional.empty();
     }
     return Optional.of(draft);
@@ -81,7 +99,11 @@ final class ChangeResolver {
   }
 
   void examineOnWorker(Tenant tenant, ResolvedChange.Edits edits) {
-    submit(tenant, edits.basis(), edits::examine);
+    submit(
+        tenant,
+        edits.basis(),
+        List.of(),
+        () -> List.of(edits.examined() ? edits : edits.examine()));
   }
 
   boolean isWorking() {
@@ -103,7 +125,11 @@ final class ChangeResolver {
   }
 
   /** A wave's policy so far is not worth a job, since the wave will have left by its end. */
-  private void submit(Tenant tenant, ResolvedChange.Basis basis, Supplier<ResolvedChange> work) {
+  private void submit(
+      Tenant tenant,
+      ResolvedChange.Basis basis,
+      List<ChangeResolver> others,
+      Supplier<List<ResolvedChange>> work) {
     if (basis.policy() != tenant.committed()) {
       return;
     }
@@ -121,7 +147,10 @@ final class ChangeResolver {
               workedMs = workedMs();
               begunMs = OptionalLong.empty();
               working = false;
-              draft = result;
+              draft = result.getFirst();
+              for (int index = 1; index < result.size(); index++) {
+                others.get(index - 1).draft = result.get(index);
+              }
               onNews.run();
             }));
   }
