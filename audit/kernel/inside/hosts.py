@@ -29,9 +29,8 @@ class Host:
         run(*self.command("sh", "-ec", "\n".join(script)))
 
     def set_up_by_hand(self) -> None:
-        peer = plan.address(1 - self.leaf)
-        for words in f"address add {self.address}/24", f"neighbour add {peer} lladdr {GATEWAY_MAC}":
-            run(*self.command("ip", *words.split(), "dev", self._device))
+        run(*self.command("ip", "address", "add", f"{self.address}/24", "dev", self._device))
+        self.pin_neighbour(True)
 
     def set_up_by_dhcp(self) -> None:
         script = Path("/run/on-lease")
@@ -39,6 +38,10 @@ class Host:
         script.chmod(0o700)
         run(*self.command("busybox", "udhcpc", "-fqn", "-t", "20", "-i", self._device, "-s", str(script)))
         self._set_up_by = self.packets()
+
+    def pin_neighbour(self, pinned: bool) -> None:
+        words = f"neighbour replace {plan.address(1 - self.leaf)} lladdr {GATEWAY_MAC} dev {self._device}"
+        run(*self.command("ip", *words.split(), "nud", "permanent" if pinned else "stale"))
 
     def command(self, *words: str) -> list[str]:
         return ["nsenter", f"--net={self._namespace}", *words]

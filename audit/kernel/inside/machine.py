@@ -8,6 +8,7 @@ from pathlib import Path
 from .. import plan
 from ..plan import Json
 from ..processes import PATIENCE_S, run
+from .hosts import Host
 from .traffic import Traffic
 from .wiring import agents, wire
 
@@ -21,6 +22,7 @@ class Machine:
         self._hosts = wire("system")
         self._traffic = {tenant.name: Traffic(*own) for tenant, own in self._hosts.items()}
         self._agents: list[subprocess.Popen[bytes]] = []
+        self._using_arp: list[Host] = []
 
     def describe(self) -> str:
         version = run("ovs-appctl", "version").splitlines()[0]
@@ -37,7 +39,12 @@ class Machine:
         before = {file.read_text() for file in pid_files}
         ofctl = ["ovs-ofctl", "-O", "OpenFlow14"]
         run(*ofctl, "add-flow", plan.LEAVES[0], "table=20,cookie=0x20,actions=drop")
+        # Nothing answers ARP meanwhile, for longer here than Linux bears. See docs/known-issues.md.
+        for host in self._using_arp:
+            host.pin_neighbour(True)
         print(run(f"{build}/packaging/bin/hitless-restart-ovs", "--timeout", str(PATIENCE_S // 2)))
+        for host in self._using_arp:
+            host.pin_neighbour(False)
         if before & {file.read_text() for file in pid_files}:
             raise RuntimeError("a daemon of Open vSwitch has not been restarted")
         if "cookie=0x20" not in run(*ofctl, "dump-flows", plan.LEAVES[0], "table=20"):
@@ -47,6 +54,7 @@ class Machine:
         for host in (host for own in self._hosts.values() for host in own):
             if by_dhcp:
                 host.set_up_by_dhcp()
+                self._using_arp.append(host)
             else:
                 host.set_up_by_hand()
         for traffic in self._traffic.values():

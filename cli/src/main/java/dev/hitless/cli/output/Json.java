@@ -3,20 +3,26 @@ package dev.hitless.cli.output;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.util.JsonFormat;
+import dev.hitless.protocol.JsonFields;
 
 /** Messages as the HTTP API would give them. */
 public final class Json {
-  private static final JsonFormat.Printer PRINTER =
-      JsonFormat.printer().alwaysPrintFieldsWithNoPresence();
 
   private Json() {}
 
   public static String pretty(MessageOrBuilder message) {
-    return print(PRINTER, message);
+    return print(printerOf(message), message);
   }
 
   public static String oneLine(MessageOrBuilder message) {
-    return print(PRINTER.omittingInsignificantWhitespace(), message);
+    return print(printerOf(message).omittingInsignificantWhitespace(), message);
+  }
+
+  private static JsonFormat.Printer printerOf(MessageOrBuilder message) {
+    var always = JsonFields.alwaysWrittenIn(message.getDescriptorForType());
+    return always.isEmpty()
+        ? JsonFormat.printer()
+        : JsonFormat.printer().includingDefaultValueFields(always);
   }
 
   private static String print(JsonFormat.Printer printer, MessageOrBuilder message) {

@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Timestamps;
+import dev.hitless.protocol.JsonFields;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,7 +59,10 @@ final class JsonWriter {
       if (field.isMapField()) {
         out.writeFieldName(field.getJsonName());
         writeMap(out, message, field);
-      } else if (!field.hasPresence() || message.hasField(field)) {
+      } else if (JsonFields.isAlwaysWritten(field)
+          || (field.isRepeated()
+              ? message.getRepeatedFieldCount(field) > 0
+              : message.hasField(field))) {
         out.writeFieldName(field.getJsonName());
         writeValue(out, message.getField(field));
       }
