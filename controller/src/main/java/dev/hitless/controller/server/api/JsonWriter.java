@@ -59,15 +59,16 @@ final class JsonWriter {
       if (field.isMapField()) {
         out.writeFieldName(field.getJsonName());
         writeMap(out, message, field);
-      } else if (JsonFields.isAlwaysWritten(field)
-          || (field.isRepeated()
-              ? message.getRepeatedFieldCount(field) > 0
-              : message.hasField(field))) {
+      } else if (JsonFields.isAlwaysWritten(field) || isSet(message, field)) {
         out.writeFieldName(field.getJsonName());
         writeValue(out, message.getField(field));
       }
     }
     out.writeEndObject();
+  }
+
+  private static boolean isSet(Message message, FieldDescriptor field) {
+    return field.isRepeated() ? message.getRepeatedFieldCount(field) > 0 : message.hasField(field);
   }
 
   private static void writeMap(JsonGenerator out, Message message, FieldDescriptor field)
