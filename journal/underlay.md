@@ -73,3 +73,7 @@ A file compiles to `towards` unless it has `avoid` or `explicit`. We expected a 
 an edge's filters all name a port, so a carried packet meets only the rule for its destination. Tests of how explicit paths spread, stay and meet blocks now ask for `explicit`, and assert what they did.
 
 `fabric drain --wait` asks the neighbours' agents which targets still leave by those ports, so any controller can answer, and the answer is of the tables.
+
+It plans each file before it commits it. A file from before level 6 would get address checks and tracked connections too, which a drain must not do unasked.
+
+The first run of the workload `paths`, with 24 switches, **failed** with 465 leftover rules. The lab read a label's lowest bit in a route's match as part of a tenant's number.

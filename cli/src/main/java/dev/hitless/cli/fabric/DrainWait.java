@@ -2,6 +2,7 @@ package dev.hitless.cli.fabric;
 
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.client.HitlessClient;
 import dev.hitless.client.Outcome;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.DrainStatus;
@@ -12,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
@@ -69,21 +72,11 @@ final class DrainWait {
     for (int sent = 0; sent < tenants.size() && !isLate(); sent++) {
       String tenant = tenants.get(sent);
       turns.acquire();
-      var request =
-          CommitRequest.newBuilder()
-              .setTenant(tenant)
-              .setRecompile(true)
-              .setComment("Drain " + item);
       var _ =
-          command
-              .session()
-              .client()
-              .commit(request.build())
+          move(tenant, item)
               .whenComplete(
-                  (outcome, failure) -> {
-                    tried.put(
-                        tenant,
-                        failure == null ? whyLeft(outcome) : String.valueOf(failure.getMessage()));
+                  (why, failure) -> {
+                    tried.put(tenant, failure == null ? why : reasonOf(failure));
                     turns.release();
                   });
       if ((sent + 1) % 500 == 0) {
@@ -91,6 +84,27 @@ final class DrainWait {
       }
     }
     turns.acquire(COMMITS_AT_ONCE);
+  }
+
+  /** A file from before format level 6 would also get address checks, and tracked connections. */
+  private CompletableFuture<String> move(String tenant, String item) {
+    HitlessClient client = command.session().client();
+    var request =
+        CommitRequest.newBuilder().setTenant(tenant).setRecompile(true).setComment("Drain " + item);
+    return client
+        .call(OperatorGrpc.getCommitMethod(), request.clone().setValidateOnly(true).build())
+        .thenCompose(
+            planned ->
+                planned.getPlan().getDifference().getPut().getAttachmentsCount() > 0
+                    ? CompletableFuture.completedFuture(
+                        "compiling its file again would change more than its paths. Plan and apply it yourself")
+                    : client
+                        .commit(request.setBaseVersion(planned.getVersion()).build())
+                        .thenApply(DrainWait::whyLeft));
+  }
+
+  private static String reasonOf(Throwable failure) {
+    return String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
   }
 
   private static String whyLeft(Outcome outcome) {

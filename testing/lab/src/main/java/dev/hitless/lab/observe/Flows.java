@@ -48,7 +48,8 @@ public final class Flows {
   /** Whose packets the entry handles. Its cookie is believed only where it handles none. */
   public static int tenant(Flow flow) {
     if (flow.match().has(Field.ETH_DST)) {
-      return (int) flow.match().value(Field.ETH_DST);
+      // The bit above a tenant's number is a label's.
+      return (int) flow.match().value(Field.ETH_DST) & Integer.MAX_VALUE;
     }
     return isMark(flow)
         ? (int) flow.cookie()
