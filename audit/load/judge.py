@@ -245,6 +245,10 @@ class Judge:
             self.counts["reads of fabric and epochs"] += 1
             value < floor(c["t0"]) and self.find(name, c["t1"], f"{what} was {floor(c['t0'])} before {self.describe(c)}")
 
+    def may_lack(self, c):
+        """The fields that an answer need not have, since its controller ran the release before."""
+        return NEWER_FIELDS if self.during("earlier", c["t0"], c["t1"], [c["at"]]) else ()
+
     def reads(self):
         for c, tenant, version in self.snapshots:
             self.counts["reads of tenants"] += c["what"] != "list" or tenant == "hot"
@@ -276,7 +280,7 @@ class Judge:
             last = {} if c["body"].get("missedSome") else last
             for v in c["body"].get("versions", c["body"].get("commits")):
                 final = self.history.get((v["tenant"], v["version"]), {})
-                if {field: final[field] for field in NEWER_FIELDS if field in final} | v != final:
+                if {field: final[field] for field in self.may_lack(c) if field in final} | v != final:
                     self.find("wrong-read", c["t1"], f"a {c['what']} showed {v}, and the last history {self.history.get((v['tenant'], v['version']))}")
                 if c["what"] == "watch":
                     self.counts["commits watched"] += 1
@@ -600,7 +604,7 @@ class Judge:
 
 def report(judge, show):
     """Prints the evidence and the findings, with the faults that were going on. Returns the findings' names."""
-    faults = {(s["t0"], s["do"]): s for kind, spans in judge.spans.items() if kind not in ("lag", "unplugged", "boot", "asleep", "detour", "clock") for s in spans}
+    faults = {(s["t0"], s["do"]): s for kind, spans in judge.spans.items() if kind not in ("lag", "unplugged", "boot", "asleep", "detour", "clock", "earlier") for s in spans}
     print(f"\nSeed {judge.run['seed']} on {judge.run['dataplane']}: {len(faults)} faults; " + "; ".join(f"{n:,} {what}" for what, n in sorted(judge.counts.items())))
     for name, found in sorted(judge.found.items(), key=lambda item: list(FINDINGS).index(item[0])):
         found.sort()

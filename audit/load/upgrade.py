@@ -1,12 +1,15 @@
 """The weekly upgrade of docs/install.md between two builds: forward, back, forward again, and then the level is raised."""
 
 import signal
+import time
 from asyncio import sleep
 
 from .faults import alive, until
 
 
 async def there_and_back(faults, earlier):
+    restarted = {}
+
     async def levels():
         body = (await faults.clients.insist("cluster", "GET", "/v1/cluster"))[1]
         return body.get("level"), {c["name"]: c["level"] for c in body.get("controllers", [])}
@@ -14,7 +17,10 @@ async def there_and_back(faults, earlier):
     async def controllers():
         for name in faults.controllers:
             await faults.command("cluster", "wait")
+            was_earlier, since, restarted[name] = faults.runs_earlier_build(name), restarted.get(name, 0), time.time()
             await faults.restart("upgrade", name, 0, signal.SIGTERM)
+            if was_earlier:
+                faults.note({"k": "span", "kind": "earlier", "do": "earlier build", "who": [name], "t0": since, "t1": time.time()})
         await faults.command("cluster", "wait")
 
     async def agents():
