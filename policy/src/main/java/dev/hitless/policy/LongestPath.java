@@ -75,6 +75,12 @@ final class LongestPath {
           && spec.links().get(to.port()) instanceof Fabric.LinkEnd link) {
         cross(link.peer(), EntryEncoding.forwarded(packets.and(rule), to, link.peer()));
       }
+      if (EntryEncoding.hasLabel(rule.action())
+          && slice.get(rule.index()) instanceof Rule(_, _, Action.Towards to)) {
+        // It counts as one link, and arrives by no port.
+        var arrival = new Port(to.target(), Port.HIGHEST);
+        cross(arrival, EntryEncoding.carried(packets.and(rule), to.setDscp()));
+      }
       if (rule.covers(packets)
           && !slice.isWideAt(rule.index())
           && !((Rule) slice.get(rule.index())).match().opensConnection()) {
@@ -98,7 +104,7 @@ final class LongestPath {
     var rules = new Rules(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (int index = slice.size() - 1; index >= slice.attachmentCount(); index--) {
       Ternary rule = slice.ternary(index);
-      int stage = slice.isWideAt(index) ? ((Rule) slice.get(index)).match().stage() : Match.ANY;
+      int stage = slice.extensionAt(index).stage();
       rules.all().add(rule);
       if (stage <= 0) {
         rules.atStageZero().add(rule);

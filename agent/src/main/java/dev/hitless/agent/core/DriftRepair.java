@@ -9,6 +9,7 @@ import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PerTenantSplitter;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PriorityOrderSplitter;
+import dev.hitless.agent.core.pipeline.RouteEntries;
 import dev.hitless.agent.core.pipeline.RowsOutSplitter;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.agent.core.pipeline.TrackerFlows;
@@ -20,6 +21,7 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.Feature;
 import java.util.ArrayList;
@@ -62,6 +64,7 @@ final class DriftRepair {
   private final Identification identification;
   private final CablingChecks proofs;
   private final EdgePorts ports;
+  private final InstalledRoutes routes;
   private final BitSet due = new BitSet();
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
@@ -100,6 +103,7 @@ final class DriftRepair {
       Identification identification,
       CablingChecks proofs) {
     this.proofs = proofs;
+    routes = new InstalledRoutes(outbox, proofs);
     ports = new EdgePorts(outbox, streams, tables);
     this.identification = identification;
     this.outbox = outbox;
@@ -128,6 +132,10 @@ final class DriftRepair {
 
   EdgePorts ports() {
     return ports;
+  }
+
+  InstalledRoutes routes() {
+    return routes;
   }
 
   int ruleLimit() {
@@ -161,6 +169,7 @@ final class DriftRepair {
   void keep(List<Flow> fixtures) {
     keptFixtures = SavedFlowsGuard.opened(fixtures);
     proofs.recall(fixtures);
+    routes.set(RouteEntries.read(fixtures));
     ports.recall(fixtures);
     ports.follow(fixtures(), level);
   }
@@ -196,7 +205,7 @@ final class DriftRepair {
     }
     fixtures = TrackerFlows.addTo(fixtures, tables.zones().anyInUse());
     return identification.addTo(
-        MarkEntry.addTo(proofs.addTo(ports.addTo(fixtures)), tables.mark()));
+        MarkEntry.addTo(routes.addTo(proofs.addTo(ports.addTo(fixtures))), tables.mark()));
   }
 
   boolean isNews(SwitchSettings offered) {
@@ -226,8 +235,27 @@ final class DriftRepair {
                 }));
   }
 
+  /** If the switch refuses, the routes stay as they were. */
+  void setRoutes(RouteTable newer, Consumer<OpenFlowError> onRefusal) {
+    RouteTable older = routes.table();
+    routes.set(newer);
+    reread(
+        TablePartition.FIXTURES,
+        _ -> {},
+        _ -> {},
+        (_, error) -> {
+          routes.set(older);
+          suspicion.add(TablePartition.FIXTURES);
+          onRefusal.accept(error);
+        });
+  }
+
   /** For a change that the agent has decided on, and that is no drift. */
   void rewriteFixtures() {
+    if (limitsInDoubt && capacity > 0) {
+      setLimits(this::rewriteFixtures);
+      return;
+    }
     reread(
         TablePartition.FIXTURES,
         _ -> {},

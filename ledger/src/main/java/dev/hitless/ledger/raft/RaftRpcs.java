@@ -9,6 +9,7 @@ import dev.hitless.wire.replication.AddressCheck;
 import dev.hitless.wire.replication.AddressCheckAnswer;
 import dev.hitless.wire.replication.Introduction;
 import dev.hitless.wire.replication.Parcel;
+import dev.hitless.wire.replication.ParcelPlace;
 import dev.hitless.wire.replication.RoleChange;
 import dev.hitless.wire.replication.RoleChangeResult;
 import dev.hitless.wire.replication.RollCallAnswer;
@@ -45,8 +46,8 @@ final class RaftRpcs {
           "TakeOver",
           ratis(StartLeaderElectionRequestProto::parseFrom),
           ratis(StartLeaderElectionReplyProto::parseFrom));
-  static final RpcMethod<Parcel, Empty> PROPOSE =
-      new RpcMethod<>("Propose", own(Parcel::parseFrom), own(Empty::parseFrom));
+  static final RpcMethod<Parcel, ParcelPlace> PROPOSE =
+      new RpcMethod<>("Propose", own(Parcel::parseFrom), own(ParcelPlace::parseFrom));
   static final RpcMethod<RollCallRequest, RollCallAnswer> ROLL_CALL =
       new RpcMethod<>("RollCall", own(RollCallRequest::parseFrom), own(RollCallAnswer::parseFrom));
   static final RpcMethod<Empty, Introduction> INTRODUCE =

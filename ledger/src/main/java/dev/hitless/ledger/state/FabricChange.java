@@ -249,11 +249,8 @@ record FabricChange(
   private Optional<String> usedBy(SwitchId id, Predicate<Slice> uses) {
     List<String> users =
         tenants.on(id).tenants().stream()
-            .flatMap(number -> tenants.find(number).stream())
-            .filter(
-                tenant ->
-                    tenant.sliceOn(id).rows().stream().anyMatch(row -> uses.test(row.slice())))
-            .map(tenant -> tenant.id().value())
+            .filter(number -> tenants.slicesOn(id, number).stream().anyMatch(uses))
+            .map(number -> tenants.stored.nameOf(number).orElseThrow().value())
             .sorted()
             .toList();
     String named = String.join(", ", users.subList(0, Math.min(users.size(), MAX_NAMED)));

@@ -194,6 +194,10 @@ public final class Device implements AutoCloseable {
     }
   }
 
+  public void runBfd(Set<Integer> ports) {
+    vendor.runBfd(ports);
+  }
+
   public void send(List<PortFrame> frames) {
     client.sendFrames(frames);
   }

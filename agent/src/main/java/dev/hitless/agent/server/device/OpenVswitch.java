@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +34,7 @@ final class OpenVswitch implements Vendor {
   private final ZoneLimits zoneLimits;
   private final BridgeKeeper keeper;
   private final BridgeWatch watch;
+  private final BfdSessions bfd;
 
   /** By table, the limit that the log last asked for. */
   private final Map<Integer, Integer> askedFor = new ConcurrentHashMap<>();
@@ -50,6 +52,7 @@ final class OpenVswitch implements Vendor {
     this.bridge = bridge;
     this.revalidators = revalidators;
     this.watch = watch;
+    bfd = new BfdSessions(new BridgeInterfaces(bridge.database(), bridge.name(), id));
   }
 
   /**
@@ -113,7 +116,13 @@ final class OpenVswitch implements Vendor {
 
   @Override
   public CompletableFuture<Event.Reply> sync(Effect.SyncInterfaces request, SwitchClient client) {
+    bfd.onInterfacesChanged();
     return new BridgeInterfaces(bridge.database(), bridge.name(), id).sync(request, client);
+  }
+
+  @Override
+  public void runBfd(Set<Integer> ports) {
+    bfd.runOn(ports);
   }
 
   @Override

@@ -15,8 +15,11 @@ import dev.hitless.openflow.flow.FlowAction.GotoTable;
 import dev.hitless.openflow.flow.FlowAction.Output;
 import dev.hitless.openflow.flow.FlowAction.SetField;
 import dev.hitless.openflow.flow.FlowAction.WriteMetadata;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /**
  * Reads flow entries as the rules and attachments that they stand for. It is written from the
@@ -34,6 +37,11 @@ public final class Flows {
   static final int NOBODY = 0;
 
   private static final int VLAN_ID = 0xfff;
+
+  private static final List<Field> SRC_GROUPS =
+      List.of(Field.REG3, Field.REG4, Field.REG5, Field.REG6);
+  private static final List<Field> DST_GROUPS =
+      List.of(Field.REG7, Field.REG8, Field.REG9, Field.REG10);
 
   private Flows() {}
 
@@ -55,9 +63,9 @@ public final class Flows {
   }
 
   /** The rule that it is, or the attachment that it admits packets at. */
-  static Optional<Entry> entry(String switchId, Flow flow) {
+  static Optional<Entry> entry(String switchId, Flow flow, List<String> labelled) {
     if (flow.table() == RULES) {
-      return Optional.of(rule(switchId, flow));
+      return Optional.of(rule(switchId, flow, labelled));
     }
     if (flow.table() == ATTACHMENTS && !flow.actions().isEmpty() && !servesHost(flow)) {
 
@@ -80,7 +88,7 @@ public final class Flows {
         && (flow.match().has(Field.ARP_OP) || number(flow, Field.DST_PORT) == 67);
   }
 
-  static Rule rule(String switchId, Flow flow) {
+  static Rule rule(String switchId, Flow flow, List<String> labelled) {
     var match =
         new Match(
             number(flow, Field.IN_PORT),
@@ -98,10 +106,12 @@ public final class Flows {
                 number(flow, Field.ICMP_TYPE),
                 number(flow, Field.ICMP_CODE),
                 new Stage(
-                    number(flow, Field.REG2), number(flow, Field.REG3), number(flow, Field.REG4)),
+                    number(flow, Field.REG2),
+                    groups(SRC_GROUPS, flow.match()::value),
+                    groups(DST_GROUPS, flow.match()::value)),
                 stateBit(flow, Field.CT_REPLY),
                 stateBit(flow, Field.CT_RELATED)));
-    return new Rule(switchId, flow.priority(), match, action(flow));
+    return new Rule(switchId, flow.priority(), match, action(flow, labelled));
   }
 
   private static int stateBit(Flow flow, int bit) {
@@ -126,11 +136,27 @@ public final class Flows {
     return rule.match().has(Field.METADATA);
   }
 
-  private static int register(Flow flow, Field field) {
-    return written(flow, field).map(Long::intValue).orElse(Match.ANY);
+  private static Set<Integer> groups(List<Field> registers, ToLongFunction<Field> content) {
+    Set<Integer> groups = Set.of();
+    for (int index = 0; index < registers.size(); index++) {
+      for (long bits = content.applyAsLong(registers.get(index)); bits != 0; bits &= bits - 1) {
+        groups = new HashSet<>(groups);
+        groups.add(32 * index + Long.numberOfTrailingZeros(bits));
+      }
+    }
+    return groups;
   }
 
-  private static Action action(Flow flow) {
+  /** The list has the switches in the order of their labels, from 1. */
+  private static Action action(Flow flow, List<String> labelled) {
+    if (!flow.actions().isEmpty() && flow.actions().getFirst() instanceof FlowAction.Load load) {
+      long address = load.applyTo(0);
+      int label = (int) (address >>> 31 & 0x1ff | address >>> 42 << 9);
+      String target =
+          label >= 1 && label <= labelled.size() ? labelled.get(label - 1) : "label " + label;
+      return Action.carryTo(target)
+          .settingDscp(written(flow, Field.IP_DSCP).map(Long::intValue).orElse(Action.NONE));
+    }
     if (!flow.actions().isEmpty()
         && flow.actions().getLast() instanceof FlowAction.Resubmit(int next)
         && next == RULES) {
@@ -139,7 +165,9 @@ public final class Flows {
           Action.NONE,
           Action.NONE,
           new Stage(
-              register(flow, Field.REG2), register(flow, Field.REG3), register(flow, Field.REG4)));
+              written(flow, Field.REG2).map(Long::intValue).orElse(Match.ANY),
+              groups(SRC_GROUPS, field -> written(flow, field).orElse(0L)),
+              groups(DST_GROUPS, field -> written(flow, field).orElse(0L))));
     }
     int output = Action.NONE;
     int nextPort = Action.NONE;

@@ -20,6 +20,8 @@ public enum Check {
   STALE_SWITCH_IS_CUT_OFF,
   /** A link opens only after an answer, and an agent closes one without carrier within 2 s. */
   OPEN_LINK_IS_PROVEN,
+  /** Routes change without a loop or a gap, go around what fails or drains, and otherwise stay. */
+  UNDERLAY_CARRIES,
   /** An agent mends what another has written within 2 s, and answers nothing until it has. */
   FOREIGN_WRITE_MENDED,
   /** A switch that holds commits which the ledger has lost is quarantined, and never written to. */
@@ -55,6 +57,9 @@ public enum Check {
   ONE_CHANGE_PER_REQUEST_ID,
   /** A commit is cancelled only if its token is revoked, and none is made after that. */
   REVOKED_TOKEN_COMMITS_NOTHING,
+
+  /** A commit whose answer waits for no audit file has its entry in the ledger. */
+  COMMITS_ARE_AUDITED,
   /**
    * No deadline, confirm window or request id ends early, and the ledger ages no faster than time.
    */

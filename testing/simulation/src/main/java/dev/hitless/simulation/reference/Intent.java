@@ -7,6 +7,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Rule;
@@ -67,7 +68,18 @@ public final class Intent {
   /** With a range of ports as the blocks that the switch must hold. */
   public Set<Entry> flowsOn(SwitchId id) {
     return flowsBySwitch.computeIfAbsent(
-        id, _ -> on(id).stream().flatMap(Blocks::of).collect(toCollection(LinkedHashSet::new)));
+        id,
+        _ ->
+            on(id).stream()
+                .map(Intent::withoutName)
+                .flatMap(Blocks::of)
+                .collect(toCollection(LinkedHashSet::new)));
+  }
+
+  private static Entry withoutName(Entry entry) {
+    return entry instanceof Rule(int priority, Match match, Action.Towards to)
+        ? new Rule(priority, match, new Action.ToLabel(to.label(), to.setDscp()))
+        : entry;
   }
 
   /** How much of the rule table it takes. */
@@ -98,7 +110,7 @@ public final class Intent {
    */
   List<Set<Rule>> winners(SwitchId id, Packet packet) {
     var stages = new ArrayList<Set<Rule>>();
-    var state = new Packet.State(0, 0, 0);
+    var state = new Packet.State(0, Groups.NONE, Groups.NONE);
     while (true) {
       var byPriority = new TreeMap<Integer, Set<Rule>>(Map.of(0, Set.of()));
       for (Entry entry : on(id)) {
@@ -108,19 +120,22 @@ public final class Intent {
       }
       stages.add(byPriority.lastEntry().getValue());
       if (!(stages.getLast().stream().findFirst().orElse(null)
-          instanceof Rule(_, _, Action.NextStage(int stage, int sources, int targets)))) {
+          instanceof Rule(_, _, Action.NextStage(int stage, Groups sources, Groups targets)))) {
         return stages;
       }
       state =
           new Packet.State(
               stage,
-              sources < 0 ? state.srcGroups() : sources,
-              targets < 0 ? state.dstGroups() : targets);
+              sources.isEmpty() ? state.srcGroups() : sources,
+              targets.isEmpty() ? state.dstGroups() : targets);
     }
   }
 
   /** The switch that the item sends to, if it is a rule that outputs onto a link. */
   public static Optional<SwitchId> nextHop(Item item, Fabric fabric) {
+    if (item.entry() instanceof Rule(_, _, Action.Towards to)) {
+      return Optional.of(to.target());
+    }
     return item.entry() instanceof Rule(_, _, Action.Output to) && !to.delivers()
         ? fabric
             .find(item.on())
