@@ -39,7 +39,7 @@ and from it were dropped until 0.1 s after it woke. The likely cause is that the
 
 | gap | now |
 |---|---|
-| No 503 was questioned | `needless-503` and `no-outcome`, each with a forgery that it notices. The runs above had neither. The kept record of seed 45021 has seven of the second, most of them on starved controllers after a cold start |
+| No 503 was questioned | `needless-503` and `no-outcome`, each with a forgery that it notices. The runs above had neither. The kept record of seed 45021 has six of the second, most of them on starved controllers after a cold start |
 | The simulation missed the planted wrong clock, and its last trial dropped some reuses of ids | [Both are mended](../two-seeds-after-the-merge.md) |
 | The strict chaos excused dropped probes and wrong refusals | It excuses nothing |
 
@@ -69,7 +69,7 @@ Under dense faults only 100 to 400 commits of a run meet 7 s with no fault at al
 | An endpoint couldn't reach another whose address lay within its own prefix | Mended, and run again |
 | A gateway was told that its own address was taken | Mended, and run again |
 | Restoring saved flows lost other programs' tables, since meters were not saved | Mended for `hitless-restart-ovs`. **Open** for `ovs-ctl restart` |
-| In a tracked tenant, fragments of 1,200 bytes were lost | Mended for an MTU of 576 or more |
+| In a tracked tenant, fragments of 1,200 bytes were lost | Mended for an MTU of 576 or more, and not run again |
 | One tenant's denied fragments stopped another's fragmented replies | **Open** |
 
 ## Tests that others changed
