@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -36,6 +37,10 @@ final class Ports {
   private final SwitchProcess process;
   private final Map<Integer, Command.Link> links = new HashMap<>();
   private final BitSet cut = new BitSet();
+
+  /** The ports whose far end was gone when a frame was sent, until one comes from there. */
+  private final Set<Integer> deserted = ConcurrentHashMap.newKeySet();
+
   private final Map<Integer, Channel> attached = new ConcurrentHashMap<>();
 
   Ports(SwitchProcess process) {
@@ -68,6 +73,7 @@ final class Ports {
   }
 
   void forward(Datapath datapath, Frame arrived) {
+    deserted.remove(arrived.port());
     if (cut.get(arrived.port())) {
       process.feeds.ended(arrived, FrameFate.LINK_DOWN, 0);
       return;
@@ -101,9 +107,11 @@ final class Ports {
     }
   }
 
-  /** This switch has no BFD, and is simply told of a cut. */
+  /**
+   * This switch has no BFD, but is told of a cut, and learns of a dead neighbour from a lost frame.
+   */
   private boolean isLive(int port) {
-    return links.containsKey(port) && !cut.get(port);
+    return links.containsKey(port) && !cut.get(port) && !deserted.contains(port);
   }
 
   private static Hop hop(Frame arrived, long timeNanos, Verdict verdict) {
@@ -122,7 +130,14 @@ final class Ports {
     } else if (link != null) {
       var arriving = new Frame(link.peerId(), link.peerPort(), leaving.bytes(), leaving.journey());
       process.carry(
-          arriving, link.peerProcess(), why -> process.feeds.ended(leaving, why, lastTable));
+          arriving,
+          link.peerProcess(),
+          why -> {
+            if (why == FrameFate.LINK_DOWN) {
+              deserted.add(leaving.port());
+            }
+            process.feeds.ended(leaving, why, lastTable);
+          });
     } else {
       Channel host = attached.get(leaving.port());
       if (host != null && host.isWritable()) {

@@ -199,6 +199,30 @@ final class SwitchProcessTest implements PlaneListener {
   }
 
   @Test
+  void aPortIsNotChosenFromTheDeathOfItsPeersProcessUntilThatSendsAgain()
+      throws InterruptedException {
+    commit(
+        "a",
+        flow(
+            0, 1, inPort(1), new FlowAction.ChooseLive(List.of(2), 0), new FlowAction.GotoTable(1)),
+        flow(
+            1,
+            1,
+            FlowMatch.ANY.with(Field.METADATA, 2L << FlowAction.ChooseLive.OFFSET),
+            output(2)));
+    host("b").process().close();
+    assertThat(ending(trace())).isEqualTo("LINK_DOWN at a 2");
+    assertThat(ending(trace())).isEqualTo("MISSED at a 1");
+
+    start("b", "link b 3 a 2 " + plane("a"), AT_B);
+    commit("b", flow(0, 1, inPort(4), output(3)));
+    host("b").plane().send("b", 4, probe(1, 0));
+    assertThat(ending(traces.take())).isEqualTo("MISSED at a 2");
+
+    assertThat(ending(trace())).isEqualTo("LEFT at b 4");
+  }
+
+  @Test
   void theFirstFrameAfterAPeerIsBackGetsThrough() throws InterruptedException {
     host("b").process().close();
     assertThat(ending(trace())).isEqualTo("LINK_DOWN at a 2");
