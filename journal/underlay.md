@@ -77,3 +77,28 @@ an edge's filters all name a port, so a carried packet meets only the rule for i
 It plans each file before it commits it. A file from before level 6 would get address checks and tracked connections too, which a drain must not do unasked.
 
 The first run of the workload `paths`, with 24 switches, **failed** with 465 leftover rules. The lab read a label's lowest bit in a route's match as part of a tenant's number.
+
+## What the simulation found
+
+- Seed 21: after a reboot, routes were rewritten before the tables had their limits back.
+- Seed 111: a commit that waited for its target's label was not judged again, since that record changed no revision that it watched.
+- Seed 911: with the only link removed, commits towards the far switch began, were declined until their deadlines, and held up their tenant. They now wait without beginning.
+  That still happens if the link is in the fabric and has never worked.
+
+## Size
+
+| all leaves are targets | links | flow entries | most on a switch | CPU to plan, cold, on a busy machine |
+|---|---|---|---|---|
+| 2,388 switches | 40,131 | 710,565 | 744 | 0.8 s |
+| 24,079 switches | 1,279,200 | 18,884,493 | 2,155 | 29 s |
+
+Each change plans everything again on one thread, so at the larger size switches rely on their detours for half a minute. The searches are independent, and could share the workers.
+At full size, draining one spine changes the routes of 1,627 switches, by at most 9,869 orders in 13 rounds. That was counted, and not timed.
+
+| a file with a machine on each of | entries, and switches, with explicit paths | on the underlay |
+|---|---|---|
+| 4 leaves | 88 on 27 | 64 on 4 |
+| 50 | 6,271 on 1,205 | 3,100 on 50 |
+| 200 | 82,143 on 1,418 | 42,400 on 200 |
+
+The time that this saves a wide commit was not measured.

@@ -1,5 +1,6 @@
 package dev.hitless.policy;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -8,9 +9,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The switches and the links between them. Immutable. */
 public final class Fabric {
@@ -36,6 +39,9 @@ public final class Fabric {
 
   private final SwitchLabels labels;
 
+  /** For each switch, the first that links lead to from there. Absent until it is asked for. */
+  private volatile @Nullable Map<SwitchId, SwitchId> pieces;
+
   private Fabric(Map<SwitchId, Switch> switches, SwitchLabels labels) {
     this.labels = labels;
     this.switches = switches;
@@ -58,6 +64,26 @@ public final class Fabric {
                     "switch "
                         + id
                         + " is not in the fabric. See the switches with: hitless switch list"));
+  }
+
+  /** Whether links lead from the one to the other. */
+  public boolean joins(SwitchId one, SwitchId other) {
+    Map<SwitchId, SwitchId> known = pieces;
+    if (known == null) {
+      known = new HashMap<>();
+      for (SwitchId first : switches.keySet()) {
+        for (var next = new ArrayDeque<>(List.of(first)); !next.isEmpty(); ) {
+          SwitchId at = next.remove();
+          if (known.putIfAbsent(at, first) == null) {
+            for (LinkEnd link : require(at).links().values()) {
+              next.add(link.peer().switchId());
+            }
+          }
+        }
+      }
+      pieces = known;
+    }
+    return Objects.equals(known.get(one), known.get(other));
   }
 
   /** Empty until the fabric has an underlay. */

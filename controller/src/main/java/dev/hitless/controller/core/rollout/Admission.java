@@ -85,6 +85,7 @@ final class Admission {
             .filter(each -> !each.passing())
             .map(Stop::new)
             .or(() -> stopForUnreachable(tenant, edits))
+            .or(() -> stopForMissingLinks(edits))
             .or(() -> stopForUnderlay(edits))
             .or(() -> obstacle.or(() -> obstacleOfPins(tenant)).map(Stop::new));
     if (stop.isPresent() && cannotFit(stop.get().obstacle())) {
@@ -242,6 +243,30 @@ final class Admission {
                 "the underlay got no routes to "
                     + named(List.copyOf(unrouted))
                     + " in time. Try again")));
+  }
+
+  /** Its prepare would be declined until its deadline, and hold up the tenant's other commits. */
+  private Optional<Stop> stopForMissingLinks(ResolvedChange.Edits edits) {
+    Fabric fabric = replica.ledger().fabric();
+    for (var each : edits.difference().edits().entrySet()) {
+      SwitchId from = each.getKey();
+      if (!each.getValue().put().isWide()) {
+        continue;
+      }
+      for (int label : each.getValue().put().labels().stream().toArray()) {
+        SwitchId to =
+            label == SwitchLabels.UNLABELLED ? from : fabric.labels().names().get(label - 1);
+        if (!fabric.joins(from, to) && !edits.basis().policy().sliceOn(from).labels().get(label)) {
+          return Optional.of(
+              new Stop(
+                  Blocker.passing(
+                      Refusal.Reason.TIMED_OUT,
+                      "%s sends towards %s, and no links of the fabric lead there. Add them first"
+                          .formatted(from, to))));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones. */
