@@ -43,5 +43,9 @@ The records of a full-size workload (`steady`, seed 4101) were replayed into one
 
 The second run had a profiler on.
 
+**The heap's soft limit was first set too low.** We guessed 1,200 MiB from the ledger's own size. Two full-size labs on 32 cores then had up to 1,064 and 1,022 MiB in use after a major collection, and a controller took 2.1 to 2.25 GiB.
+Neither finished loading in the time allowed: they had 65,000 and 107,000 tenants after about four minutes, where 0.2.0 loads all in three. Their host was overloaded, and the cores waited for it for 3,182 and 1,660 s. Whether the collector
+had a share in that is not known. The limit is now 2 GiB, which has not run at full size, and with which a controller will take more than the 2 GiB that were the aim.
+
 **Tests.** `StoredIndexTest` starts from a store whose policies can't be read. `StoredSumsTest` restarts at random. The store of the simulation and of the cores' tests has room for 4 kB of tenants, so they are dropped and read all the time.
 The simulation compares replicas' stores by a checksum, which now leaves out the two kinds of keys that hold sums: replicas lay those out differently. It compares their values instead, and every 16 records checks all stored sums against a full recount. `sums-deleted-too-early` is planted.
