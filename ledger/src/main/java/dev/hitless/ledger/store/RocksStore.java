@@ -1,10 +1,5 @@
 package dev.hitless.ledger.store;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.TreeMap;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,12 +34,6 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Compared by identity. */
   private static final byte[] DELETED = new byte[0];
 
-  /** A key takes RocksDB about as long as so many bytes of a value. */
-  private static final int COST_PER_KEY = 2_000;
-
-  /** A batch that takes over a tenth of a millisecond is worth waking another thread for. */
-  private static final int MAX_COST_WRITTEN_AT_ONCE = 50 * COST_PER_KEY;
-
   private static final int MAX_UNFLUSHED_TABLES = 3;
   private static final int MAX_UNCOMPACTED_FILES = 40;
 
@@ -56,14 +45,6 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private boolean closed;
   private volatile NavigableMap<byte[], byte[]> batch = emptyBatch();
-  private long batchCost;
-
-  /** The batch before, until RocksDB has it. */
-  private volatile NavigableMap<byte[], byte[]> ended = emptyBatch();
-
-  private volatile CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
-  private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("store-writer").factory());
 
   private RocksStore(Path directory, RocksDB database) {
     this.directory = directory;
@@ -104,7 +85,6 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public byte @Nullable [] get(byte[] key) {
     byte[] recent = batch.get(key);
-    recent = recent != null ? recent : ended.get(key);
     if (recent != null) {
       return recent == DELETED ? null : recent;
     }
@@ -114,12 +94,11 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void put(byte[] key, byte[] value) {
     batch.put(key, value);
-    batchCost += COST_PER_KEY + value.length;
   }
 
   @Override
   public void delete(byte[] key) {
-    put(key, DELETED);
+    batch.put(key, DELETED);
   }
 
   @Override
@@ -128,10 +107,7 @@ public final class RocksStore implements Store, AutoCloseable {
       return;
     }
     // The batch is taken first: if it ends meanwhile, its writes are seen twice rather than never.
-    var newest = batch.subMap(from, until);
-    var unwritten = new TreeMap<>(ended.subMap(from, until));
-    newest.forEach(unwritten::put);
-    var recent = unwritten.entrySet().iterator();
+    var recent = batch.subMap(from, until).entrySet().iterator();
     use(
         "read",
         () -> {
@@ -180,33 +156,12 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** Hands the writes since the last call to RocksDB, atomically. Never waits for the disk. */
   public void endBatch() {
-    awaitWritten();
-    NavigableMap<byte[], byte[]> whole = batch;
-    if (batchCost <= MAX_COST_WRITTEN_AT_ONCE) {
-      write(whole);
-    } else {
-      ended = whole;
-      written = CompletableFuture.runAsync(() -> write(whole), writer).thenRun(() -> ended = emptyBatch());
-    }
-    batch = emptyBatch();
-    batchCost = 0;
-  }
-
-  private void awaitWritten() {
-    try {
-      written.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof StoreFailure failure ? failure : e;
-    }
-  }
-
-  private void write(Map<byte[], byte[]> whole) {
     use(
         "write to",
         () -> {
           try (var writes = new WriteBatch();
               var options = new WriteOptions().setDisableWAL(true)) {
-            for (var write : whole.entrySet()) {
+            for (var write : batch.entrySet()) {
               if (write.getValue() == DELETED) {
                 writes.delete(write.getKey());
               } else {
@@ -216,6 +171,7 @@ public final class RocksStore implements Store, AutoCloseable {
             database.write(options, writes);
           }
         });
+    batch = emptyBatch();
   }
 
   /** Whether the disk has fallen behind, so that more writes should wait. */
@@ -231,7 +187,6 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** Writes every ended batch, durably, to a new folder that opens as a store. Any thread. */
   public void checkpoint(Path target) {
-    awaitWritten();
     use(
         "take a checkpoint of",
         () -> {
@@ -263,7 +218,6 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void close() {
-    writer.close();
     closing.writeLock().lock();
     try {
       closed = true;
