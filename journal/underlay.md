@@ -51,7 +51,7 @@ A rule stores its target's name and label. The name is for operators and rollbac
 
 ## Collection
 
-A version with `towards` names no links. In a small fabric all links are drained, three times for each switch. Beyond 10,000 frames the version waits its 12 s instead.
+A version with `towards` names no links. In a small fabric all links are drained, once for each switch and leg. Beyond 10,000 frames the version waits its 12 s instead.
 A watermark of the whole fabric would end that wait sooner, and is not built.
 
 ## Measured
@@ -84,6 +84,8 @@ The first run of the workload `paths`, with 24 switches, **failed** with 465 lef
 - Seed 111: a commit that waited for its target's label was not judged again, since that record changed no revision that it watched.
 - Seed 911: with the only link removed, commits towards the far switch began, were declined until their deadlines, and held up their tenant. They now wait without beginning.
   That still happens if the link is in the fabric and has never worked.
+- Seed 2746: a drain allowed for a frame that passes every switch in all three layers, and took 1.7 s among eight switches, so a backlog that needed table space did not clear in 30 s. A frame leaves
+  the first layer only where its path is cut, so a drain now allows for that layer alone.
 
 ## Size
 

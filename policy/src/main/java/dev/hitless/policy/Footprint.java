@@ -52,12 +52,12 @@ public record Footprint(Set<SwitchId> switches, Set<Port> outputs, int longestPa
     return new Footprint(switches, outputs, longest);
   }
 
-  /** Such a version names no links. In each layer, a frame may pass every switch. */
+  /** Such a version names no links. A frame may pass every switch, and some twice only if its path is cut. */
   private static Footprint overUnderlay(List<Policy> versions, Fabric fabric, long steps) {
     var switches = new LinkedHashSet<SwitchId>();
     fabric.switches().forEach(on -> switches.add(on.id()));
     long links = fabric.switches().stream().mapToInt(on -> on.links().size()).sum() / 2;
-    int perLeg = Math.min(LongestPath.MAX_LINKS, RouteTable.LAYERS * (switches.size() - 1));
+    int perLeg = Math.min(LongestPath.MAX_LINKS, switches.size() - 1);
     int longest = perLeg;
     for (Policy version : versions) {
       if (links * longest <= MAX_UNDERLAY_FRAMES) {
