@@ -76,7 +76,7 @@ an edge's filters all name a port, so a carried packet meets only the rule for i
 
 It plans each file before it commits it. A file from before level 6 would get address checks and tracked connections too, which a drain must not do unasked.
 
-The first run of the workload `paths`, with 24 switches, **failed** with 465 leftover rules. The lab read a label's lowest bit in a route's match as part of a tenant's number.
+The first run of the workload `paths`, with 24 switches, **failed** with 465 leftover rules and no other finding. It has not been run since. The lab read a label's lowest bit in a route's match as part of a tenant's number.
 
 ## What the simulation found
 
@@ -86,6 +86,8 @@ The first run of the workload `paths`, with 24 switches, **failed** with 465 lef
   That still happens if the link is in the fabric and has never worked.
 - Seed 2746: a drain allowed for a frame that passes every switch in all three layers, and took 1.7 s among eight switches, so a backlog that needed table space did not clear in 30 s. A frame leaves
   the first layer only where its path is cut, so a drain now allows for that layer alone.
+- Seed 2851: a stranger deleted a link's entries of the underlay, the link then closed, and they were not put back. They now stay under the entry that closes it, like the link's others.
+  The check also learnt that a last resort's entry belongs to its link, and goes when a survey removes that.
 
 ## Size
 

@@ -52,7 +52,10 @@ public record Footprint(Set<SwitchId> switches, Set<Port> outputs, int longestPa
     return new Footprint(switches, outputs, longest);
   }
 
-  /** Such a version names no links. A frame may pass every switch, and some twice only if its path is cut. */
+  /**
+   * Such a version names no links. A frame may pass every switch, and some twice only if its path
+   * is cut.
+   */
   private static Footprint overUnderlay(List<Policy> versions, Fabric fabric, long steps) {
     var switches = new LinkedHashSet<SwitchId>();
     fabric.switches().forEach(on -> switches.add(on.id()));

@@ -75,9 +75,9 @@ final class InstalledRoutes {
     var all = new ArrayList<>(fixtures);
     all.removeIf(RouteEntries::isAt);
     if (!table.isNone()) {
-      var open = new TreeSet<>(BaseFlows.linkPortsAmong(all));
-      open.removeAll(LinkEntries.wrongAmong(all).keySet());
-      all.addAll(RouteEntries.of(table, open, doubted));
+      var ports = new TreeSet<>(BaseFlows.linkPortsAmong(all));
+
+      all.addAll(RouteEntries.of(table, ports, LinkEntries.wrongAmong(all).keySet(), doubted));
     }
     return all;
   }

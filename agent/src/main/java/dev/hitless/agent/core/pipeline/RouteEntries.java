@@ -16,6 +16,7 @@ import dev.hitless.policy.SwitchLabels;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,14 +51,17 @@ public final class RouteEntries {
   }
 
   /**
-   * @param open the ports of the links that are open at this end
+   * @param closed the ports of the links that are closed at this end
    * @param doubted those to use only as a last resort, though the switch may find them working
    */
-  public static List<Flow> of(RouteTable routes, SortedSet<Integer> open, Set<Integer> doubted) {
+  public static List<Flow> of(
+      RouteTable routes, SortedSet<Integer> links, Set<Integer> closed, Set<Integer> doubted) {
+    var open = new HashSet<>(links);
+    open.removeAll(closed);
     var entries = new RouteEntries(routes, open, doubted);
     if (!routes.isNone()) {
       entries.addArrival();
-      open.forEach(entries::addLink);
+      links.forEach(entries::addLink);
       IntStream.range(0, LAYERS).forEach(entries::addLayer);
     }
     return entries.flows;

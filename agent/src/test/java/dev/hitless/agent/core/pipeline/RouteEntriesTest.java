@@ -36,7 +36,7 @@ class RouteEntriesTest {
       RouteTable routes = RouteTable.NONE.with(1 + random.nextInt(SwitchLabels.HIGHEST), runs);
       var tables = new FlowTables(10_000);
       tables.apply(
-          RouteEntries.of(routes, ports(random), ports(random)).stream()
+          RouteEntries.of(routes, ports(random), ports(random), ports(random)).stream()
               .map(FlowMod::add)
               .toList());
 

@@ -105,6 +105,12 @@ final class Flows {
 
   /** The port that a fixture accepts from, sends to or turns back to. */
   static Optional<Integer> linkPortOf(Flow fixture) {
+    int lastResort = (int) (fixture.match().value(Field.METADATA) >>> 48);
+    if (fixture.table() > DELIVERY
+        && lastResort > Scenario.LINK_PORTS_ABOVE
+        && fixture.actions().contains(new FlowAction.Resubmit(fixture.table()))) {
+      return Optional.of(lastResort);
+    }
     return fixture.actions().stream()
         .flatMap(action -> action instanceof Output(int port) ? Stream.of(port) : Stream.empty())
         .map(
