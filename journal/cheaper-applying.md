@@ -20,6 +20,15 @@
 These are replays of a full-size workload's records on a busy machine, where runs differ by 15%. The last column has only a third of the ordinary tenants, and also a faster digest. The changes were not timed one by one.
 The replay collects each version at once, so it doesn't show the gain with many live versions. So they about pay for the stored sums, and a wide commit is still far from its floor of 0.2 ms.
 
+A change of one rule was timed apart, twice, on four cores that were shared. The runs differ by up to four times, so they show only that it costs under a millisecond, and that a large tenant still pays about twice.
+
+| CPU of one replica, µs | before | after |
+|---|---|---|
+| 220 rules, two live versions | 83, 60 | 103, 172 |
+| The same with 32 | 205, 800 | 159, 320 |
+| 500,000 rules on 500 switches, two live versions | 222, 498 | 177, 385 |
+| The same with 32 | 476, 881 | 288, 619 |
+
 **What is left is flat.** In a wide commit, 46% goes to the sums, 14% to making the slices, and 12% to RocksDB's write. The leaves of the profile are hash lookups, so we take most of it for cache misses: each of 500 switches has a dozen objects.
 Two things could still move it. The sums could be counted after the commit's writes have left, since nothing on its path reads them. Or the record could carry them.
 
