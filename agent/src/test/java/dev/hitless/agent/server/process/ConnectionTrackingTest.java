@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.server.process.FakeController.Peer;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
@@ -128,6 +129,27 @@ class ConnectionTrackingTest {
     assertThat(Headers.of(client.receive()).get(Field.IP_FRAG)).isEqualTo(Field.FRAGMENT);
     assertThat(Headers.of(client.receive()).get(Field.IP_FRAG))
         .isEqualTo(Field.FRAGMENT | Field.LATER);
+  }
+
+  /** The store is cut down to just what the reply needs, so that two fragments are a flood. */
+  @Test
+  void anotherTenantsDeniedFragmentsCostNoReply() throws IOException {
+    ovs.appctl("dpctl/ipf-set-max-nfrags", "2");
+    request(7, 1000);
+    byte[] last = fromServer(7, Match.UDP, FRAGMENT_BYTES / 8, new byte[FRAGMENT_BYTES]);
+    assertThat(serverSends(7, firstFragment(7))).isFalse();
+    assertThat(serverSends(7, last)).isTrue();
+    for (int id = 1; id <= 2; id++) {
+      int idAndOffset = (id << 16) | (FRAGMENT_BYTES / 8);
+      assertThat(serverSends(8, fromServer(8, Match.UDP, idAndOffset, new byte[FRAGMENT_BYTES])))
+          .isFalse();
+    }
+
+    serverSends(7, firstFragment(7));
+    boolean arrived = serverSends(7, last);
+
+    KnownBug.shows(
+        "K34", "last fragment", () -> assertThat(arrived).as("the last fragment").isTrue());
   }
 
   /** It comes back beside the next packet to be tracked, which here may go anywhere. */
