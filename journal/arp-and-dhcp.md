@@ -44,7 +44,7 @@ The guest's hosts now use DHCP, ARP and tracked replies. The first run lost none
 Open vSwitch took 43 s, and only the daemon can answer ARP. The test now counts IP packets in the hosts' stacks, which leaves out ARP, and takes in what a host drops for want of an answer.
 
 The next run **failed** too, and rightly: 12 frames were missing, and 74 IP packets, which a host had dropped itself once its neighbour entry had expired. The kernel has no action that writes
-ARP, so we have no cure yet, and it is a known issue. The guest's hosts keep their entries for that one step, as they did before they used ARP. Sending each host fresh answers just before the restart
+ARP, so we have no cure yet, and it is a known issue. The guest's hosts keep their entries for that one step, as they did before they used ARP. That changes the workload of a test that was right, and mends nothing. Sending each host fresh answers just before the restart
 would gain some 20 s, but nobody records what it has asked.
 
 ## Endpoints without a `mac`
