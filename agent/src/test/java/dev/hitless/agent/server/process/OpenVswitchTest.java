@@ -4,6 +4,7 @@ import static dev.hitless.agent.Examples.LINK;
 import static dev.hitless.agent.Examples.attachment;
 import static dev.hitless.agent.Examples.forwarding;
 import static dev.hitless.agent.Examples.frame;
+import static dev.hitless.agent.Examples.leasing;
 import static dev.hitless.agent.Examples.live;
 import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.Examples.survey;
@@ -24,6 +25,7 @@ import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Prefix;
@@ -794,6 +796,23 @@ class OpenVswitchTest {
             assertThat(fates)
                 .as("after the restart")
                 .doesNotContainValue("Datapath actions: drop"));
+  }
+
+  @Test
+  void ovsSavePutsAnotherProgramsFlowBackBesideAnAttachmentWithAddresses() throws Exception {
+    AgentServer agent = site.startAgent(ovs.openflow());
+    Slice hosts = Slice.of(List.of(new Attachment(1, 7, Attachment.NO_MAC, leasing(1))));
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, hosts))).join();
+    ofctl("add-flow", "table=9,arp,actions=NORMAL");
+    shell("TMPDIR=$PWD /usr/share/openvswitch/scripts/ovs-save save-flows br0 > restore");
+    agent.stop(Site.ID);
+    ovs.powerOff();
+    ovs.powerOn();
+
+    shell("sh restore || true");
+
+    String restored = ofctl("dump-aggregate", "table=9");
+    KnownBug.shows("K35", "flow_count=0", () -> assertThat(restored).contains("flow_count=1"));
   }
 
   @Test
