@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.server.process.FakeController.Peer;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Arp;
@@ -213,6 +214,15 @@ class HostServicesTest {
             ovs.appctl(
                 "ofproto/trace", "br0", "in_port=1,arp,arp_op=1,arp_spa=10.0.0.1,arp_tpa=10.0.0.2"))
         .contains("Datapath actions: meter(");
+  }
+
+  @Test
+  void arpIsAnsweredByTheDatapathAloneAndSoThroughARestart() throws IOException {
+    String trace =
+        ovs.appctl(
+            "ofproto/trace", "br0", "in_port=1,arp,arp_op=1,arp_spa=10.0.0.1,arp_tpa=10.0.0.2");
+
+    KnownBug.shows("K36", "slow path because", () -> assertThat(trace).doesNotContain("slow path"));
   }
 
   private void awaitPortTwo(PortStatus.State state) {
