@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import NamedTuple
@@ -42,7 +43,7 @@ class Scenario:
         # That needs format level 6, which an upgrade reaches only near its end.
         self._serves_hosts = old == new
 
-    def run(self) -> Record:
+    def run(self, pins_neighbours: bool) -> Record:
         self._set_up()
         self._step("traffic starts", self._start_traffic, committing=False, refills_cache=True)
         # Agents before this release crash Open vSwitch when they commit, so they go first.
@@ -51,7 +52,8 @@ class Scenario:
         self._step("leader killed", self._kill_leader)
         self._step("controllers upgraded", self._upgrade_controllers)
         # With no daemon to ask, the kernel drops the first packets of a new version.
-        self._step("Open vSwitch restarted", self._restart, committing=False, refills_cache=True)
+        restart = partial(self._restart, pins_neighbours)
+        self._step("Open vSwitch restarted", restart, committing=False, refills_cache=True)
         self._step("commits again", lambda: None)
         return Record(self._steps, self._guest.call("stop_traffic"), self._guest.call("aborts"))
 
@@ -127,7 +129,7 @@ class Scenario:
         if self._old != self._new:
             self._cluster.command("cluster", "raise-level")
 
-    def _restart(self) -> None:
-        self._guest.call("restart_open_vswitch", str(self._new))
+    def _restart(self, pins_neighbours: bool) -> None:
+        self._guest.call("restart_open_vswitch", str(self._new), pins_neighbours)
         self._cluster.await_switches()
         time.sleep(1)

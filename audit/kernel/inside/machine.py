@@ -34,16 +34,17 @@ class Machine:
     def exit_code_of_first_agents(self) -> int | None:
         return self._agents[0].poll()
 
-    def restart_open_vswitch(self, build: str) -> None:
+    def restart_open_vswitch(self, build: str, pins_neighbours: bool) -> None:
         pid_files = [Path(f"/run/openvswitch/{name}.pid") for name in DAEMONS]
         before = {file.read_text() for file in pid_files}
         ofctl = ["ovs-ofctl", "-O", "OpenFlow14"]
         run(*ofctl, "add-flow", plan.LEAVES[0], "table=20,cookie=0x20,actions=drop")
         # Nothing answers ARP meanwhile, for longer here than Linux bears. See docs/known-issues.md.
-        for host in self._using_arp:
+        pinned = self._using_arp if pins_neighbours else []
+        for host in pinned:
             host.pin_neighbour(True)
         print(run(f"{build}/packaging/bin/hitless-restart-ovs", "--timeout", str(PATIENCE_S // 2)))
-        for host in self._using_arp:
+        for host in pinned:
             host.pin_neighbour(False)
         if before & {file.read_text() for file in pid_files}:
             raise RuntimeError("a daemon of Open vSwitch has not been restarted")
