@@ -26,6 +26,8 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 
 ## The ledger
 
+- [A commit's audit entry is the record that decides it (K28)](audit-in-the-records.md)
+- [Applying a record counts only what it changes](cheaper-applying.md)
 - [A clean stop leaves its proof with a witness](clean-stop.md)
 - [After a cold start, a tenant waits for one of its edges (K2)](edges-as-witnesses.md)
 - [Election time-outs](election-time-outs.md)
@@ -34,6 +36,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Format level 6: named features, a seal that shows the level, and no commits at level 4](format-level-6.md)
 - [A tenant's history is bounded in bytes](history-in-bytes.md)
 - [How a ledger learns that it has gone back in time](ledger-marks.md)
+- [The log's appends travel on lasting streams](log-on-streams.md)
 - [A promotion could stop the ledger for good](promoting-a-member.md)
 - [One switch is quarantined, and several hold the cluster](quarantine.md)
 - [A restore is one record, and asks which links are open (U9)](restore-in-one-record.md)
@@ -41,17 +44,24 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [How records get into the log](shared-log-entries.md)
 - [Trimming within an hour](soak-and-retention.md)
 - [The start gate](start-gate.md)
+- [A start reads sums, and no policy](sums-in-the-store.md)
 - [No one clock decides](time.md)
+- [A version's number can repeat after old disks, so a version has a tag (K2)](version-tags.md)
+- [A member that has the log votes, and can be elected, while it loads](voting-while-loading.md)
 
 ## Speed
 
+- [A controller's return](a-controllers-return.md)
 - [Checking ambiguity by splitting on bits](ambiguity.md)
 - [Garbage collectors and large pages](collectors-and-pages.md)
 - [What taking nothing on trust costs](cost-of-checking.md)
 - [Which flips a commit waits for](fewer-flips.md)
 - [One ledger write on a commit's path, against two](one-ledger-write.md)
+- [Messages cost more than flow entries do](one-thread-for-an-agent.md)
 - [Shards are spread over all controllers](shard-placement.md)
+- [Every process starts from a cache of its classes](start-up-caches.md)
 - [Who writes to RocksDB, and how often it compacts](store-writes.md)
+- [The timeline of a wide commit, and the serial work that was taken out](timeline-of-a-wide-commit.md)
 - [A fresh JVM rehearses before it serves](warm-up.md)
 - [Where a commit spends its time](where-a-commit-spends-its-time.md)
 - [Wide waves take turns](wide-waves.md)
@@ -61,6 +71,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 
 - [Letting in what can be done promptly](admitting-by-delay.md)
 - [Budgets at the edge: the largest holder makes way](budgets-at-the-edge.md)
+- [A busy controller keeps its shards, and a silent leader goes sooner](busy-is-not-stuck.md)
 - [Cancelling a commit](cancelling.md)
 - [Leaving a silent controller](client-hedging.md)
 - [What stands between the network and the deciding thread](controller-ports.md)
@@ -70,8 +81,10 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [How often an agent dials a controller that is away](redialling.md)
 - [Refilling many empty tables](refilling-tables.md)
 - [Repeating a commit by its id, and hedging without running dry](repeating-by-id.md)
+- [Three kinds of repeat still grew when the cluster was late](repeats-that-grew-with-lateness.md)
 - [What happens when the machine is starved](starved-machine.md)
 - [Saying where a commit's time went](where-the-time-went.md)
+- [Commits with confirm windows share waves](windows-share-waves.md)
 
 ## Agents and switches
 
@@ -83,6 +96,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A link is closed until it has answered, and the ledger need not know (K4, K5)](links-start-closed.md)
 - [The agent mends drift by itself](mending-by-the-agent.md)
 - [Waiting for Open vSwitch's flow cache, instead of purging it](no-purge.md)
+- [Numbers in service are pinned](numbers-in-service-are-pinned.md)
 - [A port is bound to its interface](ports-are-bound-to-interfaces.md)
 - [Telling a switch from a wrong bridge, a spare and a clone](switch-identity.md)
 - [One view says how a switch stands](switch-state.md)
@@ -92,6 +106,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 ## For operators
 
 - [Checking a newcomer's addresses, and letting a name move](adding-a-member.md)
+- [The upgrade command stores nothing](cluster-upgrade.md)
 - [Following our own documents](first-install.md)
 - [What an IP fragment means to a rule](fragments.md)
 - [Compiling networks so that a small edit is a small change](network-compiler.md)
@@ -232,7 +247,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A switch behind a slow control path was never refilled (S4)](slow-control-path.md)
 - [A version was collected while a link, or one short pause after another, held its packets (K10)](slow-links.md)
 - [A silent name server cut an agent from all controllers (S7)](slow-names.md)
-- [A rebooted switch is not always back in 5 s (U7, open)](slow-reboots.md)
+- [A rebooted switch is not always back in 5 s (U7)](slow-reboots.md)
 - [A controller whose snapshot was ahead of its log never caught up (L5)](snapshot-ahead-of-the-log.md)
 - [A tenant wrote another's policy through the administrator's hands](source-of-another-tenant.md)
 - [A source that was read back lost a rule](source-read-back.md)
@@ -270,15 +285,25 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 
 ## Other entries
 
+- [ARP and DHCP end at the edge, in the tenant's own entries](arp-and-dhcp.md)
 - [A version goes on shared evidence or after 12 s, and evidence is gathered only on demand (K10)](collection-on-demand.md)
+- [The tenant's owner compiles network files, on a worker](compiling-in-the-controller.md)
+- [Replies are tracked, and the tracker is not trusted with fragments](connection-tracking.md)
 - [A network file undoes nothing that its author didn't know of](files-undo-nothing.md)
+- [A new owner counts the grace period from the flip](grace-across-owners.md)
 - [A late commit is refused only for what was in its way](late-commits.md)
 - [A request that was held up is not begun](late-requests.md)
+- [Links report their carrier and BFD state on the message that they already have](link-state.md)
+- [A moving machine gets its packets at both places](moving-machines.md)
 - [One plan of tables, tag bits, registers and groups](pipeline-plan.md)
+- [A restore drains the links before it collects](restore-drains-links.md)
 - [The rollout reads as the protocol](rollout-as-steps.md)
 - [The manual is short, and the runs are in the journal](short-manual.md)
 - [The size of a live slice is worked out from the edits between its versions](slice-sizes-from-edits.md)
+- [Security groups are stages of the rule table, not conjunctive matches](stages.md)
+- [Trials for moments that a storm seldom hits](trials-for-rare-moments.md)
 - [Two seeds that failed once the fixes of 0.3.0 met](two-seeds-after-the-merge.md)
+- [The underlay is made of flow entries, and changes outwards from each target](underlay.md)
 - [Rules get a second section, and a range is split before it reaches a switch](wide-rules.md)
 
 ## Runs
@@ -289,6 +314,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Tests that changed on the way to 0.3.0, and whether they are as strict](runs/changed-tests-0.3.0.md)
 - [Changed tests](runs/changed-tests.md)
 - [The fixes of 0.3.0, checked from outside](runs/check-of-0.3.0.md)
+- [The features and speed-ups of 0.3.0, checked from outside](runs/check-of-the-features-of-0.3.0.md)
 - [Early runs of the audit, the simulation, the fuzzers and the overload workloads](runs/early-runs.md)
 - [Recorded runs](runs/lab-runs.md)
 - [On many machines](runs/many-machines.md)
@@ -310,6 +336,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A paused Open vSwitch lost probes as it woke](paused-open-vswitch.md)
 - [Cutting the power under a real process](power-loss.md)
 - [Judging real traffic](real-traffic.md)
+- [Two sets of wrong refusals: one was the workload's fault, and one the earlier release's](refusals-that-were-right.md)
 - [The simulation judges every bundle, and aims its faults](simulation.md)
 - [Undoing what made the fault tests softer](strict-fault-tests.md)
 - [A torn last entry stopped a controller from starting](torn-log.md)
