@@ -10,7 +10,6 @@ import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.server.metrics.SessionMeters;
 import dev.hitless.agent.server.stream.ConnectionContext;
 import dev.hitless.agent.server.stream.ControllerConnections;
-import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.frame.Headers;
@@ -20,7 +19,6 @@ import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.Report;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -41,7 +39,6 @@ import org.slf4j.LoggerFactory;
 /** Runs a core for as long as one connection to the switch lasts. Confined to the agent's loop. */
 final class SwitchSession {
   private static final Logger log = LoggerFactory.getLogger(SwitchSession.class);
-  private static final EventLoopGroup LINK_LOOPS = Endpoint.newLoops(2, "links");
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int BROKEN_INVARIANT_EXIT_CODE = 70;
   private static final int MAX_WAITING_FRAMES = 1_024;
@@ -115,7 +112,7 @@ final class SwitchSession {
             assignment.id(),
             assignment.tls(),
             assignment.trust(),
-            Boolean.getBoolean("trial.twoThreads") ? LINK_LOOPS.next() : loop,
+            loop,
             facilities.redialer(),
             facilities.names(),
             assignment.revoked(),

@@ -31,9 +31,6 @@ public record ConnectionContext(
 
   /** A fresh channel for each attempt, because gRPC's own back-off starts at a second. */
   ManagedChannel open(InetSocketAddress address) {
-    if (Boolean.getBoolean("trial.frames")) {
-      return new FrameChannel(this, address);
-    }
     return NettyChannelBuilder.forAddress(address)
         .eventLoopGroup(loop)
         .channelType(NioSocketChannel.class)

@@ -97,10 +97,6 @@ public final class ConnectedAgents implements AutoCloseable {
   public void listen(InetSocketAddress address, Credentials credentials, AgentStreamService service)
       throws IOException {
     this.service = service;
-    if (Boolean.getBoolean("trial.frames")) {
-      FramePort.listen(address, credentials, THREADS, this);
-      return;
-    }
     port =
         new MutualTlsServer(
             address, credentials, Identity.Kind.AGENT, THREADS, service.fromAgents());
