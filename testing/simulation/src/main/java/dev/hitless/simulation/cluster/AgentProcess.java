@@ -239,6 +239,7 @@ public final class AgentProcess {
     if (id != null) {
       noteHeard(stream);
       site.cache().onOrder(order);
+      site.heldAnswers().onOrder(order, engine.nowMicros());
       deliver(new Event.Received(id, List.of(order)), engine.nowMicros());
     }
   }

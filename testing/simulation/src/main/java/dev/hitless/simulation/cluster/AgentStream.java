@@ -127,7 +127,8 @@ final class AgentStream {
         throw new Violation(Check.CORE_KEEPS_RUNNING, agent + " answered an order twice");
       }
       agent.site().cache().onAnswer(order, report, decidedMicros);
-      cluster.observer().answered(agent.site().id(), order, report, decidedMicros);
+      long saidMicros = agent.site().heldAnswers().decidedMicros(order, decidedMicros);
+      cluster.observer().answered(agent.site().id(), order, report, saidMicros);
     } else if (report.hasHello()) {
       cluster.observer().saidHello(agent.site().id(), report.getHello().getEpoch(), decidedMicros);
     }

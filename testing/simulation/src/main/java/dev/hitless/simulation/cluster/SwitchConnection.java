@@ -20,6 +20,8 @@ import dev.hitless.simulation.engine.Trouble;
 import dev.hitless.softswitch.control.Roles;
 import dev.hitless.softswitch.pipeline.Verdict.Departure;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * One agent's way to its switch and its disk. A request that has left takes effect even if the
@@ -32,6 +34,7 @@ final class SwitchConnection {
   private final Cluster cluster;
   private final Engine engine;
   private final SwitchNode site;
+  private final NavigableMap<Long, Long> openWaits = new TreeMap<>();
   private final AgentProcess agent;
   private final Roles<SwitchConnection> roles;
   private final Trouble stalled;
@@ -177,7 +180,15 @@ final class SwitchConnection {
   /** The answers that it sets free were decided before it began. */
   void awaitFlowCache(long number) {
     long beganMicros = engine.nowMicros();
-    Runnable tell = () -> agent.deliver(new Event.FlowCacheRevised(number, true), beganMicros);
+    openWaits.put(number, beganMicros);
+    Runnable tell =
+        () -> {
+          openWaits.headMap(number).values().stream()
+              .findFirst()
+              .ifPresent(overtaken -> site.heldAnswers().onOvertaking(beganMicros, overtaken));
+          openWaits.headMap(number, true).clear();
+          agent.deliver(new Event.FlowCacheRevised(number, true), beganMicros);
+        };
     toSwitch.send(
         () -> {
           if (isUp()) {

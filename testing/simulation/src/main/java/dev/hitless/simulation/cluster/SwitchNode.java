@@ -47,6 +47,7 @@ public final class SwitchNode {
   private final Fabric.Switch plan;
   private final Host host;
   private final CachedFlows cache;
+  private final HeldAnswers heldAnswers = new HeldAnswers();
   private final Trouble frozen;
   private final Trouble hungDisk;
   private final Trouble unattended;
@@ -104,6 +105,10 @@ public final class SwitchNode {
   /** No agent is started. */
   public Trouble unattended() {
     return unattended;
+  }
+
+  HeldAnswers heldAnswers() {
+    return heldAnswers;
   }
 
   public CachedFlows cache() {
@@ -294,6 +299,8 @@ public final class SwitchNode {
       change.removed().forEach(strangersFlows::remove);
       cluster.observer().bundleApplied(id(), bundle, change.removed(), change.added());
       cache.onBundle();
+      heldAnswers.onChanged(change.removed(), engine.nowMicros());
+      heldAnswers.onChanged(change.added(), engine.nowMicros());
       cluster.costs().onBundle(bundle.size());
       tellMonitors(author, change);
     } catch (OpenFlowException refusal) {
