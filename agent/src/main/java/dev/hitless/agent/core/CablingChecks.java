@@ -121,6 +121,10 @@ final class CablingChecks {
     if (nonces == null || !Feature.LINKS_START_CLOSED.isOnAt(settings.level())) {
       trust = Trust.LINKS_START_OPEN;
     } else {
+      if (trust == Trust.LINKS_START_OPEN) {
+        // Only the links that are open at the raise go on without proof.
+        byPort.values().removeIf(link -> link.closedFor() == 0 && !openPorts.contains(link.port));
+      }
       trust =
           (blank || trust == Trust.UNPLACED) && !farEnds.isEmpty() ? Trust.UNPLACED : Trust.PLACED;
     }

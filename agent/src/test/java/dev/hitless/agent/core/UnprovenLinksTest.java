@@ -49,6 +49,25 @@ class UnprovenLinksTest extends CablingChecksTest {
   }
 
   @Test
+  void aLinkThatWasOnlyExpectedAtTheRaiseMustAnswer() {
+    var cable = Cable.newBuilder().setPort(7).setFarEnd(WRONG.address());
+    Order.Builder expecting = survey(1, RIGHT);
+    expecting.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE).addCables(cable);
+    Order.Builder raising = survey(2, RIGHT);
+    raising.getSurveyBuilder().addCables(cable);
+    Order.Builder opening = survey(3, RIGHT);
+    opening.getSurveyBuilder().addCables(cable).addLinkPorts(7);
+
+    comeBlank(expecting);
+    agent.ask(raising);
+    agent.ask(opening);
+
+    assertOpen();
+    assertThat(told().getUnprovenList()).containsExactly(7);
+    assertThat(departures(7, Examples.tagged(1, 2))).isEmpty();
+  }
+
+  @Test
   @Override
   void aSwitchThatCameBlankSaysSoAndIsEarlyForThreeChecks() {
     comeBlank(survey(1, RIGHT));
