@@ -8,15 +8,18 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 
 ## The protocol
 
+- [A version goes on shared evidence or after 12 s, and evidence is gathered only on demand (K10)](collection-on-demand.md)
 - [Links stay closed until their far end is reconciled](distrusted-links.md)
 - [When an old version may go: a grace period, or barriers](draining.md)
 - [A failed commit leaves nothing in the way](failed-commits.md)
 - [Handover that is fenced by an epoch, and reconciles](fenced-handover.md)
 - [Who raises the format level](format-levels.md)
+- [A new owner counts the grace period from the flip](grace-across-owners.md)
 - [What a new owner says is in force](in-force-after-a-takeover.md)
 - [Digests have a key](keyed-digests.md)
 - [Hung switches, and cuts that leave another path](partial-cuts.md)
 - [A restore skips ahead, and is a versioned change](restore.md)
+- [The rollout reads as the protocol](rollout-as-steps.md)
 - [Room and attachments are settled in the ledger](room-in-the-ledger.md)
 - [The grace period stretches when a switch is slow](stretching-the-grace.md)
 - [A takeover compares digests, and reads nothing back](takeover.md)
@@ -59,6 +62,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [One ledger write on a commit's path, against two](one-ledger-write.md)
 - [Messages cost more than flow entries do](one-thread-for-an-agent.md)
 - [Shards are spread over all controllers](shard-placement.md)
+- [The size of a live slice is worked out from the edits between its versions](slice-sizes-from-edits.md)
 - [Every process starts from a cache of its classes](start-up-caches.md)
 - [Who writes to RocksDB, and how often it compacts](store-writes.md)
 - [The timeline of a wide commit, and the serial work that was taken out](timeline-of-a-wide-commit.md)
@@ -90,27 +94,37 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 
 - [The gap in an agent upgrade](agent-upgrade-gap.md)
 - [Why agents' upgrades refused commits](agent-upgrade-refusals.md)
+- [ARP and DHCP end at the edge, in the tenant's own entries](arp-and-dhcp.md)
+- [Replies are tracked, and the tracker is not trusted with fragments](connection-tracking.md)
 - [Open vSwitch's flow cache lags behind a bundle](flow-cache-lag.md)
 - [Laying slices out as flows, so that the tables are the agent's memory](flow-layout.md)
 - [Learning of foreign writes](foreign-writes.md)
+- [Links report their carrier and BFD state on the message that they already have](link-state.md)
 - [A link is closed until it has answered, and the ledger need not know (K4, K5)](links-start-closed.md)
 - [The agent mends drift by itself](mending-by-the-agent.md)
 - [Waiting for Open vSwitch's flow cache, instead of purging it](no-purge.md)
 - [Numbers in service are pinned](numbers-in-service-are-pinned.md)
+- [One plan of tables, tag bits, registers and groups](pipeline-plan.md)
 - [A port is bound to its interface](ports-are-bound-to-interfaces.md)
+- [Security groups are stages of the rule table, not conjunctive matches](stages.md)
 - [Telling a switch from a wrong bridge, a spare and a clone](switch-identity.md)
 - [One view says how a switch stands](switch-state.md)
 - [How the built-in switch stores 50 million entries](switch-tables.md)
 - [Which thread forwards a frame](switch-threads.md)
+- [The underlay is made of flow entries, and changes outwards from each target](underlay.md)
+- [Rules get a second section, and a range is split before it reaches a switch](wide-rules.md)
 
 ## For operators
 
 - [Checking a newcomer's addresses, and letting a name move](adding-a-member.md)
 - [The upgrade command stores nothing](cluster-upgrade.md)
+- [The tenant's owner compiles network files, on a worker](compiling-in-the-controller.md)
 - [Following our own documents](first-install.md)
 - [What an IP fragment means to a rule](fragments.md)
+- [A moving machine gets its packets at both places](moving-machines.md)
 - [Compiling networks so that a small edit is a small change](network-compiler.md)
 - [When a revocation holds](revoking-tokens.md)
+- [The manual is short, and the runs are in the journal](short-manual.md)
 
 ## Bugs
 
@@ -159,6 +173,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [An agent that had failed once stayed dead in a shared process (S8)](failed-agents.md)
 - [Alarms advised evicting a healthy switch (T7)](false-alarms.md)
 - [Three agents' keys held the whole cluster (K30)](false-marks.md)
+- [A network file undoes nothing that its author didn't know of](files-undo-nothing.md)
 - [The first admin token's commits outlived it, and alarms showed another tenant's rules (A11)](first-admin-token-and-alarms.md)
 - [An agent that was paused in a staged flip took the flip back](flip-taken-back.md)
 - [A refilled founder elected itself, and a name that returned exited (L2, L9)](founder-elects-itself.md)
@@ -179,10 +194,13 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A controller that woke undid an administrator's later change (A2, C4, A7)](late-admin-call.md)
 - [Answers were late at the API's front (U8)](late-answers-at-the-front.md)
 - [A late snapshot chunk gave two leaders (L1)](late-chunk.md)
+- [A late commit is refused only for what was in its way](late-commits.md)
+- [A request that was held up is not begun](late-requests.md)
 - [`apply` took the format level from a controller that was starting](level-from-a-ping.md)
 - [A controller that lagged refused a commit for a level that had been raised](level-on-a-lagging-controller.md)
 - [The format level was raised while a controller was on its way back](level-raised-without-a-controller.md)
 - [Link reports froze the controllers, and a true switch was taken for a clone](link-reports-and-false-clones.md)
+- [A link that was only expected at the raise opened unproven](links-expected-at-the-raise.md)
 - [Empty voters erased the last copy of the ledger, at a listener](listener-erased.md)
 - [A version was collected while short pauses held a packet on a path of over four links (K10)](long-paths.md)
 - [The HTTP API wrote maps as lists](maps-as-lists.md)
@@ -225,6 +243,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A revocation was collected beside an edge that had been replaced](replaced-edge.md)
 - [A reply could open a TCP connection (K8)](replies-opened-connections.md)
 - [A restore closed links that were open (U9)](restore-closed-open-links.md)
+- [A restore drains the links before it collects](restore-drains-links.md)
 - [A restore named only five tenants of each switch, and lost their network files (A9)](restore-hid-tenants.md)
 - [A restore lowered the format level, and opened closed links](restore-lowered-the-level.md)
 - [A restore elected nobody if every controller still had `--join`](restore-of-joiners.md)
@@ -285,26 +304,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 
 ## Other entries
 
-- [ARP and DHCP end at the edge, in the tenant's own entries](arp-and-dhcp.md)
-- [A version goes on shared evidence or after 12 s, and evidence is gathered only on demand (K10)](collection-on-demand.md)
-- [The tenant's owner compiles network files, on a worker](compiling-in-the-controller.md)
-- [Replies are tracked, and the tracker is not trusted with fragments](connection-tracking.md)
-- [A network file undoes nothing that its author didn't know of](files-undo-nothing.md)
-- [A new owner counts the grace period from the flip](grace-across-owners.md)
-- [A late commit is refused only for what was in its way](late-commits.md)
-- [A request that was held up is not begun](late-requests.md)
-- [Links report their carrier and BFD state on the message that they already have](link-state.md)
-- [A moving machine gets its packets at both places](moving-machines.md)
-- [One plan of tables, tag bits, registers and groups](pipeline-plan.md)
-- [A restore drains the links before it collects](restore-drains-links.md)
-- [The rollout reads as the protocol](rollout-as-steps.md)
-- [The manual is short, and the runs are in the journal](short-manual.md)
-- [The size of a live slice is worked out from the edits between its versions](slice-sizes-from-edits.md)
-- [Security groups are stages of the rule table, not conjunctive matches](stages.md)
-- [Trials for moments that a storm seldom hits](trials-for-rare-moments.md)
 - [Two seeds that failed once the fixes of 0.3.0 met](two-seeds-after-the-merge.md)
-- [The underlay is made of flow entries, and changes outwards from each target](underlay.md)
-- [Rules get a second section, and a range is split before it reaches a switch](wide-rules.md)
 
 ## Runs
 
@@ -332,6 +332,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Linux hosts on the kernel datapath, and restarting Open vSwitch under them](kernel-guest.md)
 - [How the lab injects faults and starts processes](lab.md)
 - [The lab must not blame the system for its own faults](observing-many-hosts.md)
+- [A wait that overtook another misdated an answer](overtaken-waits.md)
 - [Partial faults, `lab fault`, and the workloads `peak` and `gray`](partial-faults-in-the-lab.md)
 - [A paused Open vSwitch lost probes as it woke](paused-open-vswitch.md)
 - [Cutting the power under a real process](power-loss.md)
@@ -340,3 +341,4 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [The simulation judges every bundle, and aims its faults](simulation.md)
 - [Undoing what made the fault tests softer](strict-fault-tests.md)
 - [A torn last entry stopped a controller from starting](torn-log.md)
+- [Trials for moments that a storm seldom hits](trials-for-rare-moments.md)

@@ -1,4 +1,5 @@
 # ARP and DHCP end at the edge, in the tenant's own entries
+<!-- topic: Agents and switches -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # A version goes on shared evidence or after 12 s, and evidence is gathered only on demand (K10)
+<!-- topic: The protocol -->
 
 ## The problem
 

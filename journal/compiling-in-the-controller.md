@@ -1,4 +1,5 @@
 # The tenant's owner compiles network files, on a worker
+<!-- topic: For operators -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Replies are tracked, and the tracker is not trusted with fragments
+<!-- topic: Agents and switches -->
 
 ## The problem
 

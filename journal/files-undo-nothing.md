@@ -1,4 +1,5 @@
 # A network file undoes nothing that its author didn't know of
+<!-- topic: Bugs -->
 
 **The problem.** An operator's month on a real cluster found that files open what they seem to close. The documented drain, `get --source | apply`,
 undid a commit that landed between its halves, in 3 of 3 tries. An unchanged file lifted a block that had been added as JSON, and after any such

@@ -1,4 +1,5 @@
 # A new owner counts the grace period from the flip
+<!-- topic: The protocol -->
 
 **The problem.** On a release day, old rules went after a p99 of 24 s where 15 s is wanted, because a new owner began the 12 s again. On demand the p99 was 1.3 s where 1 s is wanted.
 

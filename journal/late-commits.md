@@ -1,4 +1,5 @@
 # A late commit is refused only for what was in its way
+<!-- topic: Bugs -->
 
 ## The problem
 

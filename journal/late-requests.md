@@ -1,4 +1,5 @@
 # A request that was held up is not begun
+<!-- topic: Bugs -->
 
 **The problem.** A commit with 2 s went to a controller that was paused for 10 s. Its client gave up, got a 404 for it elsewhere, and committed a
 deny. The controller woke, read the request from its socket as if it were new, and removed the deny, in 5 of 9 trials.

@@ -1,4 +1,5 @@
 # Links report their carrier and BFD state on the message that they already have
+<!-- topic: Agents and switches -->
 
 ## The problem
 

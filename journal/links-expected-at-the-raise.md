@@ -1,4 +1,5 @@
 # A link that was only expected at the raise opened unproven
+<!-- topic: Bugs -->
 
 **The problem.** Seeds 1959 and 2471 of `7ceaa51e` opened a link at level 6 that had never answered. Its far switch had just been entered in the fabric and was still distrusted, so at level 5 the agent knew the cable and kept the
 link out of its tables. At that level no link is marked unproven, and the raise left all marks as they were. When the far switch became trusted, the link opened on the fabric's word. A miscabled one could have leaked.

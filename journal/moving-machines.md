@@ -1,4 +1,5 @@
 # A moving machine gets its packets at both places
+<!-- topic: For operators -->
 
 ## The problem
 

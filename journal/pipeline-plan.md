@@ -1,4 +1,5 @@
 # One plan of tables, tag bits, registers and groups
+<!-- topic: Agents and switches -->
 
 **This is a plan. Only the rule format is built.** Tenant networks, the underlay and provider rules each need a place on the switch. They are planned together here, so that
 none takes what another needs. The flows for ARP, connection tracking and an underlay were each tried by hand on Open vSwitch 3.1, but in other places than these. The places are

@@ -1,4 +1,5 @@
 # A restore drains the links before it collects
+<!-- topic: Bugs -->
 
 **The problem.** A restore removed the lost versions' rows half a second after its flip, once each switch had answered one echo. A packet that a paused switch passed to
 another, which had answered already and then paused too, found no row. So did one on a slow link. Both are inside the fault model. This was found by reading.

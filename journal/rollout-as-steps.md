@@ -1,4 +1,5 @@
 # The rollout reads as the protocol
+<!-- topic: The protocol -->
 
 No one class held the commit protocol. Six filled one record builder, in an order that mattered. A waiting commit had 18 mutable fields, and one record, `CoreContext`, gave 39 classes everything.
 

@@ -1,4 +1,5 @@
 # The manual is short, and the runs are in the journal
+<!-- topic: For operators -->
 
 ## The problem
 

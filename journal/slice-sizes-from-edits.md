@@ -1,4 +1,5 @@
 # The size of a live slice is worked out from the edits between its versions
+<!-- topic: Speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Security groups are stages of the rule table, not conjunctive matches
+<!-- topic: Agents and switches -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Trials for moments that a storm seldom hits
+<!-- topic: Testing -->
 
 ## The problem
 

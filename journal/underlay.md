@@ -1,4 +1,5 @@
 # The underlay is made of flow entries, and changes outwards from each target
+<!-- topic: Agents and switches -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Rules get a second section, and a range is split before it reaches a switch
+<!-- topic: Agents and switches -->
 
 ## The problem
 

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Dates the answers that a wait for the flow cache sets free. They were decided before it began,
- * and if it overtook an earlier wait, some of them before that one began.
+ * Dates the confirmations that a wait for the flow cache sets free. They were decided before it
+ * began, and if it overtook an earlier wait, some of them before that one began.
  */
 final class HeldAnswers {
   private final Map<Long, Long> overtakenByBeginning = new HashMap<>();
@@ -17,7 +17,7 @@ final class HeldAnswers {
   private final Map<Integer, Long> changedMicrosByTenant = new HashMap<>();
 
   void onOrder(Order order, long nowMicros) {
-    if (order.getId() != 0) {
+    if (order.hasWrite()) {
       receivedMicros.put(order, nowMicros);
     }
   }
@@ -30,15 +30,14 @@ final class HeldAnswers {
     overtakenByBeginning.put(beganMicros, overtakenBeganMicros);
   }
 
-  /** Never before the order came, nor before a write's tenant last changed on the switch. */
+  /** Never before the write came, nor before its tenant last changed on the switch. */
   long decidedMicros(Order order, long latestMicros) {
     Long received = receivedMicros.remove(order);
     Long overtaken = overtakenByBeginning.get(latestMicros);
     if (received == null || overtaken == null) {
       return latestMicros;
     }
-    long changed =
-        order.hasWrite() ? changedMicrosByTenant.getOrDefault(order.getWrite().getTenant(), 0L) : 0;
+    long changed = changedMicrosByTenant.getOrDefault(order.getWrite().getTenant(), 0L);
     return Math.clamp(Math.max(received, changed), overtaken, latestMicros);
   }
 }
