@@ -3,7 +3,7 @@
 This follows [the check of the fixes](check-of-0.3.0.md). A model that wrote none of the product read the larger changes, tried them on real processes, and ran the check under load
 against [the list of promises](verdicts.md). The machine has 32 cores and was shared. Up to three runs had the same eight, and the load average is beside each. No run was repeated to make it pass.
 
-**No run mixed versions, leaked a packet, lost an acknowledged commit, gave one request two outcomes, or read stale data.** Two runs dropped probes.
+**No run mixed versions, leaked a packet, lost an acknowledged commit, gave one request two outcomes, or read stale data.** Three runs dropped probes, [the last of them](#the-last-builds) on starved cores.
 
 ## Under load
 
@@ -69,7 +69,7 @@ Under dense faults only 100 to 400 commits of a run meet 7 s with no fault at al
 | An endpoint couldn't reach another whose address lay within its own prefix | Mended, and run again |
 | A gateway was told that its own address was taken | Mended, and run again |
 | Restoring saved flows lost other programs' tables, since meters were not saved | Mended for `hitless-restart-ovs`. **Open** for `ovs-ctl restart` |
-| In a tracked tenant, fragments of 1,200 bytes were lost | Mended for an MTU of 576 or more, and not run again |
+| In a tracked tenant, fragments of 1,200 bytes were lost | Mended for an MTU of 576 or more, and run again with 1,200 |
 | One tenant's denied fragments stopped another's fragmented replies | **Open** |
 
 ## Tests that others changed
@@ -84,6 +84,23 @@ Under dense faults only 100 to 400 commits of a run meet 7 s with no fault at al
 | `ProofWatch`, for seed 603 | The judge was wrong, as a second trace confirmed. Its change was narrowed by one line |
 | The kernel guest counts IP packets, and not frames | As strict |
 | The kernel guest pins neighbour entries while Open vSwitch restarts | **Looser.** The test had rightly failed, since nothing answers ARP then. It is as strict as before hosts used ARP, and the bug is a known issue |
+
+## The last builds
+
+These runs had four cores, which several builds and a whole `./check` were using too.
+
+| build | run | result |
+|---|---|---|
+| `24bb0aa6` | Network files on the underlay: 22 random files and 6,749 frames on Open vSwitch, moves with blocks, and Linux hosts' connections | Right, but for K34 |
+| `24bb0aa6` | `drain --wait` after an upgrade | It moves no tenant whose file 0.2.0 had applied, lists them, and exits with 6 |
+| `5b7f6206` | `towards` on the built-in switch, with `drain --wait` | It said "safe" only when nothing crossed, and no drain lost a probe. A killed spine now cost 60 probes in place of 649, but some of them 9 s later. That was not traced |
+| `7ceaa51e` | Seed 52008: built-in, 36 faults, 181,945 probes, load 64 to 85 | **Failed.** A refill took 8.2 s, and 524 probes were dropped (U7). There were 103 findings of `no-outcome` and 22 of `needless-503`. A controller needed 40 s to return. Nothing was mixed, lost from the ledger or wrongly answered |
+| `7ceaa51e` | Seed 52009: the upgrade on Open vSwitch | **No verdict.** It was stopped before the raise, for lack of time |
+| `9dda0d82` | Stored data of `5b814263` | The same with one new controller and with all. It was stopped before the way back and the raise were judged |
+
+So no whole run under load has passed on the released code, and the last upgrade that passed is of `b7f65bee`. Starvation is the likely cause in seed 52008, and only a run on free cores can show that.
+
+The simulation's [new dating of held answers](../overtaken-waits.md) was read, and is as strict for every write of a tenant that changes a flow.
 
 ## Not checked
 
