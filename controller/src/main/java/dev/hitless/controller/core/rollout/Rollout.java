@@ -89,7 +89,6 @@ final class Rollout {
       FairQueue queue,
       CallMemoryPools budgets,
       CapacityHolds holds,
-      WakeUps wakeUps,
       Runnable onNews) {
     this.replica = replica;
     this.sessions = sessions;
@@ -98,7 +97,7 @@ final class Rollout {
     this.tuning = tuning;
     this.tenant = tenant;
     this.onNews = onNews;
-    timer = new WakeUpTimer(out, wakeUps, onNews);
+    timer = new WakeUpTimer(out);
     delivery = new SliceWriter(replica, sessions, out, tuning, timer, tenant, onNews);
     collector =
         new VersionCollector(
@@ -395,6 +394,10 @@ final class Rollout {
     return backlog.find(requestId).flatMap(request -> request.waitsFor().heldFor());
   }
 
+  boolean isDue() {
+    return timer.isDue();
+  }
+
   /** Returns whether that is news, if its old versions are in somebody's way. */
   boolean hastenIf(Predicate<Tenant> isInTheWay) {
     return tenant.live().size() > 1
@@ -442,7 +445,6 @@ final class Rollout {
 
   /** The shard has moved. The controllers that took its calls send them to the new owner. */
   void abandon() {
-    timer.cancel();
     place.leave();
     backlog.abandon();
     waiters.abandon();

@@ -34,6 +34,7 @@ import java.util.stream.Collectors;
 /** The rollouts of the tenants that this controller owns and that have something under way. */
 public final class Rollouts {
   private static final long SCAN_EVERY_MS = 5;
+  private static final long SCAN_RESTING_EVERY_MS = 100;
 
   /** Between the collections of the tenants that come with a shard, so that they make no burst. */
   private static final long INHERITED_GAP_MS = 2;
@@ -57,7 +58,6 @@ public final class Rollouts {
   private final DryRuns dryRuns;
   private final CapacityDemand needs;
   private final CapacityHolds holds;
-  private final WakeUps wakeUps;
   private final Map<TenantId, Rollout> active = new LinkedHashMap<>();
 
   /** The active ones but those that rest, which may be thousands. */
@@ -67,7 +67,7 @@ public final class Rollouts {
   private final Deque<Parked> parked = new ArrayDeque<>();
   private Map<Integer, Epoch> ownedSince = Map.of();
   private long nextScanMs;
-
+  private long nextRestingScanMs;
   private long nextStirMs;
   private long seenSwitchChanges;
 
@@ -89,7 +89,6 @@ public final class Rollouts {
     dryRuns = new DryRuns(replica, sessions, post, workers, out, tuning);
     needs = new CapacityDemand(out);
     holds = new CapacityHolds(out, tuning);
-    wakeUps = new WakeUps(out);
   }
 
   /**
@@ -211,13 +210,16 @@ public final class Rollouts {
       nextStirMs = nowMs + Math.min(awake.size() / ROLLOUTS_STIRRED_PER_MS, LONGEST_STIR_WAIT_MS);
       seenSwitchChanges = sessions.changes();
       stirAll();
-    }
-    if (nowMs >= nextScanMs) {
+    } else if (nowMs >= nextScanMs) {
       nextScanMs = nowMs + SCAN_EVERY_MS;
       dryRuns.expire();
-      wakeUps.wakeDue();
+      stirWhere(awake, Rollout::isDue);
     }
-    needs.take().ifPresent(inTheWay -> stirWhere(rollout -> rollout.hastenIf(inTheWay)));
+    if (nowMs >= nextRestingScanMs) {
+      nextRestingScanMs = nowMs + SCAN_RESTING_EVERY_MS;
+      stirWhere(active, Rollout::isDue);
+    }
+    needs.take().ifPresent(inTheWay -> stirWhere(active, rollout -> rollout.hastenIf(inTheWay)));
     while (!parked.isEmpty() && parked.getFirst().untilMs() < nowMs) {
       parked.removeFirst();
     }
@@ -251,8 +253,8 @@ public final class Rollouts {
     }
   }
 
-  private void stirWhere(Predicate<Rollout> test) {
-    active.forEach(
+  private void stirWhere(Map<TenantId, Rollout> rollouts, Predicate<Rollout> test) {
+    rollouts.forEach(
         (id, rollout) -> {
           if (test.test(rollout)) {
             stirred.add(id);
@@ -280,7 +282,6 @@ public final class Rollouts {
         queue,
         budgets,
         holds,
-        wakeUps,
         () -> stirred.add(id));
   }
 

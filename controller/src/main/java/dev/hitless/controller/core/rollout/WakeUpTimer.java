@@ -1,20 +1,14 @@
 package dev.hitless.controller.core.rollout;
 
 import dev.hitless.controller.core.event.Outbox;
-import org.jspecify.annotations.Nullable;
 
 /** Remembers the earliest time that a rollout has asked about and that is yet to come. */
 final class WakeUpTimer {
   private final Outbox out;
-  private final WakeUps wakeUps;
-  private final Runnable onDue;
-  private long wakeAtMs = Long.MAX_VALUE;
-  private WakeUps.@Nullable Entry entry;
+  private long wakeAtMs;
 
-  WakeUpTimer(Outbox out, WakeUps wakeUps, Runnable onDue) {
+  WakeUpTimer(Outbox out) {
     this.out = out;
-    this.wakeUps = wakeUps;
-    this.onDue = onDue;
   }
 
   /** Whether that time has come. If not, the rollout is woken then. */
@@ -23,10 +17,6 @@ final class WakeUpTimer {
       return true;
     }
     wakeAtMs = Math.min(wakeAtMs, timeMs);
-    if (timeMs < (entry == null ? Long.MAX_VALUE : entry.timeMs())) {
-      cancel();
-      entry = wakeUps.add(timeMs, this);
-    }
     return false;
   }
 
@@ -34,17 +24,7 @@ final class WakeUpTimer {
     wakeAtMs = Long.MAX_VALUE;
   }
 
-  void cancel() {
-    if (entry != null) {
-      wakeUps.remove(entry);
-      entry = null;
-    }
-  }
-
-  void onEntryDue() {
-    entry = null;
-    if (reached(wakeAtMs)) {
-      onDue.run();
-    }
+  boolean isDue() {
+    return out.nowMs() >= wakeAtMs;
   }
 }
