@@ -26,6 +26,9 @@ The owner's work for the flips is now 2.9 ms. Its earlier figure had a collectio
 Four more changes have no figure of their own. The client sends a commit to its tenant's owner, which each ping names. The deciding thread acts on a large record before it writes it to the store.
 When it is behind, it takes events for up to 25 ms between flushes. And the wide commits of one tenant that wait together share one job and one wave, where each had its own.
 
+After a record that changes no live version, only the wave's own switches are worked out again, and a planted bug does that after every record. Another left out the look each 10 ms. That only delays a commit,
+and 200 seeds didn't catch it, so `LateCommitTest` has a case for it instead.
+
 ## The whole path
 
 `lab generate steady --scale 1 --seed 7611 --seconds 45 --rate 20`, with only the tenants that commit loaded, and 20,000 probes a second. One run of each build, on 32 AMD EPYC cores that ran nothing else.

@@ -66,6 +66,19 @@ class LateCommitTest extends ThreeSwitches {
   }
 
   @Test
+  void aCommitDoesNotWaitForAWriteOfItsRoundThatItDoesNotNeed() {
+    bench.slowDownWrites(CORE, 2_000);
+    CallId call =
+        submit(
+            call(new Change.Builder().delete(CORE, rule(1)).put(WEST, rule(2)), Stage.COMMITTED));
+
+    bench.run(40);
+
+    assertThat(bench.isAnswered(call)).isTrue();
+    assertThat(bench.await(call).hasCommitted()).isTrue();
+  }
+
+  @Test
   void aCommitThatWasLetInIsNotRefusedBecauseTheControllersThenStarve() {
     CallId call = submit(put(CORE, 2).setTimeoutMs(1_000));
     bench.runUntil(() -> acme().open().isPresent());
