@@ -125,7 +125,7 @@ class OperatorIT {
     assertThat(lab.run(apply).exitedWith(REFUSED)).contains("CONFLICT");
     assertThat(lab.run("status plans once").succeeded()).contains("version 2");
 
-    assertThat(lab.run("diff plans").succeeded()).contains("6 to remove", "dstPort=80 -> output=");
+    assertThat(lab.run("diff plans").succeeded()).contains("6 to remove", "dstPort=80 -> towards=");
     assertThat(lab.run("rollback plans" + PATIENTLY).succeeded()).contains("version 3");
     assertThat(lab.run("diff plans 1").succeeded()).contains("No differences");
     assertThat(lab.run("get plans --source").succeeded()).matches(Pattern.quote(first) + MARK);
@@ -155,7 +155,9 @@ class OperatorIT {
   @Test
   void repeatedApplyJoinsTheFirstThoughTheFabricHasChanged() throws IOException {
     String apply =
-        "apply --request-id once -f " + lab.write("drained.yaml", shop("drained", 25)) + PATIENTLY;
+        "apply --request-id once -f "
+            + lab.write("drained.yaml", shop("drained", 25).concat("paths: {explicit: true}\n"))
+            + PATIENTLY;
     lab.run(apply).succeeded();
     String spine =
         route("drained --from web-1 --to db --port 5432").replaceAll(".*(spine-\\d).*", "$1");
@@ -262,7 +264,10 @@ class OperatorIT {
 
   @Test
   void applyingAgainMovesATenantOffADrainedSwitch() throws IOException {
-    String apply = "apply -f " + lab.write("moving.yaml", shop("moving", 14)) + PATIENTLY;
+    String apply =
+        "apply -f "
+            + lab.write("moving.yaml", shop("moving", 14).concat("paths: {explicit: true}\n"))
+            + PATIENTLY;
     lab.run(apply).succeeded();
     String packet = "moving --from web-1 --to db";
     String spine = route(packet).split(" ")[1];
