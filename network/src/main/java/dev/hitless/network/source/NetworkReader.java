@@ -36,7 +36,7 @@ public final class NetworkReader {
     Optional<YamlValue> paths =
         root.find("paths")
             .filter(value -> !value.isNothing())
-            .map(value -> value.withKeys("through", "throughOneOf", "avoid"));
+            .map(value -> value.withKeys("through", "throughOneOf", "avoid", "explicit"));
     var network =
         new Network(
             tenant,
@@ -44,6 +44,10 @@ public final class NetworkReader {
             clauses,
             switches(paths.flatMap(NetworkReader::through)),
             switches(paths.flatMap(value -> value.find("avoid"))),
+            paths
+                .flatMap(value -> value.find("explicit"))
+                .filter(NetworkReader::isTrue)
+                .isPresent(),
             reader.warnings(endpoints),
             root.line(),
             reader
@@ -121,5 +125,13 @@ public final class NetworkReader {
     return list.map(YamlValue::items).orElse(List.of()).stream()
         .map(item -> new NamedSwitch(item.as(SwitchId::new), item.line()))
         .toList();
+  }
+
+  private static boolean isTrue(YamlValue value) {
+    return switch (value.keyword()) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw value.line().error("explicit must be true or false");
+    };
   }
 }

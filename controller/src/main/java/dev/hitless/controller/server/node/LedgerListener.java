@@ -81,6 +81,7 @@ final class LedgerListener implements ReplicatedState {
         || decider.core().ledger().ownership().level() != level) {
       followSettings();
     }
+    decider.flushIfLate();
   }
 
   @Override
