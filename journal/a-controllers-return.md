@@ -38,3 +38,21 @@ We had meant to pace the handshakes at the controller. Its two threads already d
 
 One process with 48 agents and full tables took 11 s of CPU to succeed another: 5.5 s to decode the tables, 1.8 for 144 handshakes, 1.3 to compile, 0.9 to collect and 0.8 for its keys and arguments.
 The optimising compiler made that 19 s. Building the table of the certificates' curve on another thread (`9efdb528`) gained a command nothing on a busy machine, and was removed.
+
+## At full size
+
+This is one run of `5b7f6206`, with all of the above and that day's other changes: `release --scale 1 --seconds 200 --seed 7811`, on a quiet machine of 32 cores. It kept every promise. The earlier figures are from other runs and machines.
+
+| | earlier | now | wanted |
+|---|---|---|---|
+| All controllers upgraded | 92 s | 34.0 s | 30 s |
+| The p99 meanwhile; with no fault | | 576; 150 ms | About the same |
+| All agents upgraded | 284 s | 296 s | 120 s |
+| A killed controller votes again | 30 s | 5.9 s | 5 s |
+| The slowest commit beside a paused leader | 570 to 840 ms | 393 ms | |
+
+**So each of those goals is missed.** A stop now takes 2.2 s, the start 4.6 s, and the agents' arrival with the warm time 4.4 s.
+The slowest commits came when a cold controller got 30 shards, 0.2 s after its first five: it was ready as soon as it was warm, so the next controller stopped at once. Readiness should wait for its full share.
+
+The caches gained the agents' upgrade nothing here, against our guess. The lab puts a batch of 48 agents into one process, which decodes their tables on four threads, and a batch took 5.9 s.
+A restart of all controllers, and a failover in a surge, were not timed.
